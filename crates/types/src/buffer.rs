@@ -1,0 +1,130 @@
+//! Page-aligned buffers for bulk data.
+//!
+//! Faulting in fresh memory costs more than copying into it, so freed buffers wait in a bounded pool.
+
+use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::mm::{Advice, madvise};
+
+const PAGE_BYTES: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const POOL_BYTES: usize = 256 << 20;
+
+static POOL: Mutex<Pool> =
+    Mutex::new(Pool { bytes: 0, by_size: [const { Vec::new() }; usize::BITS as usize] });
+
+struct Pool {
+    bytes: usize,
+    /// Indexed by the logarithm of the size.
+    by_size: [Vec<Memory>; usize::BITS as usize],
+}
+
+/// An initialised allocation whose size is a power of two.
+struct Memory {
+    start: NonNull<u8>,
+    layout: Layout,
+}
+
+// SAFETY: `Memory` owns its allocation, as a `Box<[u8]>` does.
+unsafe impl Send for Memory {}
+// SAFETY: a shared reference gives only shared access to the bytes.
+unsafe impl Sync for Memory {}
+
+impl Memory {
+    fn new(size: usize) -> Self {
+        let huge = size >= HUGE_PAGE_BYTES;
+        let layout = Layout::from_size_align(size, if huge { HUGE_PAGE_BYTES } else { PAGE_BYTES })
+            .expect("a buffer is far smaller than the address space");
+        // SAFETY: the size is at least a page. The advice covers exactly this allocation and does not
+        // change its contents; it must come before the first touch, so huge buffers are zeroed after it.
+        let start = unsafe {
+            let start = if huge { std::alloc::alloc(layout) } else { alloc_zeroed(layout) };
+            if huge && !start.is_null() {
+                let _ = madvise(start.cast(), size, Advice::LinuxHugepage);
+                start.write_bytes(0, size);
+            }
+            start
+        };
+        Self { start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)), layout }
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        // SAFETY: allocated in `new` with this layout.
+        unsafe { dealloc(self.start.as_ptr(), self.layout) }
+    }
+}
+
+/// A buffer fit for direct I/O. It starts with whatever its last user left in it.
+pub struct Buffer {
+    memory: Option<Memory>,
+    length: usize,
+}
+
+impl Buffer {
+    pub fn new(length: usize) -> Self {
+        let size = length.max(PAGE_BYTES).next_power_of_two();
+        let mut pool = POOL.lock();
+        let recycled = pool.by_size[size.ilog2() as usize].pop().inspect(|_| pool.bytes -= size);
+        drop(pool);
+        Self { memory: Some(recycled.unwrap_or_else(|| Memory::new(size))), length }
+    }
+
+    pub fn copy_of(bytes: &[u8]) -> Self {
+        let mut buffer = Self::new(bytes.len());
+        buffer.copy_from_slice(bytes);
+        buffer
+    }
+
+    pub fn truncate(&mut self, length: usize) {
+        self.length = self.length.min(length);
+    }
+
+    /// Shares the bytes without copying them. The memory returns to the pool with the last reference.
+    pub fn freeze(self) -> Bytes {
+        Bytes::from_owner(self)
+    }
+
+    fn start(&self) -> *mut u8 {
+        self.memory.as_ref().expect("present until dropped").start.as_ptr()
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the allocation is initialised, and at least `length` long.
+        unsafe { std::slice::from_raw_parts(self.start(), self.length) }
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe { std::slice::from_raw_parts_mut(self.start(), self.length) }
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        let Some(memory) = self.memory.take() else { return };
+        let size = memory.layout.size();
+        let mut pool = POOL.lock();
+        if pool.bytes + size <= POOL_BYTES {
+            pool.bytes += size;
+            pool.by_size[size.ilog2() as usize].push(memory);
+        }
+    }
+}

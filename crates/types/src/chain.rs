@@ -1,0 +1,71 @@
+//! One version of one chain, as the manager publishes it.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChainId, ChainVersion, TargetId};
+
+/// A target and where to reach it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub target: TargetId,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JoinStage {
+    /// Copies from the tail in the background. Writes do not wait for it.
+    Copying,
+    /// Follows the tail in the path of every write, while it copies what it still lacks.
+    Live,
+}
+
+/// A target on its way to becoming the tail. It serves nothing, and is no copy to rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Joiner {
+    pub member: Member,
+    pub stage: JoinStage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Chain {
+    pub id: ChainId,
+    pub version: ChainVersion,
+    /// Head first. Members are never reordered: they leave from anywhere, and enter only as the tail.
+    pub members: Vec<Member>,
+    pub joiner: Option<Joiner>,
+    /// Former members that still hold everything a client has seen or been promised, so that any one
+    /// of them can take over should the last member be lost. To keep that true, nothing commits while
+    /// there are heirs. Only a chain of at most one member has any.
+    pub heirs: Vec<TargetId>,
+    /// With fewer members than this, the chain serves reads and refuses new writes.
+    pub min_copies: u8,
+}
+
+impl Chain {
+    pub fn head(&self) -> Option<Member> {
+        self.members.first().copied()
+    }
+
+    pub fn tail(&self) -> Option<Member> {
+        self.members.last().copied()
+    }
+
+    pub fn has_member(&self, target: TargetId) -> bool {
+        self.members.iter().any(|member| member.target == target)
+    }
+
+    pub fn live_joiner(&self) -> Option<Member> {
+        self.joiner.filter(|joiner| joiner.stage == JoinStage::Live).map(|joiner| joiner.member)
+    }
+
+    /// Everyone that a write must reach, in order: the members, then a live joiner.
+    pub fn write_path(&self) -> impl Iterator<Item = Member> + '_ {
+        self.members.iter().copied().chain(self.live_joiner())
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.heirs.is_empty() && self.members.len() >= usize::from(self.min_copies.max(1))
+    }
+}

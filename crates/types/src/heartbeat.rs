@@ -1,0 +1,118 @@
+//! The conversation between a storage server and the manager: a heartbeat asks, a grant answers.
+//!
+//! A server has one heartbeat in flight. It applies a grant whole, chains first and lease last, and
+//! times the lease from the moment at which it sent the heartbeat.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Chain, ChainId, ChainVersion, TargetId, Version};
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The operator's name for the server. It outlives restarts and drives.
+    pub server: String,
+    /// Members of one chain are placed in different failure domains.
+    pub domain: String,
+    pub address: SocketAddr,
+    /// Drawn at random when the process starts.
+    pub incarnation: u64,
+    /// The last grant that this process applied.
+    pub applied: Option<GrantId>,
+    pub targets: Vec<TargetReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TargetReport {
+    pub id: TargetId,
+    /// The drive's position in the server's list. A new target in an old slot replaces what was there.
+    pub slot: u16,
+    /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
+    pub mark: u64,
+    pub mark_at_open: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    /// Why the target has stopped for the rest of this incarnation, if it has.
+    pub failure: Option<String>,
+    pub counters: Counters,
+    /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
+    pub holdings: Option<Vec<Holding>>,
+    /// Repeated in every heartbeat for as long as they hold.
+    pub notes: Vec<ReplicaNote>,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Counters {
+    pub reads: u64,
+    pub read_bytes: u64,
+    pub read_bytes_as_tail: u64,
+    pub dirty_reads: u64,
+    pub version_queries: u64,
+    pub writes: u64,
+    pub written_bytes: u64,
+    /// Time that the drive took to make those writes durable, summed over them.
+    pub write_us: u64,
+    /// Received as a joiner.
+    pub copied_bytes: u64,
+    pub scrubbed_bytes: u64,
+    pub repaired_chunks: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holding {
+    pub chain: ChainId,
+    pub chunks: u64,
+    pub bytes: u64,
+    /// The newest version that the drive ever held of this chain, staged or committed.
+    pub highest: Version,
+}
+
+/// Something that a replica needs from the manager. It counts only at the chain version that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaNote {
+    pub chain: ChainId,
+    pub version: ChainVersion,
+    pub note: Note,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Note {
+    /// The joiner has finished its pass: a copying one may go live, and a live one may become the tail.
+    CaughtUp,
+    /// The only member must commit something to get on, and asks that the chain's heirs be dropped.
+    BlockedByHeirs,
+    /// This replica cannot follow the chain: its copy does not match, or it is a joiner with no room.
+    /// It must leave, and may join again.
+    Broken,
+    /// This neighbour has owed an answer for over half a second and sent nothing at all.
+    Silent(TargetId),
+}
+
+/// Orders grants, also across managers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GrantId {
+    /// The term of the leader that made it.
+    pub term: u64,
+    pub serial: u64,
+    /// The revision of the chain table that it brought the server up to.
+    pub table: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub id: GrantId,
+    pub lease: Duration,
+    /// Every chain that changed since `Heartbeat::applied` and that names, or used to name, one of the
+    /// server's targets. A restarted server gets no grant until each chain that it was a member or the
+    /// joiner of has a new version.
+    pub chains: Vec<Chain>,
+    /// Replicas that this lease does not cover. Applying the grant hands their earlier leases back.
+    pub withheld: Vec<(TargetId, ChainId)>,
+    /// Copies that their chains no longer need.
+    pub discard: Vec<(TargetId, ChainId)>,
+}

@@ -1,0 +1,22 @@
+//! The nouns that every part of Catena shares. Nothing here talks to a socket or a disk.
+
+mod buffer;
+mod chain;
+mod chunk;
+pub mod heartbeat;
+mod id;
+mod payload;
+mod time;
+
+pub use buffer::Buffer;
+pub use chain::{Chain, JoinStage, Joiner, Member};
+pub use chunk::{ChunkState, Operation, Patch, Refusal, Version, Write, Writer};
+pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};
+pub use payload::{BadChecksum, Payload, block_pieces, checksum};
+pub use time::Moment;
+
+/// The most that one chunk holds.
+pub const CHUNK_BYTES: u32 = 4 << 20;
+
+/// The span of one checksum, and the unit of copy-on-write.
+pub const BLOCK_BYTES: u32 = 32 << 10;

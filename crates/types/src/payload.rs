@@ -1,0 +1,97 @@
+//! Bytes of a chunk together with the checksums that follow them from the writer to the reader.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::BLOCK_BYTES;
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// Cuts `length` bytes that start `offset` into a chunk at the block boundaries. The ranges count from
+/// the first of those bytes.
+pub fn block_pieces(offset: u32, length: usize) -> impl Iterator<Item = Range<usize>> {
+    let block = BLOCK_BYTES as usize;
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let end = (start + block - (offset as usize + start) % block).min(length);
+        (start < length).then(|| std::mem::replace(&mut start, end)..end)
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("bytes do not match their checksums")]
+pub struct BadChecksum;
+
+/// A run of a chunk's bytes, with one checksum for each of its [`block_pieces`]. The two matched when
+/// the payload was made: there is no other way to make one.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Payload {
+    offset: u32,
+    bytes: Bytes,
+    checksums: Vec<u32>,
+}
+
+impl Payload {
+    /// For the writer, where the bytes begin their life.
+    pub fn seal(offset: u32, bytes: Bytes) -> Self {
+        let checksums = block_pieces(offset, bytes.len()).map(|piece| checksum(&bytes[piece])).collect();
+        Self { offset, bytes, checksums }
+    }
+
+    /// For everyone after the writer.
+    pub fn verify(offset: u32, bytes: Bytes, checksums: &[u32]) -> Result<Self, BadChecksum> {
+        let payload = Self::seal(offset, bytes);
+        if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) }
+    }
+
+    /// Where in the chunk the bytes start.
+    pub fn offset(&self) -> u32 {
+        self.offset
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn checksums(&self) -> &[u32] {
+        &self.checksums
+    }
+}
+
+impl std::fmt::Debug for Payload {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} bytes at {}", self.bytes.len(), self.offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_checksum_is_crc32c() {
+        assert_eq!(checksum(b"123456789"), 0xe306_9283);
+    }
+
+    #[test]
+    fn pieces_end_at_the_chunks_block_boundaries() {
+        let block = BLOCK_BYTES as usize;
+        let pieces: Vec<_> = block_pieces(BLOCK_BYTES - 10, block + 15).collect();
+        assert_eq!(pieces, [0..10, 10..block + 10, block + 10..block + 15]);
+        assert_eq!(block_pieces(7, 0).count(), 0);
+    }
+
+    #[test]
+    fn a_flipped_bit_or_a_missing_checksum_is_refused() {
+        let mut bytes = vec![7; 100_000];
+        let sealed = Payload::seal(5, bytes.clone().into());
+        assert!(Payload::verify(5, bytes.clone().into(), sealed.checksums()).is_ok());
+        assert!(Payload::verify(5, bytes.clone().into(), &sealed.checksums()[..3]).is_err());
+        bytes[99_999] ^= 1;
+        assert!(Payload::verify(5, bytes.into(), sealed.checksums()).is_err());
+    }
+}
