@@ -1,0 +1,22 @@
+# Each of build, test and demo first installs what it needs, so it works on a bare Debian 12.
+
+CARGO := scripts/cargo
+
+.PHONY: build test demo lint
+
+build:
+	@scripts/provide compiler
+	$(CARGO) build --locked --release --package catena
+
+test: lint
+	@scripts/provide fuse etcd nftables
+	$(CARGO) test --locked --workspace --no-fail-fast
+
+demo: build
+	@scripts/provide fuse
+	@target/release/catena demo
+
+lint:
+	@scripts/provide compiler linters
+	$(CARGO) fmt --all --check
+	$(CARGO) clippy --locked --workspace --all-targets -- --deny warnings
