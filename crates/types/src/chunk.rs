@@ -34,6 +34,8 @@ pub struct ChunkState {
     pub length: u32,
     /// A tombstone: it reads as absent, and stays a while so that retries are still recognised.
     pub deleted: bool,
+    /// Every copy was corrupt when this one was made. It reads as corrupt until it is replaced whole.
+    pub damaged: bool,
     /// On a fence chunk, the lowest epoch that may still write the file.
     pub fence: Epoch,
     /// The latest write of each recent client, oldest first.
