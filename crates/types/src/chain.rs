@@ -28,7 +28,8 @@ pub struct Joiner {
     pub stage: JoinStage,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Published versions start at 1.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Chain {
     pub id: ChainId,
     pub version: ChainVersion,

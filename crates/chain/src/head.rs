@@ -1,0 +1,171 @@
+//! The head orders writes. It settles each one's version, fence and duplicate check before staging it,
+//! and the outcome travels in the [`ChunkState`], so that any successor can take over as head.
+
+use std::collections::BTreeSet;
+
+use catena_types::{
+    ChainVersion, ChunkId, ChunkState, InodeId, Operation, Patch, Payload, Refusal, Version, Write, Writer,
+};
+
+use crate::replica::Step;
+use crate::{Action, Replica, Stage, Ticket};
+
+/// How many clients' latest writes a chunk remembers.
+const REMEMBERED_WRITERS: usize = 256;
+const QUEUED_WRITES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct QueuedWrite {
+    pub ticket: Ticket,
+    pub write: Write,
+    pub payload: Payload,
+}
+
+enum Verdict {
+    Fresh(Stage),
+    AlreadyWritten(Version),
+}
+
+impl Replica {
+    pub(crate) fn write(&mut self, step: &mut Step, chain_version: ChainVersion, queued: QueuedWrite) {
+        if let Err(refusal) = self.may_write(step, chain_version) {
+            step.refuse(queued.ticket, refusal);
+        } else if !is_well_formed(&queued.write, &queued.payload) {
+            step.refuse(queued.ticket, Refusal::Invalid);
+        } else if self.queue.len() >= QUEUED_WRITES {
+            step.refuse(queued.ticket, Refusal::Unavailable);
+        } else {
+            self.queue.push_back(queued);
+            self.admit(step);
+        }
+    }
+
+    /// Starts, in order, every queued write that nothing pending stands in the way of.
+    pub(crate) fn admit(&mut self, step: &mut Step) {
+        let mut fencing = BTreeSet::new();
+        for queued in std::mem::take(&mut self.queue) {
+            let chunk = queued.write.chunk;
+            if let Err(refusal) = self.may_write(step, self.chain.version) {
+                step.refuse(queued.ticket, refusal);
+            } else if fencing.contains(&chunk.inode) || self.must_wait(chunk) {
+                fencing.extend(chunk.is_fence().then_some(chunk.inode));
+                self.queue.push_back(queued);
+            } else {
+                self.start(step, queued);
+            }
+        }
+    }
+
+    /// Sends the writers of a former head to the new one.
+    pub(crate) fn dismiss_writers(&mut self, step: &mut Step) {
+        let queued = self.queue.drain(..).map(|queued| queued.ticket);
+        let started = self.pending.values_mut().filter_map(|pending| pending.writer.take());
+        for ticket in queued.chain(started) {
+            step.refuse(ticket, Refusal::NewerChain(Box::new(self.chain.clone())));
+        }
+    }
+
+    fn may_write(&mut self, step: &Step, chain_version: ChainVersion) -> Result<(), Refusal> {
+        self.may_serve(step.now, chain_version)?;
+        if !self.is_head() {
+            return Err(Refusal::Invalid);
+        }
+        if self.chain.members.len() < usize::from(self.chain.min_copies) {
+            return Err(Refusal::TooFewCopies);
+        }
+        if self.is_frozen() {
+            self.round.blocked_by_heirs = true;
+            return Err(Refusal::Unavailable);
+        }
+        Ok(())
+    }
+
+    /// A fence runs alone among its file's writes, so that none admitted before it can land after it.
+    fn must_wait(&self, chunk: ChunkId) -> bool {
+        if chunk.is_fence() {
+            self.has_pending_in(chunk.inode)
+        } else {
+            self.pending.contains_key(&chunk) || self.pending.contains_key(&ChunkId::fence_of(chunk.inode))
+        }
+    }
+
+    fn has_pending_in(&self, inode: InodeId) -> bool {
+        let first = ChunkId { inode, generation: 0, index: 0 };
+        self.pending.range(first..=ChunkId::fence_of(inode)).next().is_some()
+    }
+
+    fn start(&mut self, step: &mut Step, QueuedWrite { ticket, write, payload }: QueuedWrite) {
+        match self.judge(step, &write) {
+            Err(refusal) => step.refuse(ticket, refusal),
+            Ok(Verdict::AlreadyWritten(version)) => step.actions.push(Action::Written { ticket, version }),
+            Ok(Verdict::Fresh(stage)) if !step.index.reserve(stage.chunk, stage.patch) => {
+                step.refuse(ticket, Refusal::NoSpace);
+            }
+            Ok(Verdict::Fresh(stage)) => {
+                self.round.last_sequence = stage.state.version.sequence;
+                self.round.settled_below = stage.settled_below;
+                self.begin(step, stage, payload, Some(ticket));
+            }
+        }
+    }
+
+    fn judge(&self, step: &mut Step, write: &Write) -> Result<Verdict, Refusal> {
+        let before = step.index.state(write.chunk);
+        let base = before.as_ref().filter(|state| !state.deleted).map(|state| state.version);
+        let before = before.unwrap_or_default();
+        let earlier = before.writers.iter().find(|writer| writer.request.client == write.request.client);
+        match earlier {
+            Some(earlier) if earlier.request.sequence >= write.request.sequence => {
+                return Ok(Verdict::AlreadyWritten(earlier.version));
+            }
+            None if before.forgotten > write.floor => {
+                return Err(Refusal::Forgotten { floor: before.version });
+            }
+            _ => {}
+        }
+        let fence = step.index.state(ChunkId::fence_of(write.chunk.inode)).unwrap_or_default().fence;
+        let patch = match write.operation {
+            Operation::Fence => Patch::EMPTY,
+            _ if write.epoch < fence => return Err(Refusal::Fenced),
+            Operation::Patch { create: false, .. } if base.is_none() => return Err(Refusal::Absent),
+            Operation::Patch { patch, .. } => patch,
+            Operation::Delete => Patch::EMPTY,
+        };
+        let version = Version { chain: self.chain.version, sequence: self.round.last_sequence + 1 };
+        let settled_below =
+            self.pending.values().map(|pending| pending.state.version).fold(version, Ord::min);
+        let state = next_state(before, write, patch, version);
+        Ok(Verdict::Fresh(Stage { chunk: write.chunk, state, base, patch, settled_below }))
+    }
+}
+
+fn is_well_formed(write: &Write, payload: &Payload) -> bool {
+    match write.operation {
+        Operation::Patch { patch, .. } => !write.chunk.is_fence() && carries(patch, payload),
+        Operation::Delete => payload.bytes().is_empty(),
+        Operation::Fence => write.chunk.is_fence() && payload.bytes().is_empty(),
+    }
+}
+
+/// Whether the payload is the one that the patch describes.
+pub(crate) fn carries(patch: Patch, payload: &Payload) -> bool {
+    patch.fits_chunk()
+        && payload.bytes().len() == patch.length as usize
+        && (patch.length == 0 || payload.offset() == patch.offset)
+}
+
+fn next_state(mut state: ChunkState, write: &Write, patch: Patch, version: Version) -> ChunkState {
+    state.version = version;
+    state.length = patch.length_after(state.length);
+    state.deleted = write.operation == Operation::Delete;
+    state.damaged &= patch.keep > 0;
+    if write.operation == Operation::Fence {
+        state.fence = state.fence.max(write.epoch);
+    }
+    state.writers.retain(|writer| writer.request.client != write.request.client);
+    state.writers.push(Writer { request: write.request, version });
+    if state.writers.len() > REMEMBERED_WRITERS {
+        state.forgotten = state.writers.remove(0).version;
+    }
+    state
+}

@@ -1,0 +1,229 @@
+//! The joiner's side of a resync.
+//!
+//! A *pass* walks the tail's index and the joiner's own side by side, a page at a time, and fetches each
+//! chunk on which they differ. So an empty drive, an old one and one that missed a second of writes are
+//! all the same case, and each costs the bytes that it lacks. The first pass runs in the background. For
+//! the second the joiner is in the write path, so whatever changes behind its cursor reaches it live,
+//! and when that pass ends the joiner holds everything.
+//!
+//! A copy cannot overtake a live write, because the two exclude each other chunk by chunk: no fetch
+//! starts while a live write of the chunk is pending here, and a live write that meets a fetch, or lacks
+//! its base, is held until the copy has landed. The tail cannot commit it meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catena_types::{ChunkId, ChunkState, Moment, Payload, Version};
+
+use crate::replica::Step;
+use crate::{Action, Message, Replica, Stage};
+
+pub(crate) const PAGE_CHUNKS: usize = 256;
+/// Background copies that may be in transit or on their way to the disk.
+const COPY_WINDOW: usize = 4;
+const LIST_RETRY: Duration = Duration::from_millis(100);
+const FETCH_RETRY: Duration = Duration::from_millis(500);
+const GIVE_UP_AFTER_TICKS: u32 = 100;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Join {
+    /// Everything up to here has been compared.
+    cursor: Option<ChunkId>,
+    compared_all: bool,
+    caught_up: bool,
+    last_nonce: u64,
+    listing: Option<Asked>,
+    /// Chunks that may differ, and are yet to be fetched.
+    wanted: BTreeSet<ChunkId>,
+    fetching: BTreeMap<ChunkId, Asked>,
+    /// Live writes that wait for a copy.
+    held: BTreeMap<ChunkId, (Stage, Payload)>,
+    unanswered_ticks: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Asked {
+    nonce: u64,
+    retry_at: Moment,
+}
+
+impl Join {
+    /// `doubtful` are the chunks that a comparison of committed versions would misjudge: orphans, and
+    /// copies that an earlier pass has yet to land.
+    pub fn new(doubtful: impl Iterator<Item = ChunkId>) -> Self {
+        Self { wanted: doubtful.collect(), ..Self::default() }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+
+    pub fn heard_from_source(&mut self) {
+        self.unanswered_ticks = 0;
+    }
+
+    fn new_question(&mut self) -> Asked {
+        self.last_nonce += 1;
+        Asked { nonce: self.last_nonce, retry_at: Moment::ZERO }
+    }
+
+    /// Ends a fetch, if this is the answer to it.
+    fn end_fetch(&mut self, nonce: u64, chunk: ChunkId) -> bool {
+        self.fetching.get(&chunk).is_some_and(|asked| asked.nonce == nonce)
+            && self.fetching.remove(&chunk).is_some()
+    }
+}
+
+impl Replica {
+    /// Runs after every step: starts whatever can start, and repeats whatever is overdue.
+    pub(crate) fn continue_join(&mut self, step: &mut Step) {
+        let Some(mut join) = self.round.join.take() else { return };
+        self.start_fetches(&mut join);
+        if join.wanted.len() < PAGE_CHUNKS && join.listing.is_none() && !join.compared_all {
+            join.listing = Some(join.new_question());
+        }
+        self.ask_source(step, &mut join);
+        join.caught_up |= join.compared_all
+            && join.wanted.is_empty()
+            && join.fetching.is_empty()
+            && self.installing.is_empty();
+        self.round.join = Some(join);
+    }
+
+    pub(crate) fn count_source_silence(&mut self) {
+        if let Some(join) = &mut self.round.join
+            && (join.listing.is_some() || !join.fetching.is_empty())
+        {
+            join.unanswered_ticks = join.unanswered_ticks.saturating_add(1);
+            self.round.broken |= join.unanswered_ticks >= GIVE_UP_AFTER_TICKS;
+        }
+    }
+
+    pub(crate) fn take_page(
+        &mut self,
+        step: &mut Step,
+        nonce: u64,
+        theirs: Vec<(ChunkId, Version)>,
+        is_last: bool,
+    ) {
+        let Some(join) = &mut self.round.join else { return };
+        if join.listing.take_if(|asked| asked.nonce == nonce).is_none() {
+            return;
+        }
+        let ours = step.index.list(join.cursor, PAGE_CHUNKS);
+        // Each page vouches for its own span only, so the comparison stops at the nearer end.
+        let their_end = theirs.last().filter(|_| !is_last);
+        let our_end = ours.last().filter(|_| ours.len() == PAGE_CHUNKS);
+        let end = their_end.into_iter().chain(our_end).map(|(chunk, _)| *chunk).min();
+        let (theirs, ours) = (BTreeSet::from_iter(theirs), BTreeSet::from_iter(ours));
+        let differing = theirs.symmetric_difference(&ours).map(|(chunk, _)| *chunk);
+        join.wanted.extend(differing.filter(|chunk| end.is_none_or(|end| *chunk <= end)));
+        join.cursor = end;
+        join.compared_all = end.is_none();
+    }
+
+    pub(crate) fn take_keep(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
+        if self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
+            self.resume_held(step, chunk);
+        }
+    }
+
+    pub(crate) fn take_copy(
+        &mut self,
+        step: &mut Step,
+        nonce: u64,
+        chunk: ChunkId,
+        state: Option<ChunkState>,
+        payload: Payload,
+    ) {
+        let length = state.as_ref().map_or(0, |state| state.length as usize);
+        let is_whole = payload.offset() == 0 && payload.bytes().len() == length;
+        if is_whole && self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
+            self.installing.insert(chunk);
+            step.actions.push(Action::Install { chunk, state, payload });
+        }
+    }
+
+    pub(crate) fn installed(&mut self, step: &mut Step, chunk: ChunkId, fitted: bool) {
+        self.installing.remove(&chunk);
+        if fitted {
+            self.pending.remove(&chunk);
+        }
+        if self.round.join.is_some() {
+            self.round.broken |= !fitted;
+        } else {
+            // An heir may have become the only member meanwhile.
+            self.advance(step, chunk);
+        }
+        self.resume_held(step, chunk);
+    }
+
+    /// Whether what this joiner holds of the chunk is in doubt, or about to be replaced.
+    pub(crate) fn is_being_copied(&self, chunk: ChunkId) -> bool {
+        self.round.join.as_ref().is_some_and(|join| {
+            join.fetching.contains_key(&chunk)
+                || self.installing.contains(&chunk)
+                || self.pending.contains_key(&chunk)
+        })
+    }
+
+    pub(crate) fn hold_for_copy(&mut self, stage: Stage, payload: Payload) {
+        let (Some(join), chunk) = (&mut self.round.join, stage.chunk) else { return };
+        if join.held.get(&chunk).is_some_and(|(held, _)| held.state.version >= stage.state.version) {
+            return;
+        }
+        match join.fetching.get_mut(&chunk) {
+            // Ask again at once: the copy has become urgent.
+            Some(asked) => asked.retry_at = Moment::ZERO,
+            None => drop(join.wanted.insert(chunk)),
+        }
+        join.held.insert(chunk, (stage, payload));
+    }
+
+    pub(crate) fn is_holding(&self, chunk: ChunkId, version: Version) -> bool {
+        let held = self.round.join.as_ref().and_then(|join| join.held.get(&chunk));
+        held.is_some_and(|(stage, _)| stage.state.version == version)
+    }
+
+    fn resume_held(&mut self, step: &mut Step, chunk: ChunkId) {
+        if let Some((stage, payload)) = self.round.join.as_mut().and_then(|join| join.held.remove(&chunk)) {
+            self.take_stage(step, stage, payload);
+        }
+    }
+
+    fn start_fetches(&self, join: &mut Join) {
+        let room = COPY_WINDOW.saturating_sub(join.fetching.len() + self.installing.len());
+        let urgent = join.held.keys().filter(|chunk| join.wanted.contains(chunk));
+        let candidates: Vec<_> = urgent.chain(join.wanted.iter().take(room)).copied().collect();
+        for chunk in candidates {
+            let pending = self.pending.get(&chunk);
+            if pending.is_some_and(|pending| !pending.is_orphan()) {
+                // A live write was taken on a base that matched, so the chunk is right.
+                join.wanted.remove(&chunk);
+                join.held.remove(&chunk);
+            } else if pending.is_none_or(|orphan| orphan.is_resting_orphan())
+                && !self.installing.contains(&chunk)
+                && !join.fetching.contains_key(&chunk)
+            {
+                join.wanted.remove(&chunk);
+                let asked = join.new_question();
+                join.fetching.insert(chunk, asked);
+            }
+        }
+    }
+
+    fn ask_source(&self, step: &mut Step, join: &mut Join) {
+        let (tail, now) = (self.chain.tail(), step.now);
+        if let Some(asked) = join.listing.as_mut().filter(|asked| now >= asked.retry_at) {
+            asked.retry_at = now + LIST_RETRY;
+            self.send(step, tail, Message::List { nonce: asked.nonce, after: join.cursor });
+        }
+        for (&chunk, asked) in join.fetching.iter_mut().filter(|(_, asked)| now >= asked.retry_at) {
+            asked.retry_at = now + FETCH_RETRY;
+            // Only a copy gets rid of an orphan, so with one here the joiner claims to have nothing.
+            let local = step.index.state(chunk).filter(|_| !self.pending.contains_key(&chunk));
+            let (have, urgent) = (local.map(|state| state.version), join.held.contains_key(&chunk));
+            self.send(step, tail, Message::Fetch { nonce: asked.nonce, chunk, have, urgent });
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! A write's life at one replica, from its stage to its acknowledgement.
+//!
+//! Each replica is responsible for the next hop alone: it probes its successor until that answers, and
+//! resends the bytes if they never arrived. A new chain version changes only who the successor is.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use catena_types::{ChunkId, ChunkState, Moment, Patch, Payload, Refusal, Version};
+
+use crate::head::carries;
+use crate::read::WaitingRead;
+use crate::replica::Step;
+use crate::{Action, Message, Replica, Stage, Ticket};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Probes overtake bytes that are merely queued, so `Missing` is believed only after this long.
+const RESEND_AFTER: Duration = Duration::from_millis(400);
+
+/// A version of a chunk that is staged here and not yet committed here.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Pending {
+    pub state: ChunkState,
+    /// What it takes to send the write on. Without it this is an *orphan*: a write left over from before
+    /// a restart or an eviction, whose fate is unknown. The only member commits its orphans; a joiner
+    /// replaces them.
+    body: Option<Body>,
+    durable: bool,
+    /// Everyone before this replica holds it durably.
+    commit_arrived: bool,
+    /// It may be committed somewhere.
+    commit_passed: bool,
+    aborting: bool,
+    pub writer: Option<Ticket>,
+    pub readers: Vec<WaitingRead>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Body {
+    base: Option<Version>,
+    patch: Patch,
+    payload: Payload,
+    probe_at: Moment,
+    resend_at: Moment,
+}
+
+impl Pending {
+    pub fn recovered(state: ChunkState) -> Self {
+        Self {
+            state,
+            body: None,
+            durable: true,
+            commit_arrived: false,
+            commit_passed: true,
+            aborting: false,
+            writer: None,
+            readers: Vec::new(),
+        }
+    }
+
+    pub fn orphan(&mut self) {
+        self.body = None;
+        self.commit_passed = true;
+    }
+
+    pub fn is_orphan(&self) -> bool {
+        self.body.is_none()
+    }
+
+    /// An orphan that the disk is not working on.
+    pub fn is_resting_orphan(&self) -> bool {
+        self.is_orphan() && self.durable && !self.aborting
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        self.commit_passed && !self.aborting
+    }
+}
+
+/// What this replica knows of a version that its predecessor speaks of.
+enum Standing {
+    Pending,
+    Committed,
+    Refused,
+    /// Settled, and forgotten by everyone upstream.
+    Superseded,
+    Unknown,
+}
+
+impl Replica {
+    /// Writes a version to the disk and sends it on, both at once. Room has been reserved.
+    pub(crate) fn begin(&mut self, step: &mut Step, stage: Stage, payload: Payload, writer: Option<Ticket>) {
+        let Stage { chunk, state, base, patch, .. } = stage;
+        let commit_arrived = self.is_head() || self.round.early_commits.remove(&state.version);
+        let body = Body {
+            base,
+            patch,
+            payload: payload.clone(),
+            probe_at: step.now + PROBE_INTERVAL,
+            resend_at: step.now,
+        };
+        let pending = Pending {
+            body: Some(body),
+            durable: false,
+            commit_arrived,
+            commit_passed: false,
+            writer,
+            ..Pending::recovered(state.clone())
+        };
+        assert!(self.pending.insert(chunk, pending).is_none(), "one write at a time for each chunk");
+        self.send_stage(step, chunk);
+        step.actions.push(Action::Stage { chunk, state, patch, payload });
+    }
+
+    pub(crate) fn take_stage(&mut self, step: &mut Step, mut stage: Stage, payload: Payload) {
+        let (chunk, version) = (stage.chunk, stage.state.version);
+        self.forget_below(stage.settled_below);
+        if !carries(stage.patch, &payload) || !self.is_news(step, chunk, version) {
+            return;
+        }
+        let local = step.index.state(chunk).filter(|state| !state.deleted);
+        let has_base = local.as_ref().map(|state| state.version) == stage.base;
+        if self.round.join.is_some() {
+            if self.is_being_copied(chunk) || !(has_base || stage.patch.keep == 0) {
+                return self.hold_for_copy(stage, payload);
+            }
+        } else if !has_base || self.pending.contains_key(&chunk) {
+            self.round.broken = true;
+            return;
+        }
+        stage.state.damaged |= stage.patch.keep > 0 && local.is_some_and(|state| state.damaged);
+        if step.index.reserve(chunk, stage.patch) {
+            self.begin(step, stage, payload, None);
+        } else if self.is_member() {
+            self.report_no_space(step, chunk, version);
+        } else {
+            // The write may have been committed before this joiner went live, so it cannot be undone.
+            self.round.broken = true;
+        }
+    }
+
+    pub(crate) fn take_commit(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+        if self.is_news(step, chunk, version) {
+            self.round.early_commits.insert(version);
+        } else if let Some(pending) = self.pending_at(chunk, version) {
+            pending.commit_arrived = true;
+            self.advance(step, chunk);
+        }
+    }
+
+    pub(crate) fn take_probe(&mut self, step: &mut Step, chunk: ChunkId, version: Version, commit: bool) {
+        let reply = match self.standing(step, chunk, version) {
+            Standing::Committed => Message::Ack { chunk, version },
+            Standing::Refused => Message::NoSpace { chunk, version },
+            Standing::Unknown if !self.is_holding(chunk, version) => Message::Missing { chunk, version },
+            Standing::Unknown | Standing::Pending | Standing::Superseded => Message::Working,
+        };
+        self.send(step, self.predecessor(), reply);
+        if commit {
+            self.take_commit(step, chunk, version);
+        }
+    }
+
+    pub(crate) fn take_ack(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+        if self.pending_at(chunk, version).is_some_and(|pending| pending.durable && !pending.aborting) {
+            self.commit(step, chunk);
+        }
+    }
+
+    pub(crate) fn take_no_space(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+        if let Some(pending) = self.pending_at(chunk, version).filter(|pending| !pending.aborting) {
+            pending.aborting = true;
+            if pending.durable {
+                step.actions.push(Action::Abort { chunk, version });
+            }
+        }
+    }
+
+    pub(crate) fn take_missing(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+        let pending = self.pending_at(chunk, version).filter(|pending| !pending.aborting);
+        if pending.and_then(|pending| pending.body.as_ref()).is_some_and(|body| step.now >= body.resend_at) {
+            self.send_stage(step, chunk);
+        }
+    }
+
+    pub(crate) fn staged(&mut self, step: &mut Step, chunk: ChunkId) {
+        let pending = self.pending.get_mut(&chunk).expect("a write stays pending until it is durable");
+        pending.durable = true;
+        if pending.aborting {
+            step.actions.push(Action::Abort { chunk, version: pending.state.version });
+        } else {
+            self.advance(step, chunk);
+        }
+    }
+
+    pub(crate) fn aborted(&mut self, step: &mut Step, chunk: ChunkId) {
+        let pending = self.pending.remove(&chunk).expect("a write stays pending until it is dropped");
+        if !pending.is_orphan() {
+            self.report_no_space(step, chunk, pending.state.version);
+        }
+        if let Some(ticket) = pending.writer {
+            step.refuse(ticket, Refusal::NoSpace);
+        }
+        self.release_readers(step, chunk, pending.readers);
+        self.admit(step);
+    }
+
+    /// Offers everything pending to the successor of a new chain version.
+    pub(crate) fn roll_forward(&mut self, step: &mut Step) {
+        let is_head = self.is_head();
+        for pending in self.pending.values_mut() {
+            pending.commit_arrived |= is_head;
+            if let Some(body) = &mut pending.body {
+                (body.probe_at, body.resend_at) = (step.now, step.now);
+            }
+        }
+        for chunk in self.pending.keys().copied().collect::<Vec<_>>() {
+            self.advance(step, chunk);
+        }
+        self.probe_overdue(step);
+    }
+
+    pub(crate) fn probe_overdue(&mut self, step: &mut Step) {
+        let Some(successor) = self.successor().filter(|_| !self.is_frozen()) else { return };
+        let mut probes = Vec::new();
+        let mut is_owed = false;
+        for (&chunk, pending) in self.pending.iter_mut().filter(|(_, pending)| !pending.aborting) {
+            let Some(body) = &mut pending.body else { continue };
+            is_owed = true;
+            if step.now >= body.probe_at {
+                body.probe_at = step.now + PROBE_INTERVAL;
+                probes.push(Message::Probe {
+                    chunk,
+                    version: pending.state.version,
+                    commit: pending.commit_passed,
+                });
+            }
+        }
+        self.round.unanswered_ticks = if is_owed { self.round.unanswered_ticks.saturating_add(1) } else { 0 };
+        for probe in probes {
+            self.send(step, successor, probe);
+        }
+    }
+
+    /// Lets the commit pass, if it has arrived and the version is durable.
+    pub(crate) fn advance(&mut self, step: &mut Step, chunk: ChunkId) {
+        if self.is_frozen() || self.installing.contains(&chunk) {
+            return;
+        }
+        let (successor, is_member) = (self.successor(), self.is_member());
+        let Some(pending) = self.pending.get_mut(&chunk) else { return };
+        if !pending.durable || !pending.commit_arrived || pending.aborting {
+            return;
+        }
+        if pending.is_orphan() {
+            // A live joiner is shown no listing until orphans have settled, so its pass will find this.
+            if is_member {
+                self.commit(step, chunk);
+            }
+        } else if successor.is_none() {
+            self.commit(step, chunk);
+        } else if !std::mem::replace(&mut pending.commit_passed, true) {
+            let version = pending.state.version;
+            self.send(step, successor, Message::Commit { chunk, version });
+        }
+    }
+
+    fn commit(&mut self, step: &mut Step, chunk: ChunkId) {
+        let pending = self.pending.remove(&chunk).expect("only a pending write commits");
+        let version = pending.state.version;
+        step.index.commit(chunk, version);
+        self.send(step, self.predecessor(), Message::Ack { chunk, version });
+        match pending.writer {
+            Some(ticket) if self.chain.takes_writes() => {
+                step.actions.push(Action::Written { ticket, version })
+            }
+            // One copy is too few to promise anything. The retry is recognised once there are more.
+            Some(ticket) => step.refuse(ticket, Refusal::Unavailable),
+            None => {}
+        }
+        self.release_readers(step, chunk, pending.readers);
+        self.admit(step);
+    }
+
+    fn send_stage(&mut self, step: &mut Step, chunk: ChunkId) {
+        let Some(to) = self.successor() else { return };
+        let Some(Pending { state, body: Some(body), .. }) = self.pending.get_mut(&chunk) else { return };
+        body.resend_at = step.now + RESEND_AFTER;
+        let settled_below = self.round.settled_below;
+        let stage = Stage { chunk, state: state.clone(), base: body.base, patch: body.patch, settled_below };
+        let payload = body.payload.clone();
+        step.actions.push(Action::Send { to, envelope: self.envelope(to, Message::Stage(stage)), payload });
+    }
+
+    fn report_no_space(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+        if let Some(predecessor) = self.predecessor() {
+            self.round.refused.insert(version);
+            self.send(step, predecessor, Message::NoSpace { chunk, version });
+        }
+    }
+
+    /// Whether the version is new here. If it has settled here, tells the predecessor how.
+    fn is_news(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> bool {
+        match self.standing(step, chunk, version) {
+            Standing::Unknown => return true,
+            Standing::Committed => self.send(step, self.predecessor(), Message::Ack { chunk, version }),
+            Standing::Refused => self.send(step, self.predecessor(), Message::NoSpace { chunk, version }),
+            Standing::Pending | Standing::Superseded => {}
+        }
+        false
+    }
+
+    fn standing(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> Standing {
+        if self.pending_at(chunk, version).is_some() {
+            return Standing::Pending;
+        }
+        if self.round.refused.contains(&version) {
+            return Standing::Refused;
+        }
+        if version < self.round.settled_below {
+            return Standing::Superseded;
+        }
+        if self.is_being_copied(chunk) {
+            return Standing::Unknown;
+        }
+        match step.index.state(chunk).map(|state| state.version.cmp(&version)) {
+            Some(Ordering::Equal) => Standing::Committed,
+            Some(Ordering::Greater) => Standing::Superseded,
+            Some(Ordering::Less) | None => Standing::Unknown,
+        }
+    }
+
+    fn pending_at(&mut self, chunk: ChunkId, version: Version) -> Option<&mut Pending> {
+        self.pending
+            .get_mut(&chunk)
+            .filter(|pending| pending.state.version == version && !pending.is_orphan())
+    }
+
+    fn forget_below(&mut self, settled_below: Version) {
+        let round = &mut self.round;
+        if settled_below > round.settled_below {
+            round.settled_below = settled_below;
+            round.early_commits = round.early_commits.split_off(&settled_below);
+            round.refused = round.refused.split_off(&settled_below);
+        }
+    }
+}

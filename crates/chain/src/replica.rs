@@ -1,0 +1,264 @@
+//! A replica's state, its place in the chain, and what a new chain version does to both.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use catena_types::heartbeat::{Note, ReplicaNote};
+use catena_types::{
+    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Payload, Refusal, TargetId, Version,
+};
+
+use crate::head::QueuedWrite;
+use crate::join::Join;
+use crate::read::Queries;
+use crate::relay::Pending;
+use crate::{Action, Envelope, Event, Index, Message, Ticket};
+
+pub const TICK: Duration = Duration::from_millis(50);
+
+/// Messages from a chain version that has not arrived here yet wait for it, within these bounds.
+const EARLY_MESSAGES: usize = 256;
+const EARLY_WAIT: Duration = Duration::from_millis(500);
+
+/// Ticks, not time, so that a replica that was paused itself does not blame its neighbour.
+const SILENT_AFTER_TICKS: u32 = 14;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    pub(crate) me: TargetId,
+    pub(crate) chain: Chain,
+    lease_until: Moment,
+    pub(crate) pending: BTreeMap<ChunkId, Pending>,
+    pub(crate) queue: VecDeque<QueuedWrite>,
+    /// Copies on their way to the disk. They outlast the join that asked for them.
+    pub(crate) installing: BTreeSet<ChunkId>,
+    pub(crate) round: Round,
+    early: Vec<(Moment, Envelope, Payload)>,
+}
+
+/// Everything that starts afresh with each chain version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Round {
+    pub last_sequence: u64,
+    pub settled_below: Version,
+    /// Commits that overtook their stages.
+    pub early_commits: BTreeSet<Version>,
+    /// Versions that were reported as `NoSpace`, and so must not be taken should they come again.
+    pub refused: BTreeSet<Version>,
+    pub queries: Queries,
+    pub join: Option<Join>,
+    /// Ticks for which the successor has owed an answer and said nothing.
+    pub unanswered_ticks: u32,
+    pub blocked_by_heirs: bool,
+    pub broken: bool,
+}
+
+/// The surroundings of one step.
+pub(crate) struct Step<'a> {
+    pub now: Moment,
+    pub index: &'a mut dyn Index,
+    pub actions: Vec<Action>,
+}
+
+impl Step<'_> {
+    pub fn refuse(&mut self, ticket: Ticket, refusal: Refusal) {
+        self.actions.push(Action::Refuse { ticket, refusal });
+    }
+}
+
+impl Replica {
+    /// `staged` is what the drive holds staged of this chain. The replica does nothing until it gets an
+    /// [`Event::Chain`].
+    pub fn new(me: TargetId, staged: impl IntoIterator<Item = (ChunkId, ChunkState)>) -> Self {
+        Self {
+            me,
+            chain: Chain::default(),
+            lease_until: Moment::ZERO,
+            pending: staged.into_iter().map(|(chunk, state)| (chunk, Pending::recovered(state))).collect(),
+            queue: VecDeque::new(),
+            installing: BTreeSet::new(),
+            round: Round::default(),
+            early: Vec::new(),
+        }
+    }
+
+    /// `now` must be read after the driver has won exclusive use of the replica: the lease is checked at
+    /// that moment, and the version that a read gets must still be current then.
+    pub fn step(&mut self, now: Moment, index: &mut dyn Index, event: Event) -> Vec<Action> {
+        let step = &mut Step { now, index, actions: Vec::new() };
+        match event {
+            Event::Chain(chain) => self.adopt(step, chain),
+            Event::Lease { until } => self.lease_until = until,
+            Event::Read { ticket, chain_version, chunk } => self.read(step, ticket, chain_version, chunk),
+            Event::Write { ticket, chain_version, write, payload } => {
+                self.write(step, chain_version, QueuedWrite { ticket, write, payload });
+            }
+            Event::Peer { envelope, payload } => self.receive(step, envelope, payload),
+            Event::Staged { chunk } => self.staged(step, chunk),
+            Event::Aborted { chunk } => self.aborted(step, chunk),
+            Event::Installed { chunk, fitted } => self.installed(step, chunk, fitted),
+            Event::Tick => self.tick(step),
+        }
+        self.continue_join(step);
+        std::mem::take(&mut step.actions)
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Whether a tick would do nothing and no disk action is outstanding.
+    pub fn is_idle(&self) -> bool {
+        self.pending.values().all(|pending| pending.is_resting_orphan() && pending.readers.is_empty())
+            && self.installing.is_empty()
+            && self.round.join.is_none()
+            && self.early.is_empty()
+    }
+
+    /// Whether this replica may answer a client that knows `chain_version`.
+    pub fn may_serve(&self, now: Moment, chain_version: ChainVersion) -> Result<(), Refusal> {
+        if chain_version < self.chain.version {
+            return Err(Refusal::NewerChain(Box::new(self.chain.clone())));
+        }
+        let current = chain_version == self.chain.version && now < self.lease_until;
+        if current && self.is_member() && self.installing.is_empty() && !self.round.broken {
+            Ok(())
+        } else {
+            Err(Refusal::Unavailable)
+        }
+    }
+
+    /// What the next heartbeat should tell the manager.
+    pub fn notes(&self) -> Vec<ReplicaNote> {
+        let round = &self.round;
+        let silent = self.successor().filter(|_| round.unanswered_ticks >= SILENT_AFTER_TICKS);
+        let caught_up = round.join.as_ref().is_some_and(Join::is_caught_up) && !round.broken;
+        [
+            caught_up.then_some(Note::CaughtUp),
+            round.blocked_by_heirs.then_some(Note::BlockedByHeirs),
+            round.broken.then_some(Note::Broken),
+            silent.map(|member| Note::Silent(member.target)),
+        ]
+        .into_iter()
+        .flatten()
+        .map(|note| ReplicaNote { chain: self.chain.id, version: self.chain.version, note })
+        .collect()
+    }
+
+    fn adopt(&mut self, step: &mut Step, chain: Chain) {
+        if chain.version <= self.chain.version {
+            return;
+        }
+        self.chain = chain;
+        self.round = Round::default();
+        if !self.is_head() {
+            self.dismiss_writers(step);
+        }
+        if !self.is_member() {
+            // A joiner too: it may have missed versions in which it was not in the write path.
+            self.dismiss_readers(step);
+            self.pending.values_mut().for_each(Pending::orphan);
+        }
+        if self.chain.joiner.is_some_and(|joiner| joiner.member.target == self.me) {
+            self.round.join = Some(Join::new(self.pending.keys().chain(&self.installing).copied()));
+        }
+        self.roll_forward(step);
+        self.admit(step);
+        for (_, envelope, payload) in std::mem::take(&mut self.early) {
+            self.receive(step, envelope, payload);
+        }
+    }
+
+    fn receive(&mut self, step: &mut Step, envelope: Envelope, payload: Payload) {
+        if envelope.version > self.chain.version && self.early.len() < EARLY_MESSAGES {
+            return self.early.push((step.now, envelope, payload));
+        }
+        if envelope.version != self.chain.version {
+            return;
+        }
+        let sender = |role: Option<Member>| role.filter(|member| member.target == envelope.from);
+        let predecessor = sender(self.predecessor());
+        let from_successor = sender(self.successor()).is_some();
+        let from_tail = sender(self.chain.tail()).is_some();
+        let is_tail = self.chain.tail().is_some_and(|tail| tail.target == self.me);
+        let member = self.chain.members.iter().copied().find(|member| member.target == envelope.from);
+        let joiner = sender(self.chain.joiner.map(|joiner| joiner.member));
+        if from_successor {
+            self.round.unanswered_ticks = 0;
+        }
+        if from_tail && let Some(join) = &mut self.round.join {
+            join.heard_from_source();
+        }
+        match envelope.message {
+            Message::Stage(stage) if predecessor.is_some() => self.take_stage(step, stage, payload),
+            Message::Commit { chunk, version } if predecessor.is_some() => {
+                self.take_commit(step, chunk, version)
+            }
+            Message::Probe { chunk, version, commit } if predecessor.is_some() => {
+                self.take_probe(step, chunk, version, commit);
+            }
+            Message::Ack { chunk, version } if from_successor => self.take_ack(step, chunk, version),
+            Message::NoSpace { chunk, version } if from_successor => self.take_no_space(step, chunk, version),
+            Message::Missing { chunk, version } if from_successor => self.take_missing(step, chunk, version),
+            Message::Query { nonce, chunks } if is_tail && let Some(asker) = member => {
+                self.take_query(step, asker, nonce, chunks);
+            }
+            Message::Answer { nonce, committed } if from_tail => self.take_answer(step, nonce, committed),
+            Message::List { nonce, after } if is_tail && let Some(joiner) = joiner => {
+                self.take_list(step, joiner, nonce, after);
+            }
+            Message::Fetch { nonce, chunk, have, urgent } if is_tail && let Some(joiner) = joiner => {
+                self.take_fetch(step, joiner, nonce, chunk, have, urgent);
+            }
+            Message::Page { nonce, chunks, is_last } if from_tail => {
+                self.take_page(step, nonce, chunks, is_last)
+            }
+            Message::Keep { nonce, chunk } if from_tail => self.take_keep(step, nonce, chunk),
+            Message::Copy { nonce, chunk, state } if from_tail => {
+                self.take_copy(step, nonce, chunk, state, payload)
+            }
+            _ => {}
+        }
+    }
+
+    fn tick(&mut self, step: &mut Step) {
+        self.early.retain(|(arrived, ..)| step.now - *arrived < EARLY_WAIT);
+        self.probe_overdue(step);
+        self.tend_readers(step);
+        self.count_source_silence();
+    }
+
+    pub(crate) fn is_member(&self) -> bool {
+        self.chain.has_member(self.me)
+    }
+
+    pub(crate) fn is_head(&self) -> bool {
+        self.chain.head().is_some_and(|head| head.target == self.me)
+    }
+
+    /// Nothing may commit, or be passed on, while the chain has heirs.
+    pub(crate) fn is_frozen(&self) -> bool {
+        !self.chain.heirs.is_empty()
+    }
+
+    pub(crate) fn predecessor(&self) -> Option<Member> {
+        let mut pairs = self.chain.write_path().zip(self.chain.write_path().skip(1));
+        pairs.find(|(_, next)| next.target == self.me).map(|(previous, _)| previous)
+    }
+
+    pub(crate) fn successor(&self) -> Option<Member> {
+        self.chain.write_path().skip_while(|member| member.target != self.me).nth(1)
+    }
+
+    pub(crate) fn envelope(&self, to: Member, message: Message) -> Envelope {
+        Envelope { chain: self.chain.id, version: self.chain.version, from: self.me, to: to.target, message }
+    }
+
+    /// Sends a message with no payload, if there is anyone to send it to.
+    pub(crate) fn send(&self, step: &mut Step, to: impl Into<Option<Member>>, message: Message) {
+        if let Some(to) = to.into() {
+            let envelope = self.envelope(to, message);
+            step.actions.push(Action::Send { to, envelope, payload: Payload::default() });
+        }
+    }
+}
