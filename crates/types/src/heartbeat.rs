@@ -21,6 +21,9 @@ pub struct Heartbeat {
     pub address: SocketAddr,
     /// Drawn at random when the process starts.
     pub incarnation: u64,
+    /// The incarnation that the manager last named as holding this server's name. Knowing it proves that
+    /// this process is the later one, which a delayed heartbeat from a dead process cannot do.
+    pub replaces: Option<u64>,
     /// The last grant that this process applied.
     pub applied: Option<GrantId>,
     pub targets: Vec<TargetReport>,
