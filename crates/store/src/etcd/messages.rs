@@ -1,0 +1,159 @@
+//! The few fields of etcd's v3 API that we use, under the tags that its protocol gives them.
+
+use prost::{Message, Oneof};
+
+pub const TRANSACTION: &str = "/etcdserverpb.KV/Txn";
+pub const RANGE: &str = "/etcdserverpb.KV/Range";
+pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+
+#[derive(Clone, Message)]
+pub struct Header {
+    #[prost(int64, tag = 3)]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(bytes, tag = 1)]
+    pub key: Vec<u8>,
+    #[prost(int64, tag = 3)]
+    pub mod_revision: i64,
+    #[prost(bytes, tag = 5)]
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Message)]
+pub struct Range {
+    #[prost(bytes, tag = 1)]
+    pub key: Vec<u8>,
+    #[prost(bytes, tag = 2)]
+    pub end: Vec<u8>,
+    #[prost(int64, tag = 3)]
+    pub limit: i64,
+    /// Zero for the newest.
+    #[prost(int64, tag = 4)]
+    pub revision: i64,
+}
+
+impl Range {
+    pub fn of(key: &[u8]) -> Self {
+        Self { key: key.to_vec(), ..Self::default() }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct RangeAnswer {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    #[prost(message, repeated, tag = 2)]
+    pub entries: Vec<KeyValue>,
+    #[prost(bool, tag = 3)]
+    pub more: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct Put {
+    #[prost(bytes, tag = 1)]
+    key: Vec<u8>,
+    #[prost(bytes, tag = 2)]
+    value: Vec<u8>,
+}
+
+#[derive(Clone, Message)]
+pub struct Delete {
+    #[prost(bytes, tag = 1)]
+    key: Vec<u8>,
+}
+
+#[derive(Clone, Oneof)]
+enum Request {
+    #[prost(message, tag = 1)]
+    Range(Range),
+    #[prost(message, tag = 2)]
+    Put(Put),
+    #[prost(message, tag = 3)]
+    Delete(Delete),
+}
+
+#[derive(Clone, Message)]
+pub struct Operation {
+    #[prost(oneof = "Request", tags = "1, 2, 3")]
+    request: Option<Request>,
+}
+
+impl Operation {
+    pub fn get(key: &[u8]) -> Self {
+        Self { request: Some(Request::Range(Range::of(key))) }
+    }
+
+    pub fn put(key: &[u8], value: &[u8]) -> Self {
+        Self { request: Some(Request::Put(Put { key: key.to_vec(), value: value.to_vec() })) }
+    }
+
+    pub fn delete(key: &[u8]) -> Self {
+        Self { request: Some(Request::Delete(Delete { key: key.to_vec() })) }
+    }
+}
+
+/// A test for equality, which is the comparison that etcd makes when none is named.
+#[derive(Clone, Message)]
+pub struct Condition {
+    #[prost(int32, tag = 2)]
+    target: i32,
+    #[prost(bytes, tag = 3)]
+    key: Vec<u8>,
+    #[prost(int64, optional, tag = 6)]
+    mod_revision: Option<i64>,
+    #[prost(bytes, optional, tag = 7)]
+    value: Option<Vec<u8>>,
+}
+
+impl Condition {
+    /// A key that does not exist has revision zero.
+    pub fn revision_is(key: &[u8], revision: i64) -> Self {
+        Self { target: 2, key: key.to_vec(), mod_revision: Some(revision), value: None }
+    }
+
+    pub fn value_is(key: &[u8], value: &[u8]) -> Self {
+        Self { target: 3, key: key.to_vec(), mod_revision: None, value: Some(value.to_vec()) }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Transaction {
+    #[prost(message, required, tag = 1)]
+    pub condition: Condition,
+    #[prost(message, repeated, tag = 2)]
+    pub then: Vec<Operation>,
+    #[prost(message, repeated, tag = 3)]
+    pub otherwise: Vec<Operation>,
+}
+
+#[derive(Clone, Message)]
+struct OperationAnswer {
+    #[prost(message, optional, tag = 1)]
+    range: Option<RangeAnswer>,
+}
+
+#[derive(Clone, Message)]
+pub struct TransactionAnswer {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    #[prost(bool, tag = 2)]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = 3)]
+    answers: Vec<OperationAnswer>,
+}
+
+impl TransactionAnswer {
+    /// What the first operation read, if it was a read of a key that exists.
+    pub fn value(&self) -> Option<&[u8]> {
+        Some(&self.answers.first()?.range.as_ref()?.entries.first()?.value)
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Compact {
+    #[prost(int64, tag = 1)]
+    pub revision: i64,
+}

@@ -1,0 +1,235 @@
+//! The store on an etcd cluster.
+//!
+//! A role's keys are under `catena/NAME:`, in four parts:
+//!
+//! | Key | Holds | Written by |
+//! |---|---|---|
+//! | `office/holder` | the term, a random number, and the leader's address | a claim |
+//! | `office/pulse` | nothing; its revision is what counts | a claim, each renewal |
+//! | `serial` | the holder, and how many batches it has committed | a claim, each batch |
+//! | `data/...` | the role's own keys | batches |
+//!
+//! A batch applies only if `serial` is as its predecessor left it. That one condition fences a deposed
+//! leader and disarms a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
+
+mod lane;
+mod messages;
+mod renewal;
+mod scan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::Moment;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub use self::lane::Cluster;
+use self::lane::Lane;
+use self::messages::{Condition, Operation, Range, RangeAnswer, Transaction, TransactionAnswer};
+pub use self::scan::Scan;
+use crate::election::{RENEWAL_INTERVAL, Tenure, Watch};
+use crate::leader::Standing;
+use crate::{Backend, Batch, Deposed, Leader, key_after};
+
+/// What every etcd member must be started with: room for the largest batch and for ten million files, and
+/// elections that are quick and that a member returning from a partition does not disturb. Leaders compact
+/// the history themselves.
+pub const ETCD_FLAGS: &[&str] = &[
+    "--max-txn-ops=8192",
+    "--max-request-bytes=4194304",
+    "--quota-backend-bytes=8589934592",
+    "--heartbeat-interval=50",
+    "--election-timeout=400",
+    "--pre-vote=true",
+    // Members keep this many entries in memory, and an entry can be a whole batch.
+    "--snapshot-count=10000",
+    "--experimental-backend-bbolt-freelist-type=map",
+];
+
+/// How long a small request waits for one member before it also asks the next.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// The further wait for each key that a request reads or writes, and for each KiB that it carries.
+const PATIENCE_PER_KEY: Duration = Duration::from_micros(50);
+const PATIENCE_PER_KIB: Duration = Duration::from_micros(100);
+
+/// The value of the `holder` key. Only the term is left once its holder has resigned.
+#[derive(Clone, Default)]
+struct Holder(Vec<u8>);
+
+impl Holder {
+    fn new(term: u64, address: &str) -> Self {
+        Self([&term.to_be_bytes(), &rand::random::<u64>().to_be_bytes(), address.as_bytes()].concat())
+    }
+
+    fn term(&self) -> u64 {
+        self.0.first_chunk().map_or(0, |term| u64::from_be_bytes(*term))
+    }
+
+    /// `None` if the office is vacant.
+    fn address(&self) -> Option<String> {
+        self.0.get(16..).map(|address| String::from_utf8_lossy(address).into_owned())
+    }
+
+    fn serial(&self, batches: u64) -> Vec<u8> {
+        [&self.0[..], &batches.to_be_bytes()].concat()
+    }
+}
+
+pub struct Role {
+    cluster: Arc<Cluster>,
+    lane: Lane,
+    holder_key: Vec<u8>,
+    pulse_key: Vec<u8>,
+    serial_key: Vec<u8>,
+    data_prefix: Vec<u8>,
+    rival_address: Mutex<Option<String>>,
+}
+
+impl Role {
+    pub fn new(cluster: &Arc<Cluster>, name: &str) -> Self {
+        assert!(!name.contains(':'), "a role's name cannot contain ':'");
+        let key = |part| format!("catena/{name}:{part}").into_bytes();
+        Self {
+            cluster: cluster.clone(),
+            lane: Lane::new(cluster),
+            holder_key: key("office/holder"),
+            pulse_key: key("office/pulse"),
+            serial_key: key("serial"),
+            data_prefix: key("data/"),
+            rival_address: Mutex::default(),
+        }
+    }
+
+    pub fn rival_address(&self) -> Option<String> {
+        self.rival_address.lock().clone()
+    }
+
+    pub async fn campaign(self: &Arc<Self>, address: &str) -> Leader {
+        let mut watch = Watch::default();
+        loop {
+            let (rival, pulse) = self.look().await;
+            let silent = watch.saw(pulse as u64, Moment::now());
+            *self.rival_address.lock() = rival.address();
+            if silent || rival.address().is_none() {
+                let holder = Holder::new(rival.term() + 1, address);
+                if self.claim(&holder, pulse).await {
+                    *self.rival_address.lock() = None;
+                    let leader = self.take_office(holder);
+                    if leader.valid().await.is_ok() {
+                        return leader;
+                    }
+                }
+            }
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+        }
+    }
+
+    /// Reads the holder and the revision of its pulse.
+    async fn look(&self) -> (Holder, i64) {
+        let office = Range { end: key_after(&self.pulse_key), ..Range::of(&self.holder_key) };
+        let answer = self.read_newest(&office, RENEWAL_INTERVAL).await;
+        let find = |key: &[u8]| answer.entries.iter().find(|entry| entry.key == key);
+        let holder = find(&self.holder_key).map(|entry| Holder(entry.value.clone())).unwrap_or_default();
+        (holder, find(&self.pulse_key).map_or(0, |entry| entry.mod_revision))
+    }
+
+    async fn claim(&self, holder: &Holder, pulse: i64) -> bool {
+        let claim = Transaction {
+            condition: Condition::revision_is(&self.pulse_key, pulse),
+            then: self.install(holder),
+            otherwise: vec![Operation::get(&self.holder_key)],
+        };
+        let answer = self.transact(&claim, PATIENCE).await;
+        answer.succeeded || answer.value() == Some(&holder.0)
+    }
+
+    fn install(&self, holder: &Holder) -> Vec<Operation> {
+        vec![
+            Operation::put(&self.holder_key, &holder.0),
+            Operation::put(&self.pulse_key, &[]),
+            Operation::put(&self.serial_key, &holder.serial(0)),
+        ]
+    }
+
+    /// Validity comes from renewals alone: the claim that succeeded may have been an earlier attempt.
+    fn take_office(self: &Arc<Self>, holder: Holder) -> Leader {
+        let standing = watch::Sender::new(Standing::Elected(Tenure::default()));
+        let renewal = Transaction {
+            condition: Condition::value_is(&self.holder_key, &holder.0),
+            then: vec![Operation::put(&self.pulse_key, &[])],
+            otherwise: Vec::new(),
+        };
+        let term = holder.term();
+        let committer = Committer { role: self.clone(), holder, batches: 0 };
+        let leader = Leader::new(term, standing.clone(), Backend::Etcd(committer));
+        renewal::start(Lane::new(&self.cluster), renewal, standing);
+        leader
+    }
+
+    fn data_key(&self, key: &[u8]) -> Vec<u8> {
+        [&self.data_prefix, key].concat()
+    }
+
+    async fn read_newest(&self, range: &Range, patience: Duration) -> RangeAnswer {
+        loop {
+            if let Ok(answer) = self.lane.call(messages::RANGE, range, patience).await {
+                return answer;
+            }
+        }
+    }
+
+    async fn transact(&self, transaction: &Transaction, patience: Duration) -> TransactionAnswer {
+        loop {
+            if let Ok(answer) = self.lane.call(messages::TRANSACTION, transaction, patience).await {
+                return answer;
+            }
+        }
+    }
+}
+
+pub struct Committer {
+    role: Arc<Role>,
+    holder: Holder,
+    batches: u64,
+}
+
+impl Committer {
+    pub async fn commit(&mut self, batch: &Batch) -> Result<(), Deposed> {
+        let patience = PATIENCE
+            + PATIENCE_PER_KEY * batch.len() as u32
+            + PATIENCE_PER_KIB * (batch.bytes() >> 10) as u32;
+        let answer = self.role.transact(&self.transaction(batch), patience).await;
+        self.batches += 1;
+        let applied = answer.succeeded || answer.value() == Some(&self.holder.serial(self.batches));
+        if applied { Ok(()) } else { Err(Deposed) }
+    }
+
+    fn transaction(&self, batch: &Batch) -> Transaction {
+        let role = &self.role;
+        let changes = batch.changes().map(|(key, value)| match value {
+            Some(value) => Operation::put(&role.data_key(key), value),
+            None => Operation::delete(&role.data_key(key)),
+        });
+        Transaction {
+            condition: Condition::value_is(&role.serial_key, &self.holder.serial(self.batches)),
+            then: changes
+                .chain([Operation::put(&role.serial_key, &self.holder.serial(self.batches + 1))])
+                .collect(),
+            otherwise: vec![Operation::get(&role.serial_key)],
+        }
+    }
+
+    pub async fn vacate(&self) {
+        let resignation = Transaction {
+            condition: Condition::value_is(&self.role.holder_key, &self.holder.0),
+            then: self.role.install(&Holder(self.holder.term().to_be_bytes().to_vec())),
+            otherwise: Vec::new(),
+        };
+        self.role.transact(&resignation, PATIENCE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,88 @@
+//! Keeps a leader valid, and etcd's history short.
+//!
+//! Renewals have their own thread and connections, so that neither a large commit nor a busy runtime delays
+//! them. One starts every interval whether or not the last has been answered, so a slow disk under etcd
+//! costs nothing until a single write takes most of the validity.
+
+use std::time::Duration;
+
+use catena_types::Moment;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use super::lane::Lane;
+use super::messages::{self, Compact, Transaction, TransactionAnswer};
+use crate::election::RENEWAL_INTERVAL;
+use crate::leader::Standing;
+
+/// How long a replaced value is kept at least, for scans that are under way.
+const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 60 });
+
+/// Renews until the leader is deposed or dropped.
+pub fn start(lane: Lane, renewal: Transaction, standing: watch::Sender<Standing>) {
+    let run = move || {
+        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => runtime.block_on(renew(&lane, &renewal, &standing)),
+            Err(error) => tracing::error!("cannot lead, for want of a runtime to renew on: {error}"),
+        }
+        standing.send_replace(Standing::Deposed);
+    };
+    std::thread::Builder::new().name("renewal".into()).spawn(run).expect("the system is out of threads");
+}
+
+async fn renew(lane: &Lane, renewal: &Transaction, standing: &watch::Sender<Standing>) {
+    let mut ticks = interval(RENEWAL_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut attempts = JoinSet::new();
+    let mut unanswered = 0;
+    let mut compactor = Compactor::default();
+    while !standing.is_closed() && *standing.borrow() != Standing::Deposed {
+        tokio::select! {
+            _ = ticks.tick() => {
+                let member = lane.preferred() + unanswered;
+                let attempt = lane.clone().attempt(member, messages::TRANSACTION, renewal.clone(), RENEWAL_INTERVAL);
+                let asked = Moment::now();
+                attempts.spawn(async move { (asked, attempt.await) });
+                unanswered += 1;
+            }
+            Some(Ok((asked, outcome))) = attempts.join_next() => match outcome {
+                Ok(TransactionAnswer { succeeded: true, header, .. }) => {
+                    unanswered = 0;
+                    standing.send_modify(|standing| extend(standing, asked));
+                    compactor.saw(lane, header.revision);
+                }
+                Ok(_) => return,
+                Err(_) => {}
+            },
+        }
+    }
+}
+
+fn extend(standing: &mut Standing, asked: Moment) {
+    if let Standing::Elected(tenure) = standing {
+        tenure.renewed(asked);
+    }
+}
+
+/// Remembers a revision, and drops what came before it once it is [`HISTORY`] old.
+#[derive(Default)]
+struct Compactor {
+    remembered: Option<(i64, Instant)>,
+}
+
+impl Compactor {
+    fn saw(&mut self, lane: &Lane, revision: i64) {
+        if let Some((revision, _)) = self.remembered.take_if(|(_, since)| since.elapsed() >= HISTORY) {
+            // One try is enough: the next compaction covers this one.
+            let compact = Compact { revision };
+            tokio::spawn(lane.clone().attempt::<_, ()>(
+                lane.preferred(),
+                messages::COMPACT,
+                compact,
+                HISTORY,
+            ));
+        }
+        self.remembered.get_or_insert_with(|| (revision, Instant::now()));
+    }
+}

@@ -1,0 +1,68 @@
+//! Reads a range in pages, all at the revision of the first.
+
+use std::sync::Arc;
+
+use super::lane::Compacted;
+use super::messages::{self, Range, RangeAnswer};
+use super::{PATIENCE, PATIENCE_PER_KEY, Role};
+use crate::{Entry, Expired, key_after, prefix_end};
+
+/// etcd counts all the keys that remain for each page, so pages grow as large as their bytes allow.
+const FIRST_PAGE_KEYS: usize = 512;
+const MAX_PAGE_KEYS: usize = 65_536;
+const PAGE_BYTES: usize = 8 << 20;
+
+pub struct Scan {
+    role: Arc<Role>,
+    /// What is left to read, if anything.
+    rest: Option<Range>,
+}
+
+impl Scan {
+    pub fn new(role: Arc<Role>, start: &[u8], end: Option<&[u8]>) -> Self {
+        let key = role.data_key(start);
+        let end = end.map(|end| role.data_key(end)).or_else(|| prefix_end(&role.data_prefix));
+        let rest = end.map(|end| Range { key, end, limit: FIRST_PAGE_KEYS as i64, revision: 0 });
+        Self { role, rest }
+    }
+
+    pub async fn next_page(&mut self) -> Result<Vec<Entry>, Expired> {
+        let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
+        let answer = read_page(&self.role, rest).await?;
+        match answer.entries.last().filter(|_| answer.more) {
+            Some(last) => {
+                let bytes: usize =
+                    answer.entries.iter().map(|entry| entry.key.len() + entry.value.len()).sum();
+                rest.key = key_after(&last.key);
+                rest.limit =
+                    (PAGE_BYTES * answer.entries.len() / bytes.max(1)).clamp(1, MAX_PAGE_KEYS) as i64;
+            }
+            None => self.rest = None,
+        }
+        let prefix = self.role.data_prefix.len();
+        let entries = answer.entries.into_iter();
+        Ok(entries.filter_map(|entry| Some((entry.key.get(prefix..)?.to_vec(), entry.value))).collect())
+    }
+}
+
+async fn read_page(role: &Role, range: &mut Range) -> Result<RangeAnswer, Expired> {
+    let patience = PATIENCE + PATIENCE_PER_KEY * range.limit as u32;
+    loop {
+        match role.lane.call::<_, RangeAnswer>(messages::RANGE, range, patience).await {
+            Ok(answer) => {
+                if range.revision == 0 {
+                    range.revision = answer.header.revision;
+                }
+                return Ok(answer);
+            }
+            Err(Compacted) => range.revision = equivalent_revision(role, range.revision).await?,
+        }
+    }
+}
+
+/// The newest revision, if the role's keys are the same in it as they were in `revision`.
+async fn equivalent_revision(role: &Role, revision: i64) -> Result<i64, Expired> {
+    let answer = role.read_newest(&Range::of(&role.serial_key), PATIENCE).await;
+    let unchanged = answer.entries.iter().all(|serial| serial.mod_revision <= revision);
+    if unchanged { Ok(answer.header.revision) } else { Err(Expired) }
+}

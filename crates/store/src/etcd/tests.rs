@@ -1,0 +1,224 @@
+//! Against real etcd members on loopback. `--nocapture` shows what each fault cost.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::process::{Child, Command, Stdio};
+use std::time::Instant;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::tests::{self as contract, full_batch, put};
+use crate::{Expired, Store};
+
+/// An address for this thread alone, so that nobody takes a port between our finding and etcd's binding it.
+fn loopback_host() -> Ipv4Addr {
+    thread_local!(static HOST: [u8; 3] = [(); 3].map(|()| rand::random_range(1..255)));
+    HOST.with(|&[second, third, fourth]| Ipv4Addr::new(127, second, third, fourth))
+}
+
+struct Etcd {
+    members: Vec<Child>,
+    location: String,
+    _directory: TempDir,
+}
+
+impl Etcd {
+    fn start(count: usize) -> Self {
+        Self::start_with(count, "http", &[])
+    }
+
+    fn start_with(count: usize, scheme: &str, flags: &[String]) -> Self {
+        let host = loopback_host();
+        let ports: Vec<_> = (0..2 * count).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
+        let addresses: Vec<_> = ports.into_iter().map(|port| port.local_addr().unwrap()).collect();
+        let clients: Vec<_> =
+            addresses[..count].iter().map(|address| format!("{scheme}://{address}")).collect();
+        let peers: Vec<_> = addresses[count..].iter().map(|address| format!("http://{address}")).collect();
+        let named: Vec<_> = peers.iter().enumerate().map(|(index, peer)| format!("{index}={peer}")).collect();
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let start = |index: usize| {
+            Command::new("etcd")
+                .current_dir(directory.path())
+                .args(["--name", &index.to_string(), "--initial-cluster", &named.join(",")])
+                .args(["--listen-client-urls", &clients[index], "--advertise-client-urls", &clients[index]])
+                .args(["--listen-peer-urls", &peers[index], "--initial-advertise-peer-urls", &peers[index]])
+                .args(ETCD_FLAGS)
+                .args(flags)
+                .stderr(Stdio::null())
+                .spawn()
+                .expect("these tests need etcd: install Debian's etcd-server")
+        };
+        Self { members: (0..count).map(start).collect(), location: clients.join(","), _directory: directory }
+    }
+
+    fn store(&self) -> Store {
+        Store::open(&self.location.parse().unwrap(), None).unwrap()
+    }
+
+    fn signal(&self, member: usize, signal: Signal) {
+        kill_process(Pid::from_child(&self.members[member]), signal).unwrap();
+    }
+
+    fn raw_role(&self, name: &str) -> Arc<Role> {
+        let Backend::Etcd(role) = self.store().role(name).0 else { unreachable!() };
+        role
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        for member in &mut self.members {
+            let _ = member.kill();
+            let _ = member.wait();
+        }
+    }
+}
+
+async fn timed<T>(what: &str, work: impl Future<Output = T>) -> T {
+    let start = Instant::now();
+    let outcome = timeout(Duration::from_secs(60), work).await.unwrap_or_else(|_| panic!("{what}: stuck"));
+    println!("{what}: {} ms", start.elapsed().as_millis());
+    outcome
+}
+
+async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timed(what, poll).await;
+}
+
+#[tokio::test]
+async fn etcd_keeps_the_contract() {
+    let etcd = Etcd::start(1);
+    let store = etcd.store();
+    timed("ranges", contract::roles_and_ranges_are_kept_apart(&store)).await;
+    timed("scans", contract::a_scan_does_not_see_later_commits(&store)).await;
+    timed("resigning", contract::a_standby_waits_until_the_leader_resigns(&store)).await;
+}
+
+#[tokio::test]
+async fn a_standby_replaces_a_silent_leader_and_fences_it() {
+    let etcd = Etcd::start(1);
+    let role = etcd.raw_role("manager");
+    let holder = Holder::new(1, "frozen");
+    assert!(timed("first claim", role.claim(&holder, 0)).await);
+    assert!(role.claim(&holder, 0).await, "a repeated claim recognises its own success");
+    assert!(!role.claim(&Holder::new(1, "frozen"), 0).await);
+
+    let standby = etcd.store().role("manager");
+    let successor = timed("failover", standby.campaign("standby")).await;
+    assert_eq!(successor.term(), 2);
+    let woken = role.take_office(holder.clone());
+    assert_eq!(woken.valid().await, Err(Deposed));
+    assert_eq!(Committer { role, holder, batches: 0 }.commit(&put("key", "late")).await, Err(Deposed));
+    assert_eq!(standby.get(b"key").await, None);
+
+    drop(successor);
+    assert_eq!(timed("failover from a dropped leader", standby.campaign("standby")).await.term(), 3);
+}
+
+#[tokio::test]
+async fn a_duplicate_batch_is_recognised_and_never_applies_late() {
+    let etcd = Etcd::start(1);
+    let role = etcd.raw_role("meta");
+    let holder = Holder::new(1, "");
+    assert!(timed("claim", role.claim(&holder, 0)).await);
+    let mut committer = Committer { role: role.clone(), holder, batches: 0 };
+
+    let unanswered = committer.transaction(&put("key", "a"));
+    role.transact(&unanswered, PATIENCE).await;
+    assert_eq!(committer.commit(&put("key", "a")).await, Ok(()));
+    assert_eq!(committer.commit(&put("key", "b")).await, Ok(()));
+    assert!(!role.transact(&unanswered, PATIENCE).await.succeeded);
+    assert_eq!(etcd.store().role("meta").get(b"key").await.unwrap(), b"b");
+}
+
+#[tokio::test]
+async fn a_leader_outlasts_each_member_freezing_and_the_loss_of_quorum() {
+    let etcd = Etcd::start(3);
+    let role = etcd.store().role("manager");
+    let leader = timed("first election", role.campaign("leader")).await;
+    let rival = etcd.store().role("manager");
+    let standby = tokio::spawn({
+        let rival = rival.clone();
+        async move { rival.campaign("standby").await }
+    });
+    until("standby sees the leader", async || rival.rival_address().as_deref() == Some("leader")).await;
+    timed("largest batch", leader.commit(full_batch(1).0)).await.unwrap();
+
+    for member in 0..3 {
+        etcd.signal(member, Signal::STOP);
+        timed("commit with a member frozen", leader.commit(put("frozen", &member.to_string())))
+            .await
+            .unwrap();
+        etcd.signal(member, Signal::CONT);
+        timed("commit after it woke", leader.commit(put("woke", &member.to_string()))).await.unwrap();
+    }
+
+    (0..2).for_each(|member| etcd.signal(member, Signal::STOP));
+    until("validity lapses", async || !leader.is_valid(Moment::now())).await;
+    let mut commit = Box::pin(leader.commit(put("outage", "over")));
+    assert!(timeout(Duration::from_secs(3), &mut commit).await.is_err());
+    (0..2).for_each(|member| etcd.signal(member, Signal::CONT));
+    timed("commit after quorum is back", commit).await.unwrap();
+    timed("valid again", leader.valid()).await.unwrap();
+
+    etcd.signal(0, Signal::KILL);
+    timed("commit with a member killed", leader.commit(put("killed", "0"))).await.unwrap();
+    assert_eq!(role.get(b"outage").await.unwrap(), b"over");
+    assert!(!standby.is_finished());
+}
+
+#[tokio::test]
+async fn history_is_compacted_and_a_scan_of_unchanged_keys_survives_it() {
+    let etcd = Etcd::start(1);
+    let (role, raw) = (etcd.store().role("meta"), etcd.raw_role("meta"));
+    let leader = timed("election", role.campaign("")).await;
+    let (batch, entries) = full_batch(1);
+    leader.commit(batch).await.unwrap();
+    let (mut lucky, mut overtaken) = (role.scan_prefix(b""), role.scan_prefix(b""));
+    let mut seen = lucky.next_page().await.unwrap().unwrap();
+    overtaken.next_page().await.unwrap();
+
+    let mut old = Range::of(&raw.serial_key);
+    old.revision = raw.read_newest(&old, PATIENCE).await.header.revision;
+    until("compaction", async || {
+        raw.lane.call::<_, RangeAnswer>(messages::RANGE, &old, PATIENCE).await.is_err()
+    })
+    .await;
+    seen.extend(lucky.collect().await.unwrap());
+    assert!(seen == entries);
+    leader.commit(put("big/4095", "changed")).await.unwrap();
+    assert_eq!(overtaken.next_page().await, Err(Expired));
+}
+
+#[tokio::test]
+async fn etcd_can_demand_a_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = |name: &str| directory.path().join(name).display().to_string();
+    let authority = {
+        let mut parameters = rcgen::CertificateParams::default();
+        parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, "authority");
+        rcgen::CertifiedIssuer::self_signed(parameters, rcgen::KeyPair::generate().unwrap()).unwrap()
+    };
+    let key = rcgen::KeyPair::generate().unwrap();
+    let parameters = rcgen::CertificateParams::new([loopback_host().to_string()]).unwrap();
+    fs::write(path("ca.pem"), authority.pem()).unwrap();
+    fs::write(path("cert.pem"), parameters.signed_by(&key, &authority).unwrap().pem()).unwrap();
+    fs::write(path("key.pem"), key.serialize_pem()).unwrap();
+
+    let flags = [("cert-file", "cert.pem"), ("key-file", "key.pem"), ("trusted-ca-file", "ca.pem")];
+    let mut flags = flags.map(|(flag, name)| format!("--{flag}={}", path(name))).to_vec();
+    flags.push("--client-cert-auth".into());
+    let mut etcd = Etcd::start_with(1, "https", &flags);
+    etcd.location += &format!("?tls={}", path(""));
+    let leader = timed("election over TLS", etcd.store().role("manager").campaign("")).await;
+    assert_eq!(leader.commit(put("key", "value")).await, Ok(()));
+}

@@ -1,0 +1,120 @@
+//! The handle of an elected leader.
+
+use std::sync::Arc;
+
+use catena_types::Moment;
+use tokio::sync::{Mutex, watch};
+
+use crate::election::Tenure;
+use crate::{Backend, Batch, embedded, etcd};
+
+/// The term is over, for good. Forget all that was loaded under it, and campaign again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this process no longer leads")]
+pub struct Deposed;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Elected(Tenure),
+    /// The store is locked by this process, so there can be no rival.
+    Unopposed,
+    Deposed,
+}
+
+impl Standing {
+    fn is_valid(self, now: Moment) -> bool {
+        match self {
+            Self::Elected(tenure) => tenure.is_valid(now),
+            Self::Unopposed => true,
+            Self::Deposed => false,
+        }
+    }
+}
+
+pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
+
+/// One term in office. It is renewed by a thread of its own until the last clone is dropped.
+///
+/// Its validity lapses while the store is away. Unless it is deposed meanwhile it then becomes valid again,
+/// and nobody else has written: what it holds in memory is still right.
+#[derive(Clone)]
+pub struct Leader {
+    term: u64,
+    standing: watch::Receiver<Standing>,
+    verdict: watch::Sender<Standing>,
+    committer: Arc<Mutex<Committer>>,
+}
+
+impl Leader {
+    pub(crate) fn new(term: u64, verdict: watch::Sender<Standing>, committer: Committer) -> Self {
+        Self { term, standing: verdict.subscribe(), verdict, committer: Arc::new(Mutex::new(committer)) }
+    }
+
+    /// Above that of every earlier leader of the role. The first is 1.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// Whether nobody else can have been elected by `now`. Cheap. To answer from memory, work the answer
+    /// out first, then read the clock, then ask this.
+    pub fn is_valid(&self, now: Moment) -> bool {
+        self.standing.borrow().is_valid(now)
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        *self.standing.borrow() == Standing::Deposed
+    }
+
+    /// Waits until the leader is valid.
+    pub async fn valid(&self) -> Result<(), Deposed> {
+        let settled =
+            |standing: &Standing| *standing == Standing::Deposed || standing.is_valid(Moment::now());
+        match self.standing.clone().wait_for(settled).await {
+            Ok(standing) if *standing != Standing::Deposed => Ok(()),
+            _ => Err(Deposed),
+        }
+    }
+
+    /// Waits until the term is known to be over.
+    pub async fn deposed(&self) {
+        let _ = self.standing.clone().wait_for(|standing| *standing == Standing::Deposed).await;
+    }
+
+    /// Applies `batch` atomically and durably, waiting for as long as the store is away. It needs no
+    /// validity: the store itself checks the term. Commits run one at a time, in the order of their calls.
+    ///
+    /// After [`Deposed`] the batch may or may not have been applied; the next leader reads which. Dropping
+    /// the future does not stop a commit that has begun.
+    ///
+    /// # Panics
+    /// If the batch is over [its limits](Batch::has_room_for).
+    pub async fn commit(&self, batch: Batch) -> Result<(), Deposed> {
+        assert!(batch.has_room_for(0, 0), "{} changes in {} bytes are too many", batch.len(), batch.bytes());
+        let mut committer = self.committer.clone().lock_owned().await;
+        if self.is_deposed() {
+            return Err(Deposed);
+        }
+        let verdict = self.verdict.clone();
+        let commit = tokio::spawn(async move {
+            let outcome = match &mut *committer {
+                Backend::Etcd(committer) => committer.commit(&batch).await,
+                Backend::Embedded(committer) => committer.commit(batch).await,
+            };
+            if outcome.is_err() {
+                verdict.send_replace(Standing::Deposed);
+            }
+            outcome
+        });
+        commit.await.unwrap_or(Err(Deposed))
+    }
+
+    /// Ends the term, so that a standby takes over without waiting out the silence. Like any other call it
+    /// waits while the store is away.
+    pub async fn resign(&self) {
+        self.verdict.send_replace(Standing::Deposed);
+        match &mut *self.committer.lock().await {
+            Backend::Etcd(committer) => committer.vacate().await,
+            Backend::Embedded(committer) => committer.vacate(),
+        }
+    }
+}

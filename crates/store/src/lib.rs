@@ -1,0 +1,170 @@
+//! Where the manager and the metas keep their state, and how each elects its leader.
+//!
+//! A [`Store`] is an etcd cluster, or a directory that one process has to itself. It holds any number of
+//! [`Role`]s, each with keys of its own. Anyone may read a role's keys; only its [`Leader`] changes them.
+//!
+//! Invariants:
+//! - At any instant, at most one leader of a role [is valid](Leader::is_valid).
+//! - Terms rise. Once a leader has been elected, no batch of an earlier one is ever applied.
+//! - A batch is applied whole, at most once, and never after a batch that was committed later.
+//!
+//! An unreachable store is no error: calls wait until it is back.
+//!
+//! ```no_run
+//! # async fn lead() -> anyhow::Result<()> {
+//! use catena_store::{Batch, Store};
+//!
+//! let role = Store::open(&"http://10.0.0.1:2379,http://10.0.0.2:2379".parse()?, None)?.role("manager");
+//! let leader = role.campaign("10.0.0.7:7000").await;
+//! let chains = role.load(b"chain/").await;
+//! let mut batch = Batch::default();
+//! batch.put(b"count", chains.len().to_string());
+//! leader.commit(batch).await?;
+//! # Ok(()) }
+//! ```
+
+mod batch;
+pub mod election;
+mod embedded;
+mod etcd;
+mod leader;
+mod location;
+#[cfg(test)]
+mod tests;
+
+use std::net::IpAddr;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
+pub use etcd::ETCD_FLAGS;
+pub use leader::{Deposed, Leader};
+pub use location::Location;
+
+/// A key and its value.
+pub type Entry = (Vec<u8>, Vec<u8>);
+
+#[derive(Clone)]
+pub struct Store(Backend<Arc<etcd::Cluster>, Arc<embedded::Directory>>);
+
+#[derive(Clone)]
+enum Backend<Etcd, Embedded> {
+    Etcd(Etcd),
+    Embedded(Embedded),
+}
+
+impl Store {
+    /// Creates and locks an embedded store's directory. Connects to etcd only when there is something to
+    /// ask, from `source_ip` if one is given.
+    pub fn open(location: &Location, source_ip: Option<IpAddr>) -> anyhow::Result<Self> {
+        Ok(Self(match location {
+            Location::Etcd { endpoints, tls } => {
+                Backend::Etcd(Arc::new(etcd::Cluster::new(endpoints, tls.as_deref(), source_ip)?))
+            }
+            Location::Embedded(path) => Backend::Embedded(Arc::new(embedded::Directory::open(path)?)),
+        }))
+    }
+
+    /// The role called `name`, such as `manager` or `meta/0`. No role sees another's keys.
+    pub fn role(&self, name: &str) -> Role {
+        Role(match &self.0 {
+            Backend::Etcd(cluster) => Backend::Etcd(Arc::new(etcd::Role::new(cluster, name))),
+            Backend::Embedded(directory) => Backend::Embedded(directory.role(name)),
+        })
+    }
+}
+
+/// One elected office and the keys that belong to it. Reads see every batch committed before they began.
+#[derive(Clone)]
+pub struct Role(Backend<Arc<etcd::Role>, embedded::Role>);
+
+impl Role {
+    /// Stands by until this process leads, and returns a leader that has just been valid. Every earlier
+    /// leader's validity has ended by then. Other standbys learn `address`.
+    pub async fn campaign(&self, address: &str) -> Leader {
+        match &self.0 {
+            Backend::Etcd(role) => role.campaign(address).await,
+            Backend::Embedded(role) => role.campaign().await,
+        }
+    }
+
+    /// The address of the leader that a running [`Self::campaign`] last saw. A hint, for redirecting clients.
+    pub fn rival_address(&self) -> Option<String> {
+        match &self.0 {
+            Backend::Etcd(role) => role.rival_address(),
+            Backend::Embedded(_) => None,
+        }
+    }
+
+    /// Reads the keys in `range`, in order, as they all were when the first page was read.
+    pub fn scan(&self, range: Range<Vec<u8>>) -> Scan {
+        self.scan_from(range.start, Some(range.end))
+    }
+
+    /// Like [`Self::scan`], for the keys that start with `prefix`.
+    pub fn scan_prefix(&self, prefix: &[u8]) -> Scan {
+        self.scan_from(prefix.to_vec(), prefix_end(prefix))
+    }
+
+    /// All the keys that start with `prefix`, in order, as they were at one instant.
+    pub async fn load(&self, prefix: &[u8]) -> Vec<Entry> {
+        loop {
+            if let Ok(entries) = self.scan_prefix(prefix).collect().await {
+                return entries;
+            }
+        }
+    }
+
+    pub async fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        loop {
+            if let Ok(mut entries) = self.scan(key.to_vec()..key_after(key)).collect().await {
+                return entries.pop().map(|(_, value)| value);
+            }
+        }
+    }
+
+    fn scan_from(&self, start: Vec<u8>, end: Option<Vec<u8>>) -> Scan {
+        Scan(match &self.0 {
+            Backend::Etcd(role) => Backend::Etcd(etcd::Scan::new(role.clone(), &start, end.as_deref())),
+            Backend::Embedded(role) => Backend::Embedded(role.scan(start, end)),
+        })
+    }
+}
+
+/// A read in progress.
+pub struct Scan(Backend<etcd::Scan, embedded::Scan>);
+
+impl Scan {
+    /// The next keys, or `None` after the last. A page is never empty.
+    pub async fn next_page(&mut self) -> Result<Option<Vec<Entry>>, Expired> {
+        let page = match &mut self.0 {
+            Backend::Etcd(scan) => scan.next_page().await?,
+            Backend::Embedded(scan) => scan.next_page().await?,
+        };
+        Ok((!page.is_empty()).then_some(page))
+    }
+
+    async fn collect(mut self) -> Result<Vec<Entry>, Expired> {
+        let mut entries = Vec::new();
+        while let Some(page) = self.next_page().await? {
+            entries.extend(page);
+        }
+        Ok(entries)
+    }
+}
+
+/// The instant that a scan reads from is gone: it took over a minute while its role was being written to,
+/// or an embedded store's disk failed under it. Start it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the store no longer has the revision that the scan began at")]
+pub struct Expired;
+
+/// The first key above all those that start with `prefix`, if there is one.
+fn prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|&byte| byte != u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
+}
+
+fn key_after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
