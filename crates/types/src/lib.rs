@@ -5,6 +5,7 @@ mod chain;
 mod chunk;
 pub mod heartbeat;
 mod id;
+mod layout;
 mod payload;
 mod time;
 
@@ -12,6 +13,7 @@ pub use buffer::Buffer;
 pub use chain::{Chain, JoinStage, Joiner, Member};
 pub use chunk::{ChunkState, Operation, Patch, Refusal, Version, Write, Writer};
 pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};
+pub use layout::{FILE_BYTES_MAX, Layout, Place, Run, Stripe};
 pub use payload::{BadChecksum, Payload, block_pieces, checksum};
 pub use time::Moment;
 

@@ -1,0 +1,297 @@
+//! Where a file's chunks are.
+//!
+//! A layout is a sorted list of disjoint runs, never a row for each chunk. An index in no run is a hole;
+//! a chunk in a run exists, so that a missing one is lost data. An exception, such as a chunk written
+//! around a slow drive, is a run of one. Runs share their stripes, in memory and when encoded.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CHUNK_BYTES, ChainId, ChunkId, InodeId};
+
+/// The largest size of a file.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+
+const INDEX_END: u64 = FILE_BYTES_MAX.div_ceil(CHUNK_BYTES as u64);
+
+/// Where one chunk is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Place {
+    pub generation: u64,
+    pub chain: ChainId,
+}
+
+impl Place {
+    pub fn chunk(self, inode: InodeId, index: u64) -> ChunkId {
+        ChunkId { inode, generation: self.generation, index }
+    }
+}
+
+/// Chains taken in turn: chunk `index` is on the chain at `index % length`. Never empty.
+pub type Stripe = Arc<[ChainId]>;
+
+/// Consecutive chunks of one generation, dealt over one stripe.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub indexes: Range<u64>,
+    pub generation: u64,
+    pub stripe: Stripe,
+}
+
+impl Run {
+    /// An exception: one chunk that is not where its neighbours' stripe would put it.
+    pub fn single(index: u64, place: Place) -> Self {
+        Self { indexes: index..index + 1, generation: place.generation, stripe: [place.chain].into() }
+    }
+
+    pub fn place(&self, index: u64) -> Place {
+        Place { generation: self.generation, chain: self.stripe[(index % self.stripe.len() as u64) as usize] }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.indexes.end - self.indexes.start
+    }
+
+    /// The chains that hold a chunk of this run, in the order of its first chunks.
+    pub fn chains(&self) -> impl Iterator<Item = ChainId> + '_ {
+        self.indexes.clone().take(self.stripe.len()).map(|index| self.place(index).chain)
+    }
+
+    /// The same chunks in the same places, without the chains that a short run never reaches.
+    pub fn narrowed(&self) -> Self {
+        let mut chains: Vec<_> = self.chains().collect();
+        let turn = self.indexes.start % chains.len() as u64;
+        chains.rotate_right(turn as usize);
+        Self { stripe: chains.into(), ..self.clone() }
+    }
+
+    fn within(&self, indexes: &Range<u64>) -> Option<Self> {
+        let indexes = self.indexes.start.max(indexes.start)..self.indexes.end.min(indexes.end);
+        (!indexes.is_empty()).then(|| Self { indexes, ..self.clone() })
+    }
+
+    fn leads_into(&self, next: &Self) -> bool {
+        self.indexes.end == next.indexes.start
+            && self.generation == next.generation
+            && self.stripe == next.stripe
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Encoded", try_from = "Encoded")]
+pub struct Layout {
+    runs: Vec<Run>,
+}
+
+impl Layout {
+    pub fn runs(&self) -> &[Run] {
+        &self.runs
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// `None` for a hole.
+    pub fn place(&self, index: u64) -> Option<Place> {
+        let run = self.runs.get(self.runs.partition_point(|run| run.indexes.end <= index))?;
+        run.indexes.contains(&index).then(|| run.place(index))
+    }
+
+    pub fn chunk_count(&self) -> u64 {
+        self.runs.iter().map(Run::length).sum()
+    }
+
+    /// One past the last bound index.
+    pub fn end(&self) -> u64 {
+        self.runs.last().map_or(0, |run| run.indexes.end)
+    }
+
+    /// Every bound chunk's index and place, in order.
+    pub fn places(&self) -> impl Iterator<Item = (u64, Place)> + '_ {
+        self.runs.iter().flat_map(|run| run.indexes.clone().map(|index| (index, run.place(index))))
+    }
+
+    /// The chains that hold a chunk of the file, sorted.
+    pub fn chains(&self) -> Vec<ChainId> {
+        let mut chains: Vec<_> = self.runs.iter().flat_map(Run::chains).collect();
+        chains.sort_unstable();
+        chains.dedup();
+        chains
+    }
+
+    /// The part of the layout that lies within `indexes`.
+    pub fn slice(&self, indexes: Range<u64>) -> Self {
+        let runs = &self.runs[self.overlapping(&indexes)];
+        Self { runs: runs.iter().filter_map(|run| run.within(&indexes)).collect() }
+    }
+
+    /// Binds the run's indexes in place of whatever they were bound to. A run joins a neighbour of the
+    /// same generation and stripe, so chunks may be bound one at a time and in any order.
+    pub fn bind(&mut self, mut run: Run) {
+        assert!(!run.indexes.is_empty() && !run.stripe.is_empty(), "a run has a chunk and a chain");
+        self.unbind(run.indexes.clone());
+        let mut start = self.runs.partition_point(|other| other.indexes.end <= run.indexes.start);
+        let mut end = start;
+        if let Some(next) = self.runs.get(end).filter(|next| run.leads_into(next)) {
+            run.indexes.end = next.indexes.end;
+            end += 1;
+        }
+        if let Some(previous) = self.runs[..start].last().filter(|previous| previous.leads_into(&run)) {
+            run = Run { indexes: previous.indexes.start..run.indexes.end, ..previous.clone() };
+            start -= 1;
+        }
+        if self.runs.is_empty() {
+            // Most files never have a second run.
+            self.runs.reserve_exact(1);
+        }
+        self.runs.splice(start..end, [run]);
+    }
+
+    /// Binds everything that `newer` binds.
+    pub fn overlay(&mut self, newer: &Self) {
+        newer.runs.iter().for_each(|run| self.bind(run.clone()));
+    }
+
+    /// Makes a hole.
+    pub fn unbind(&mut self, indexes: Range<u64>) {
+        let positions = self.overlapping(&indexes);
+        let touched = &self.runs[positions.clone()];
+        let before = touched.first().and_then(|run| run.within(&(0..indexes.start)));
+        let after = touched.last().and_then(|run| run.within(&(indexes.end..u64::MAX)));
+        self.runs.splice(positions, before.into_iter().chain(after));
+    }
+
+    fn overlapping(&self, indexes: &Range<u64>) -> Range<usize> {
+        if indexes.is_empty() {
+            return 0..0;
+        }
+        self.runs.partition_point(|run| run.indexes.end <= indexes.start)
+            ..self.runs.partition_point(|run| run.indexes.start < indexes.end)
+    }
+}
+
+impl FromIterator<Run> for Layout {
+    fn from_iter<Runs: IntoIterator<Item = Run>>(runs: Runs) -> Self {
+        let mut layout = Self::default();
+        runs.into_iter().for_each(|run| layout.bind(run));
+        layout
+    }
+}
+
+/// Names each stripe and generation once, and counts indexes from the end of the previous run.
+#[derive(Default, Serialize, Deserialize)]
+struct Encoded {
+    stripes: Vec<(u64, Stripe)>,
+    runs: Vec<EncodedRun>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedRun {
+    gap: u64,
+    length: u64,
+    stripe: usize,
+}
+
+impl From<Layout> for Encoded {
+    fn from(layout: Layout) -> Self {
+        let mut encoded = Self::default();
+        let mut positions = HashMap::new();
+        let mut end = 0;
+        for run in layout.runs {
+            let (gap, length) = (run.indexes.start - end, run.length());
+            end = run.indexes.end;
+            let stripe = *positions.entry((run.generation, run.stripe)).or_insert_with_key(|stripe| {
+                encoded.stripes.push(stripe.clone());
+                encoded.stripes.len() - 1
+            });
+            encoded.runs.push(EncodedRun { gap, length, stripe });
+        }
+        encoded
+    }
+}
+
+impl TryFrom<Encoded> for Layout {
+    type Error = &'static str;
+
+    fn try_from(encoded: Encoded) -> Result<Self, Self::Error> {
+        let mut runs = Vec::with_capacity(encoded.runs.len());
+        let mut end = 0_u64;
+        for run in encoded.runs {
+            let (generation, stripe) = encoded.stripes.get(run.stripe).ok_or("a run has no stripe")?.clone();
+            let start = end.saturating_add(run.gap);
+            end = start.saturating_add(run.length);
+            if run.length == 0 || stripe.is_empty() || end > INDEX_END {
+                return Err("a run is empty or out of range");
+            }
+            runs.push(Run { indexes: start..end, generation, stripe });
+        }
+        Ok(Self { runs })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn run(indexes: Range<u64>, generation: u64, width: u32) -> Run {
+        Run { indexes, generation, stripe: (0..width).map(ChainId).collect() }
+    }
+
+    #[test]
+    fn chunks_bound_in_any_order_make_one_run() {
+        let layout: Layout = [3, 0, 4, 1, 2].map(|index| run(index..index + 1, 7, 3)).into_iter().collect();
+        assert_eq!(layout.runs(), [run(0..5, 7, 3)]);
+    }
+
+    #[test]
+    fn ten_terabytes_written_around_a_slow_drive_stay_small() {
+        let mut layout = Layout::from_iter([run(0..2_500_000, 1 << 41, 64)]);
+        for exception in 0..100 {
+            layout.bind(Run::single(exception * 64, Place { generation: 1 << 41, chain: ChainId(99) }));
+        }
+        assert!(postcard::to_stdvec(&layout).unwrap().len() < 800);
+    }
+
+    #[test]
+    fn malformed_layouts_are_refused() {
+        for (gap, length, stripe) in [(0, 0, 0), (u64::MAX, 1, 0), (0, 1, 1), (0, 1, 2)] {
+            let stripes = vec![(1, [ChainId(1)].into()), (1, [].into())];
+            assert!(
+                Layout::try_from(Encoded { stripes, runs: vec![EncodedRun { gap, length, stripe }] })
+                    .is_err()
+            );
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_layout_behaves_like_a_row_for_each_chunk(
+            steps in prop::collection::vec((0..40_u64, 1..12_u64, 0..3_u64, 1..6_u32), 0..30),
+        ) {
+            let mut layout = Layout::default();
+            let mut rows = BTreeMap::new();
+            for (start, length, generation, width) in steps {
+                let run = run(start..start + length, generation, width);
+                if generation == 0 {
+                    rows.retain(|index, _| !run.indexes.contains(index));
+                    layout.unbind(run.indexes);
+                } else {
+                    rows.extend(run.indexes.clone().map(|index| (index, run.place(index))));
+                    layout.bind(if width % 2 == 0 { run.narrowed() } else { run });
+                }
+                prop_assert!((0..60).all(|index| layout.place(index) == rows.get(&index).copied()));
+                prop_assert!(layout.slice(9..21).places().eq(rows.range(9..21).map(|(index, place)| (*index, *place))));
+                let bytes = postcard::to_stdvec(&layout).unwrap();
+                prop_assert_eq!(&postcard::from_bytes::<Layout>(&bytes).unwrap(), &layout);
+            }
+        }
+    }
+}
