@@ -1,0 +1,226 @@
+//! The protocol's hard cases, one at a time and by hand. The simulator mixes them at random.
+
+mod rig;
+
+use std::time::Duration;
+
+use catena_chain::Message;
+use catena_types::JoinStage::{Copying, Live};
+use catena_types::heartbeat::Note;
+use catena_types::*;
+use rig::Answer::{Refused, Written};
+use rig::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn chain_holding(text: &str) -> Rig {
+    let mut rig = Rig::new();
+    let write = rig.put((1, 1), CHUNK, text);
+    assert_eq!(rig.answer(write), Some(Written));
+    rig
+}
+
+#[test]
+fn a_write_waits_for_every_disk_while_reads_stay_clean() {
+    for slow in 0..3 {
+        let mut rig = chain_holding("old");
+        rig.drives[slow].is_stalled = true;
+        let write = rig.put((1, 2), CHUNK, "new");
+        assert_eq!(rig.answer(write), None);
+        assert_eq!([0, 1, 2].map(|target| rig.read(target)), [data("old"), data("old"), data("old")]);
+        rig.drives[slow].is_stalled = false;
+        rig.run();
+        assert_eq!(rig.answer(write), Some(Written));
+        assert_eq!([0, 1, 2].map(|target| rig.read(target)), [data("new"), data("new"), data("new")]);
+    }
+}
+
+#[test]
+fn a_dirty_read_serves_what_the_tail_has_committed() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. });
+    rig.put((1, 2), CHUNK, "new");
+    assert_eq!(rig.read(0), data("new"));
+}
+
+#[test]
+fn waiting_reads_share_a_query_but_never_one_older_than_themselves() {
+    let mut rig = chain_holding("old");
+    rig.drives[2].is_stalled = true;
+    rig.put((1, 2), CHUNK, "new");
+    rig.hold = |envelope| matches!(envelope.message, Message::Answer { .. } | Message::Ack { .. });
+    let early = rig.start_read(0, CHUNK);
+    rig.drives[2].is_stalled = false;
+    rig.run();
+    assert_eq!(rig.read(2), data("new"));
+    let late: Vec<_> = (0..100).map(|_| rig.start_read(0, CHUNK)).collect();
+    assert_eq!(rig.count_held(|message| matches!(message, Message::Answer { .. })), 1);
+    rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. });
+    rig.run();
+    assert_eq!(rig.answer(early), data("old"));
+    assert!(late.iter().all(|read| rig.answer(*read) == data("new")));
+}
+
+#[test]
+fn a_replica_without_a_lease_refuses_a_client_as_stale_as_itself() {
+    let mut rig = chain_holding("old");
+    rig.pass(2 * SECOND);
+    assert_eq!(rig.read(2), Some(Refused(Refusal::Unavailable)));
+    let write = rig.put((1, 2), CHUNK, "new");
+    assert_eq!(rig.answer(write), Some(Refused(Refusal::Unavailable)));
+}
+
+#[test]
+fn a_retry_through_a_new_head_is_not_applied_again() {
+    let mut rig = chain_holding("a");
+    rig.put((2, 1), CHUNK, "b");
+    rig.publish(&[1, 2], None, &[]);
+    let retry = rig.put((1, 1), CHUNK, "a");
+    assert_eq!((rig.answer(retry), rig.read(1)), (Some(Written), data("b")));
+}
+
+#[test]
+fn a_retry_does_not_bring_a_deleted_chunk_back() {
+    let mut rig = chain_holding("a");
+    rig.submit((2, 1), CHUNK, Operation::Delete, "");
+    rig.put((1, 1), CHUNK, "a");
+    assert_eq!(rig.read(0), Some(Refused(Refusal::Absent)));
+    let patch = rig.patch((1, 2), 0, "x");
+    assert_eq!(rig.answer(patch), Some(Refused(Refusal::Absent)));
+}
+
+#[test]
+fn a_retry_that_the_chunk_has_forgotten_is_refused_rather_than_repeated() {
+    let mut rig = chain_holding("a");
+    for client in 2..258 {
+        rig.put((client, 1), CHUNK, "b");
+    }
+    let retry = rig.put((1, 1), CHUNK, "a");
+    assert!(matches!(rig.answer(retry), Some(Refused(Refusal::Forgotten { .. }))));
+}
+
+#[test]
+fn the_head_resends_what_a_dead_middle_never_passed_on() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| envelope.from == TargetId(1);
+    let write = rig.patch((1, 2), 1, "NE");
+    rig.pass(SECOND);
+    assert_eq!(rig.notes(0), [Note::Silent(TargetId(1))]);
+    rig.publish(&[0, 2], None, &[]);
+    rig.run();
+    assert_eq!((rig.answer(write), rig.read(2)), (Some(Written), data("oNE")));
+}
+
+#[test]
+fn a_full_member_fails_the_write_for_good() {
+    let mut rig = chain_holding("old");
+    rig.drives[2].is_full = true;
+    let write = rig.put((1, 2), CHUNK, "new");
+    assert_eq!(rig.answer(write), Some(Refused(Refusal::NoSpace)));
+    assert!(rig.drives.iter().all(|drive| drive.staged.is_empty()));
+    let delete = rig.submit((1, 3), CHUNK, Operation::Delete, "");
+    assert_eq!(rig.answer(delete), Some(Written));
+}
+
+#[test]
+fn a_fence_waits_for_earlier_writes_and_refuses_later_ones() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Commit { chunk: CHUNK, .. });
+    rig.put((1, 2), CHUNK, "early");
+    let (request, floor) = (RequestId { client: ClientId(2), sequence: 1 }, Version::default());
+    let fence = ChunkId::fence_of(CHUNK.inode);
+    let fence = rig.submit_write(
+        Write { request, chunk: fence, epoch: Epoch(2), floor, operation: Operation::Fence },
+        "",
+    );
+    let late = rig.put((1, 3), chunk(1), "late");
+    assert_eq!(rig.answer(fence), None);
+    rig.release();
+    assert_eq!((rig.answer(fence), rig.answer(late)), (Some(Written), Some(Refused(Refusal::Fenced))));
+}
+
+#[test]
+fn after_a_power_cut_an_uncertain_chunk_waits_until_the_heirs_are_dropped() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. });
+    rig.put((1, 2), CHUNK, "new");
+    assert_eq!(rig.read(2), data("new"));
+    (0..3).for_each(|target| rig.restart(target));
+    rig.publish(&[0], None, &[1, 2]);
+    let read = rig.start_read(0, CHUNK);
+    assert_eq!((rig.answer(read), rig.notes(0)), (None, vec![Note::BlockedByHeirs]));
+    rig.publish(&[0], None, &[]);
+    assert_eq!(rig.answer(read), data("new"));
+    let write = rig.put((1, 3), CHUNK, "one copy");
+    assert_eq!(rig.answer(write), Some(Refused(Refusal::TooFewCopies)));
+}
+
+#[test]
+fn a_returning_member_copies_only_what_it_missed() {
+    let mut rig = Rig::new();
+    for index in 0..700 {
+        rig.put((1, 1), chunk(index), "first");
+    }
+    rig.hold = |envelope| envelope.from == TargetId(0);
+    rig.put((1, 2), CHUNK, "seen by nobody");
+    rig.restart(0);
+    rig.publish(&[1, 2], None, &[]);
+    rig.put((1, 2), chunk(300), "missed");
+    rig.submit((1, 2), chunk(699), Operation::Delete, "");
+    rig.publish(&[1, 2], Some((0, Live)), &[]);
+    rig.release();
+    assert_eq!(rig.notes(0), [Note::CaughtUp]);
+    assert_eq!(rig.drives[0].copies_received, 3);
+    assert!(rig.drives[0].committed == rig.drives[2].committed && rig.drives[0].staged.is_empty());
+}
+
+#[test]
+fn a_joiner_serves_nothing_and_gets_the_whole_chunk_under_a_partial_write() {
+    let mut rig = chain_holding("whole");
+    rig.hold = |envelope| matches!(envelope.message, Message::Page { .. });
+    rig.publish(&[0, 1, 2], Some((3, Live)), &[]);
+    let write = rig.patch((1, 2), 0, "W");
+    assert_eq!((rig.answer(write), rig.read(3)), (Some(Written), Some(Refused(Refusal::Unavailable))));
+    assert_eq!(rig.drives[3].committed[&CHUNK].1, b"Whole");
+}
+
+#[test]
+fn a_slow_copy_does_not_overtake_a_live_delete() {
+    let mut rig = chain_holding("doomed");
+    rig.hold = |envelope| matches!(envelope.message, Message::Copy { .. });
+    rig.publish(&[0, 1, 2], Some((3, Live)), &[]);
+    rig.run();
+    rig.submit((1, 2), CHUNK, Operation::Delete, "");
+    rig.pass(SECOND);
+    rig.release();
+    assert_eq!(rig.notes(3), [Note::CaughtUp]);
+    assert!(rig.drives[3].committed[&CHUNK].0.deleted);
+}
+
+#[test]
+fn a_joiner_is_not_caught_up_while_it_lacks_what_a_dead_tail_served() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. } | Message::Missing { .. });
+    rig.put((1, 2), CHUNK, "new");
+    assert_eq!(rig.read(2), data("new"));
+    rig.publish(&[0, 1], Some((3, Live)), &[]);
+    rig.pass(SECOND);
+    assert_eq!(rig.notes(3), []);
+    rig.release();
+    rig.pass(SECOND / 2);
+    assert_eq!(rig.notes(3), [Note::CaughtUp]);
+    assert_eq!(rig.drives[3].committed[&CHUNK].1, b"new");
+}
+
+#[test]
+fn the_old_tail_does_not_contradict_a_joiner_that_is_already_the_tail() {
+    let mut rig = chain_holding("old");
+    rig.publish(&[0, 1], Some((3, Copying)), &[]);
+    rig.run();
+    rig.publish(&[0, 1], Some((3, Live)), &[]);
+    rig.hold = |envelope| matches!(envelope.message, Message::Ack { .. });
+    rig.put((1, 2), CHUNK, "new");
+    rig.draft(&[0, 1, 3], None, &[]);
+    rig.grant(3);
+    assert_eq!([3, 1, 0].map(|target| rig.read(target)), [data("new"), None, None]);
+}
