@@ -1,0 +1,284 @@
+//! The calling end of a control connection.
+//!
+//! A connection is opened on first use, and replaced on the first use after it fails. While the server
+//! owes anything, silence is met with a ping, and then the connection is given up: a fresh one finds a
+//! healed network at once, where TCP's retransmissions may have backed off for minutes.
+
+use std::collections::HashMap;
+use std::io;
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, ReadHalf};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::frame::{Drain, Frame, Head, Kind, Outbox};
+use super::{MAX_CALLS, Service};
+use crate::error::malformed;
+use crate::handshake::{self, Purpose, Stream};
+use crate::{Endpoint, Error, runtime};
+
+/// Silence is counted in ticks that this process has lived through, so its own pause blames nobody.
+const TICK: Duration = Duration::from_millis(250);
+const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
+const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Talks to one server. Clones share the connection, which closes with the last of them.
+pub struct Caller<S> {
+    link: Arc<Link>,
+    service: PhantomData<S>,
+}
+
+impl<S> Clone for Caller<S> {
+    fn clone(&self) -> Self {
+        Self { link: self.link.clone(), service: PhantomData }
+    }
+}
+
+impl<S: Service> Caller<S> {
+    /// Does not connect yet.
+    pub fn new(endpoint: &Endpoint, address: SocketAddr) -> Self {
+        let link = Link { endpoint: endpoint.clone(), address, current: Mutex::new(None) };
+        Self { link: link.into(), service: PhantomData }
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.link.address
+    }
+
+    /// Makes one attempt. It fails early if the server goes silent for over a second, however long
+    /// `limit` is, so a long poll may use a long one. Dropping the future abandons the call.
+    pub async fn call(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
+        let address = self.address();
+        let connection = self.connection();
+        let call = connection.next_call.fetch_add(1, Relaxed);
+        let frame = Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?;
+        let body = timeout(limit, connection.call(call, frame)).await;
+        let body = body.map_err(|_| Error::Timeout { address })??;
+        postcard::from_bytes(&body)
+            .map_err(|error| Error::Rejected { address, reason: format!("malformed response: {error}") })
+    }
+
+    /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.
+    pub fn call_blocking(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
+        runtime().block_on(self.call(request, limit))
+    }
+
+    /// Queues a message from any thread, without blocking; false if it was dropped for lack of room.
+    ///
+    /// Messages arrive at most once, and in order while one connection lasts. When it fails, those on
+    /// their way may be lost, or arrive after later ones.
+    pub fn send(&self, message: &S::Message) -> bool {
+        let Ok(frame) = Frame::new(Kind::Message, 0, message).within(S::MAX_FRAME_BYTES) else {
+            return false;
+        };
+        let connection = self.connection();
+        connection.expect_life();
+        connection.outbox.try_push(frame)
+    }
+
+    /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
+    pub(super) async fn connected(&self) -> Result<(), Error> {
+        let mut status = self.connection().status.subscribe();
+        match status.wait_for(|status| !matches!(status, Status::Dialing)).await.as_deref() {
+            Ok(Status::Failed(error)) => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    fn connection(&self) -> Arc<Connection> {
+        let mut current = self.link.current.lock();
+        let mut dial_at = Instant::now();
+        if let Some((connection, _)) = &*current {
+            if connection.failure().is_none() {
+                return connection.clone();
+            }
+            dial_at = dial_at.max(connection.dial_at + REDIAL_INTERVAL);
+        }
+        let (connection, drain) = Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at);
+        let task = runtime().spawn(connection.clone().run(self.link.endpoint.clone(), S::NAME, drain));
+        *current = Some((connection.clone(), task.abort_handle()));
+        connection
+    }
+}
+
+struct Link {
+    endpoint: Endpoint,
+    address: SocketAddr,
+    current: Mutex<Option<(Arc<Connection>, AbortHandle)>>,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        if let Some((_, task)) = self.current.get_mut() {
+            task.abort();
+        }
+    }
+}
+
+enum Status {
+    Dialing,
+    Open,
+    Failed(Error),
+}
+
+type Answer = Result<Vec<u8>, Error>;
+
+struct Connection {
+    address: SocketAddr,
+    max_frame_bytes: usize,
+    dial_at: Instant,
+    status: watch::Sender<Status>,
+    outbox: Outbox,
+    slots: Semaphore,
+    next_call: AtomicU64,
+    waiting: Mutex<HashMap<u64, oneshot::Sender<Answer>>>,
+    /// Something was sent, or a call was waiting, since the server was last heard.
+    owed: AtomicBool,
+    heard: AtomicBool,
+    wake_watchdog: Notify,
+}
+
+/// Forgets a call when its future is dropped.
+struct Waiting<'a>(&'a Connection, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
+}
+
+impl Connection {
+    fn new(address: SocketAddr, max_frame_bytes: usize, dial_at: Instant) -> (Arc<Self>, Drain) {
+        let (outbox, drain) = Outbox::new(max_frame_bytes);
+        let connection = Self {
+            address,
+            max_frame_bytes,
+            dial_at,
+            status: watch::Sender::new(Status::Dialing),
+            outbox,
+            slots: Semaphore::new(MAX_CALLS),
+            next_call: AtomicU64::new(0),
+            waiting: Mutex::default(),
+            owed: AtomicBool::new(false),
+            heard: AtomicBool::new(false),
+            wake_watchdog: Notify::new(),
+        };
+        (connection.into(), drain)
+    }
+
+    fn failure(&self) -> Option<Error> {
+        match &*self.status.borrow() {
+            Status::Failed(error) => Some(error.clone()),
+            _ => None,
+        }
+    }
+
+    fn expect_life(&self) {
+        if !self.owed.swap(true, Relaxed) {
+            self.wake_watchdog.notify_one();
+        }
+    }
+
+    async fn call(&self, call: u64, frame: Frame) -> Answer {
+        let _slot = self.slots.acquire().await;
+        let (answer, answered) = oneshot::channel();
+        self.waiting.lock().insert(call, answer);
+        let _waiting = Waiting(self, call);
+        // A failure is published before the waiting calls are failed, so this call meets one or the other.
+        if let Some(error) = self.failure() {
+            return Err(error);
+        }
+        self.expect_life();
+        self.outbox.push(frame).await;
+        answered.await.expect("a waiting call is always answered")
+    }
+
+    async fn run(self: Arc<Self>, endpoint: Endpoint, service: &'static str, drain: Drain) {
+        if self.dial_at > Instant::now() {
+            sleep_until(self.dial_at).await;
+        }
+        let purpose = Purpose::Control { service: service.into() };
+        let error = match handshake::dial(&endpoint, self.address, purpose).await {
+            Ok(established) => {
+                self.status.send_replace(Status::Open);
+                let reason = self.converse(established.stream, drain).await;
+                Error::Lost { address: self.address, reason }
+            }
+            Err(error) => error,
+        };
+        tracing::debug!(service, %error, "a control connection ended");
+        self.status.send_replace(Status::Failed(error.clone()));
+        for (_, answer) in self.waiting.lock().drain() {
+            let _ = answer.send(Err(error.clone()));
+        }
+    }
+
+    /// Returns why the connection ended.
+    async fn converse(&self, stream: Stream, drain: Drain) -> String {
+        // Closing discards what is unsent, so that a healed network does not deliver it minutes later.
+        let _ = SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO));
+        let (reader, writer) = tokio::io::split(stream);
+        let outcome = tokio::select! {
+            biased;
+            outcome = drain.write_to(writer) => outcome,
+            outcome = self.read(reader) => outcome,
+            () = self.watch_for_silence() => Err(io::Error::other("it has gone silent")),
+        };
+        match outcome {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => error.to_string(),
+            _ => "it closed the connection".into(),
+        }
+    }
+
+    async fn read(&self, mut stream: ReadHalf<Stream>) -> io::Result<()> {
+        loop {
+            let head = Head::read(&mut stream, self.max_frame_bytes).await?;
+            let mut body = vec![0; head.length];
+            self.heard.store(true, Relaxed);
+            for part in body.chunks_mut(64 << 10) {
+                stream.read_exact(part).await?;
+                self.heard.store(true, Relaxed);
+            }
+            let answer = match head.kind {
+                Kind::Pong => continue,
+                Kind::Response => Ok(body),
+                Kind::Busy => Err(Error::Busy { address: self.address }),
+                Kind::TooLarge => {
+                    let bytes = postcard::from_bytes(&body).map_err(malformed)?;
+                    Err(Error::TooLarge { bytes, limit: self.max_frame_bytes })
+                }
+                kind => return Err(malformed(format!("it sent a {kind:?} frame"))),
+            };
+            if let Some(waiting) = self.waiting.lock().remove(&head.call) {
+                let _ = waiting.send(answer);
+            }
+        }
+    }
+
+    /// Returns once the server has been silent for too long. An idle connection costs no wake-ups.
+    async fn watch_for_silence(&self) {
+        let mut silent_ticks = 0;
+        while silent_ticks < SILENT_TICKS_TO_GIVE_UP {
+            while !self.owed.load(Relaxed) && self.waiting.lock().is_empty() {
+                self.wake_watchdog.notified().await;
+            }
+            sleep(TICK).await;
+            if self.heard.swap(false, Relaxed) {
+                silent_ticks = 0;
+                self.owed.store(false, Relaxed);
+                continue;
+            }
+            silent_ticks += 1;
+            self.owed.store(true, Relaxed);
+            self.outbox.try_push(Frame::signal(Kind::Ping));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The serving end of a control connection.
+//!
+//! The reader never waits for a handler, so pings are answered for as long as the process runs. Anything
+//! malformed ends the connection that it came on, and nothing else.
+
+use std::io;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, ReadHalf};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use super::frame::{Frame, Head, Kind, Outbox};
+use super::{Handler, MAX_CALLS, Service};
+use crate::Peer;
+use crate::error::malformed;
+use crate::handshake::Stream;
+
+/// Frames above this size draw on a budget that all connections share, until they have been handled.
+const LARGE_FRAME_BYTES: usize = 64 << 10;
+const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
+const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
+const REASSURE_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Dispatcher<S, H> {
+    handler: Arc<H>,
+    budget: Arc<Semaphore>,
+    service: PhantomData<S>,
+}
+
+impl<S, H> Clone for Dispatcher<S, H> {
+    fn clone(&self) -> Self {
+        Self { handler: self.handler.clone(), budget: self.budget.clone(), service: PhantomData }
+    }
+}
+
+struct Body {
+    bytes: Vec<u8>,
+    budget: Option<OwnedSemaphorePermit>,
+}
+
+impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
+    pub fn new(handler: Arc<H>) -> Self {
+        let budget = Semaphore::new(LARGE_FRAME_BUDGET_BYTES.max(S::MAX_FRAME_BYTES));
+        Self { handler, budget: budget.into(), service: PhantomData }
+    }
+
+    pub async fn serve(self, stream: Stream, peer: Peer) {
+        let (reader, writer) = tokio::io::split(stream);
+        let (outbox, drain) = Outbox::new(S::MAX_FRAME_BYTES);
+        let outcome = tokio::select! {
+            outcome = self.read(reader, peer, outbox) => outcome,
+            outcome = drain.write_to(writer) => outcome,
+        };
+        if let Err(error) = outcome
+            && error.kind() == io::ErrorKind::InvalidData
+        {
+            tracing::warn!(peer = %peer.address, %error, "closed a connection that broke the protocol");
+        }
+    }
+
+    async fn read(&self, mut stream: ReadHalf<Stream>, peer: Peer, outbox: Outbox) -> io::Result<()> {
+        let slots = Arc::new(Semaphore::new(MAX_CALLS));
+        loop {
+            let head = Head::read(&mut stream, S::MAX_FRAME_BYTES).await?;
+            let body = self.read_body(&mut stream, head.length, &outbox).await?;
+            match head.kind {
+                Kind::Ping => _ = outbox.try_push(Frame::signal(Kind::Pong)),
+                Kind::Message => {
+                    self.handler.message(peer, postcard::from_bytes(&body.bytes).map_err(malformed)?);
+                }
+                Kind::Request => match slots.clone().try_acquire_owned() {
+                    Ok(slot) => self.start_call(peer, head.call, body, slot, outbox.clone())?,
+                    Err(_) => outbox.push(Frame::new(Kind::Busy, head.call, &())).await,
+                },
+                kind => return Err(malformed(format!("a caller sent a {kind:?} frame"))),
+            }
+        }
+    }
+
+    async fn read_body(
+        &self,
+        stream: &mut ReadHalf<Stream>,
+        length: usize,
+        outbox: &Outbox,
+    ) -> io::Result<Body> {
+        let mut read = async |budget| {
+            let mut bytes = vec![0; length];
+            stream.read_exact(&mut bytes).await.map(|_| Body { bytes, budget })
+        };
+        if length <= LARGE_FRAME_BYTES {
+            return read(None).await;
+        }
+        let read_within_budget = async {
+            let budget = self.budget.clone().acquire_many_owned(length as u32).await.ok();
+            timeout(LARGE_FRAME_TIMEOUT, read(budget)).await?
+        };
+        // The caller's pings are stuck behind this frame, so it is told unasked that we are alive.
+        let mut read_within_budget = std::pin::pin!(read_within_budget);
+        loop {
+            tokio::select! {
+                body = &mut read_within_budget => return body,
+                () = sleep(REASSURE_INTERVAL) => outbox.try_push(Frame::signal(Kind::Pong)),
+            };
+        }
+    }
+
+    fn start_call(
+        &self,
+        peer: Peer,
+        call: u64,
+        body: Body,
+        slot: OwnedSemaphorePermit,
+        outbox: Outbox,
+    ) -> io::Result<()> {
+        let request = postcard::from_bytes(&body.bytes).map_err(malformed)?;
+        let (handler, budget) = (self.handler.clone(), body.budget);
+        tokio::spawn(async move {
+            let mut frame = Frame::new(Kind::Response, call, &handler.call(peer, request).await);
+            drop(budget);
+            if frame.body_bytes() > S::MAX_FRAME_BYTES {
+                frame = Frame::new(Kind::TooLarge, call, &frame.body_bytes());
+            }
+            outbox.push(frame).await;
+            drop(slot);
+        });
+        Ok(())
+    }
+}

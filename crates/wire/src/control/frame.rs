@@ -1,0 +1,131 @@
+//! Frames, and the bounded queue in front of a connection's writer.
+//!
+//! A frame is the length of its body (4 bytes), its [`Kind`] (1), the call's number (8), then the body.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::Error;
+use crate::error::malformed;
+
+const HEAD_BYTES: usize = 13;
+/// What a queued frame is taken to cost beyond its bytes.
+const OVERHEAD_BYTES: usize = 128;
+/// The queue holds one frame of the largest size, and this much more.
+const SPARE_QUEUE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Request,
+    Response,
+    /// In place of a response: the request was not handled.
+    Busy,
+    /// In place of a response that is over the limit. The body is its size.
+    TooLarge,
+    Message,
+    Ping,
+    Pong,
+}
+
+impl Kind {
+    const ALL: [Self; 7] =
+        [Self::Request, Self::Response, Self::Busy, Self::TooLarge, Self::Message, Self::Ping, Self::Pong];
+}
+
+pub struct Head {
+    pub length: usize,
+    pub kind: Kind,
+    pub call: u64,
+}
+
+impl Head {
+    pub async fn read(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
+        let mut bytes = [0; HEAD_BYTES];
+        stream.read_exact(&mut bytes).await?;
+        let [a, b, c, d, kind, call @ ..] = bytes;
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        if length > limit {
+            return Err(malformed(Error::TooLarge { bytes: length, limit }));
+        }
+        let kind = *Kind::ALL.get(usize::from(kind)).ok_or_else(|| malformed("unknown kind of frame"))?;
+        Ok(Self { length, kind, call: u64::from_le_bytes(call) })
+    }
+}
+
+pub struct Frame(Vec<u8>);
+
+impl Frame {
+    pub fn new(kind: Kind, call: u64, body: &impl Serialize) -> Self {
+        let mut bytes = Vec::with_capacity(256);
+        bytes.resize(HEAD_BYTES, 0);
+        let mut bytes = postcard::to_extend(body, bytes).expect("every message type can be encoded");
+        let length = (bytes.len() - HEAD_BYTES) as u32;
+        bytes[..4].copy_from_slice(&length.to_le_bytes());
+        bytes[4] = kind as u8;
+        bytes[5..HEAD_BYTES].copy_from_slice(&call.to_le_bytes());
+        Self(bytes)
+    }
+
+    pub fn signal(kind: Kind) -> Self {
+        Self::new(kind, 0, &())
+    }
+
+    pub fn body_bytes(&self) -> usize {
+        self.0.len() - HEAD_BYTES
+    }
+
+    pub fn within(self, limit: usize) -> Result<Self, Error> {
+        let bytes = self.body_bytes();
+        if bytes <= limit { Ok(self) } else { Err(Error::TooLarge { bytes, limit }) }
+    }
+
+    fn cost(&self) -> u32 {
+        (self.0.len() + OVERHEAD_BYTES) as u32
+    }
+}
+
+/// Frames on their way out, bounded by their bytes.
+#[derive(Clone)]
+pub struct Outbox {
+    room: Arc<Semaphore>,
+    frames: mpsc::UnboundedSender<(Frame, OwnedSemaphorePermit)>,
+}
+
+pub struct Drain(mpsc::UnboundedReceiver<(Frame, OwnedSemaphorePermit)>);
+
+impl Outbox {
+    pub fn new(max_frame_bytes: usize) -> (Self, Drain) {
+        let (frames, drain) = mpsc::unbounded_channel();
+        (Self { room: Arc::new(Semaphore::new(max_frame_bytes + SPARE_QUEUE_BYTES)), frames }, Drain(drain))
+    }
+
+    /// Waits for room. The frame is dropped if the connection has ended.
+    pub async fn push(&self, frame: Frame) {
+        if let Ok(room) = self.room.clone().acquire_many_owned(frame.cost()).await {
+            let _ = self.frames.send((frame, room));
+        }
+    }
+
+    pub fn try_push(&self, frame: Frame) -> bool {
+        let room = self.room.clone().try_acquire_many_owned(frame.cost());
+        room.is_ok_and(|room| self.frames.send((frame, room)).is_ok())
+    }
+}
+
+impl Drain {
+    /// Frames that are queued together share a TLS record and a system call.
+    pub async fn write_to(mut self, stream: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut stream = BufWriter::new(stream);
+        while let Some((frame, _room)) = self.0.recv().await {
+            stream.write_all(&frame.0).await?;
+            if self.0.is_empty() {
+                stream.flush().await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! Finds the one server among several that answers, and sticks to it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::{Caller, Service};
+use crate::{Endpoint, Error, runtime};
+
+/// How long a turn waits for a connection to open. A frozen server accepts and then says nothing; a slow
+/// handshake goes on in the background, and is ready at a later turn.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(150);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(40);
+
+/// Calls whichever of a service's servers leads. Clones share what they learn.
+pub struct Leader<S> {
+    endpoint: Endpoint,
+    /// The one to try next comes first.
+    candidates: Arc<Mutex<Vec<Caller<S>>>>,
+}
+
+impl<S> Clone for Leader<S> {
+    fn clone(&self) -> Self {
+        Self { endpoint: self.endpoint.clone(), candidates: self.candidates.clone() }
+    }
+}
+
+impl<S: Service> Leader<S> {
+    pub fn new(endpoint: &Endpoint, addresses: &[SocketAddr]) -> Self {
+        let leader = Self { endpoint: endpoint.clone(), candidates: Arc::default() };
+        leader.set_addresses(addresses);
+        leader
+    }
+
+    /// Servers that stay keep their connections and their turn.
+    pub fn set_addresses(&self, addresses: &[SocketAddr]) {
+        let mut candidates = self.candidates.lock();
+        candidates.retain(|caller| addresses.contains(&caller.address()));
+        for &address in addresses {
+            if candidates.iter().all(|caller| caller.address() != address) {
+                candidates.push(Caller::new(&self.endpoint, address));
+            }
+        }
+    }
+
+    /// The presumed leader comes first.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.candidates.lock().iter().map(Caller::address).collect()
+    }
+
+    /// Tries the servers in turn, each for at most `attempt`, until one gives a response that is not
+    /// [`Service::is_not_leader`]. The request may be handled more than once. It gives up at `deadline`,
+    /// or as soon as every server has failed permanently. Dropping the future abandons the call.
+    pub async fn call(
+        &self,
+        request: &S::Request,
+        attempt: Duration,
+        deadline: Instant,
+    ) -> Result<S::Response, Error> {
+        loop {
+            match self.round(request, attempt, deadline).await {
+                Err(error) if !error.is_permanent() && Instant::now() + PAUSE_BETWEEN_ROUNDS < deadline => {
+                    sleep(PAUSE_BETWEEN_ROUNDS).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.
+    pub fn call_blocking(
+        &self,
+        request: &S::Request,
+        attempt: Duration,
+        deadline: Instant,
+    ) -> Result<S::Response, Error> {
+        runtime().block_on(self.call(request, attempt, deadline))
+    }
+
+    /// Gives each server one turn, and sends those that fail to the back. The error is permanent only if every server's was.
+    async fn round(
+        &self,
+        request: &S::Request,
+        attempt: Duration,
+        deadline: Instant,
+    ) -> Result<S::Response, Error> {
+        let mut tried = Vec::new();
+        let mut errors = Vec::new();
+        while let Some(caller) = self.next_after(&tried) {
+            tried.push(caller.address());
+            let Some(left) = deadline.checked_duration_since(Instant::now()) else { break };
+            match self.ask(&caller, request, attempt.min(left)).await {
+                Ok(response) => return Ok(response),
+                Err(error @ Error::TooLarge { .. }) => return Err(error),
+                Err(error) => errors.push(error),
+            }
+            self.candidates.lock().sort_by_key(|other| other.address() == caller.address());
+        }
+        let most_hopeful = errors.into_iter().min_by_key(|error| match error {
+            Error::NoLeader { .. } => 0,
+            error => 1 + u8::from(error.is_permanent()),
+        });
+        Err(most_hopeful.unwrap_or_else(|| self.no_leader()))
+    }
+
+    async fn ask(
+        &self,
+        caller: &Caller<S>,
+        request: &S::Request,
+        attempt: Duration,
+    ) -> Result<S::Response, Error> {
+        let connected = timeout(CONNECT_PATIENCE.min(attempt), caller.connected()).await;
+        connected.map_err(|_| Error::Timeout { address: caller.address() })??;
+        let response = caller.call(request, attempt).await?;
+        if S::is_not_leader(&response) { Err(self.no_leader()) } else { Ok(response) }
+    }
+
+    fn next_after(&self, tried: &[SocketAddr]) -> Option<Caller<S>> {
+        self.candidates.lock().iter().find(|caller| !tried.contains(&caller.address())).cloned()
+    }
+
+    fn no_leader(&self) -> Error {
+        Error::NoLeader { addresses: self.addresses() }
+    }
+}

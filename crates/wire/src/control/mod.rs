@@ -1,0 +1,48 @@
+//! Control connections: typed calls and one-way messages, multiplexed over TLS.
+
+mod caller;
+mod dispatch;
+mod frame;
+mod leader;
+
+use std::sync::Arc;
+
+pub use caller::Caller;
+pub(crate) use dispatch::Dispatcher;
+pub use leader::Leader;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Peer;
+
+/// The calls that one connection may have in progress.
+const MAX_CALLS: usize = 1024;
+
+/// The messages of one kind of server, implemented on a marker type that both ends can name.
+pub trait Service: Send + Sync + 'static {
+    /// Checked when connecting, so that a wrong address is explained.
+    const NAME: &'static str;
+    /// The largest encoded request, response or message. Frames go out in order, so give large ones a
+    /// [`Caller`] of their own.
+    const MAX_FRAME_BYTES: usize = 1 << 20;
+
+    type Request: Serialize + DeserializeOwned + Send + Sync + 'static;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+    /// Sent one way, with no answer. `()` for a service that has none.
+    type Message: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Whether a response means "ask another server". [`Leader`] moves on when it sees one.
+    fn is_not_leader(_response: &Self::Response) -> bool {
+        false
+    }
+}
+
+/// The serving side of a [`Service`]. It must check `peer.role` itself.
+pub trait Handler<S: Service>: Send + Sync + 'static {
+    /// Each call is a task of its own, so it may wait as long as it likes, and calls may overtake each
+    /// other. It runs to its end even if the caller has gone.
+    fn call(self: Arc<Self>, peer: Peer, request: S::Request) -> impl Future<Output = S::Response> + Send;
+
+    /// Runs on the connection's task, in the order of sending. It must not block.
+    fn message(&self, _peer: Peer, _message: S::Message) {}
+}

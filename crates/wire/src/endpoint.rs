@@ -1,0 +1,80 @@
+//! This process's end of every connection: who it is, and how its sockets are set up.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{Credentials, Role};
+
+/// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The runtime that drives this process's outgoing connections, and its listeners unless they were
+/// started on another. Nothing may block on it.
+pub fn runtime() -> &'static Runtime {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(cores.clamp(2, 4)).thread_name("wire").enable_all();
+        builder.build().expect("the process can start threads")
+    });
+    &RUNTIME
+}
+
+/// The authenticated other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub role: Role,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub credentials: Credentials,
+    /// Where outgoing connections come from. The kernel chooses if this is absent or unspecified.
+    pub source_ip: Option<IpAddr>,
+    /// Keeps TLS on lanes after their handshake. It is enough for either end to ask.
+    pub encrypt_bulk: bool,
+}
+
+impl Endpoint {
+    /// Also lifts the process's soft limit on open files: the usual 1,024 is too few sockets.
+    pub fn new(credentials: Credentials) -> Self {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        Self { credentials, source_ip: None, encrypt_bulk: false }
+    }
+
+    pub fn with_source_ip(self, source_ip: Option<IpAddr>) -> Self {
+        Self { source_ip, ..self }
+    }
+
+    pub fn with_encrypt_bulk(self, encrypt_bulk: bool) -> Self {
+        Self { encrypt_bulk, ..self }
+    }
+
+    pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        tune(SockRef::from(&socket))?;
+        if let Some(ip) = self.source_ip.filter(|ip| !ip.is_unspecified()) {
+            socket.bind(SocketAddr::new(ip, 0))?;
+        }
+        tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+    }
+}
+
+/// Accepted sockets inherit all of this from the listening one.
+pub(crate) fn tune(socket: SockRef<'_>) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    // BBR paces bursts, which costs a third of the read rate. CUBIC may need privileges; Reno never does.
+    let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    // Only to free what a vanished machine left open. Anything urgent has a timeout of its own.
+    let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+    socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(10)).with_retries(3))
+}

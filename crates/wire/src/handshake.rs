@@ -1,0 +1,136 @@
+//! The opening of every connection.
+//!
+//! 1. In the clear, each side names its protocol version and cluster. Nothing rests on this: it is there
+//!    so that a mistake gets a better explanation than a failed signature.
+//! 2. Mutual TLS. The listener must hold the cluster's server credentials.
+//! 3. Inside TLS, the dialer states its [`Purpose`], and the listener gives its [`Verdict`].
+//!
+//! The dialer is silent from its purpose until the verdict, and the listener from the verdict until the
+//! first request. So no byte is in flight when a lane drops to plain TCP.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use catena_types::ClusterId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::credentials::identity;
+use crate::error::malformed;
+use crate::{Endpoint, Error, Peer};
+
+/// Raised by any change to a message that older nodes would misread.
+const PROTOCOL_VERSION: u16 = 1;
+const MAGIC: &[u8; 6] = b"CATENA";
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Control { service: String },
+    Lane { encrypt: bool },
+}
+
+/// Whether the connection stays encrypted, or why it is refused.
+type Verdict = Result<bool, String>;
+
+pub(crate) struct Established {
+    pub stream: Stream,
+    pub encrypted: bool,
+}
+
+/// What a listener has to offer.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    pub service: &'static str,
+    pub lanes: bool,
+}
+
+pub(crate) async fn dial(
+    endpoint: &Endpoint,
+    address: SocketAddr,
+    purpose: Purpose,
+) -> Result<Established, Error> {
+    let attempt = async {
+        let mut socket = endpoint.connect(address).await?;
+        let credentials = &endpoint.credentials;
+        socket.write_all(&greeting(credentials.cluster())).await?;
+        expect_greeting(&mut socket, credentials.cluster()).await?;
+        let connector = TlsConnector::from(credentials.dialing.clone());
+        let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
+        send(&mut stream, &purpose).await?;
+        let encrypted = receive::<Verdict>(&mut stream).await?.map_err(malformed)?;
+        Ok(Established { stream, encrypted })
+    };
+    let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
+        .await
+        .unwrap_or_else(|_| Err(io::Error::other("it accepts connections but does not answer")));
+    outcome.map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => Error::Rejected { address, reason: error.to_string() },
+        _ => Error::Unreachable { address, reason: error.to_string() },
+    })
+}
+
+pub(crate) async fn accept(
+    endpoint: &Endpoint,
+    mut socket: TcpStream,
+    offer: Offer,
+) -> io::Result<(Established, Peer, Purpose)> {
+    let address = socket.peer_addr()?;
+    let credentials = &endpoint.credentials;
+    socket.write_all(&greeting(credentials.cluster())).await?;
+    expect_greeting(&mut socket, credentials.cluster()).await?;
+    let mut stream = Stream::from(TlsAcceptor::from(credentials.accepting.clone()).accept(socket).await?);
+    let (role, _) = (stream.get_ref().1.peer_certificates())
+        .and_then(|chain| identity(chain.first()?))
+        .ok_or_else(|| malformed("its certificate names no role"))?;
+
+    let purpose = receive(&mut stream).await?;
+    let verdict: Verdict = match &purpose {
+        Purpose::Control { service } if service == offer.service => Ok(true),
+        Purpose::Lane { encrypt } if offer.lanes => Ok(*encrypt || endpoint.encrypt_bulk),
+        _ => Err(format!("that is the address of a {} server", offer.service)),
+    };
+    send(&mut stream, &verdict).await?;
+    Ok((Established { stream, encrypted: verdict.map_err(malformed)? }, Peer { role, address }, purpose))
+}
+
+fn greeting(cluster: ClusterId) -> Vec<u8> {
+    [&MAGIC[..], &PROTOCOL_VERSION.to_be_bytes(), &cluster.0.to_be_bytes()].concat()
+}
+
+async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> io::Result<()> {
+    let mut greeting = [0; 16];
+    socket.read_exact(&mut greeting).await?;
+    let mut rest = greeting.strip_prefix(MAGIC).ok_or_else(|| malformed("it is not a Catena node"))?;
+    let (version, theirs) = (rest.read_u16().await?, ClusterId(rest.read_u64().await?));
+    if version != PROTOCOL_VERSION {
+        return Err(malformed(format!(
+            "it speaks protocol version {version} and this build speaks {PROTOCOL_VERSION}; upgrade the older"
+        )));
+    }
+    if theirs != ours {
+        return Err(malformed(format!(
+            "it belongs to cluster {theirs}, but these credentials are for cluster {ours}"
+        )));
+    }
+    Ok(())
+}
+
+async fn send(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+    let body = postcard::to_stdvec(message).map_err(malformed)?;
+    let length = u8::try_from(body.len()).map_err(malformed)?;
+    stream.write_all(&[&[length], &body[..]].concat()).await?;
+    stream.flush().await
+}
+
+async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    let mut body = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(malformed)
+}

@@ -1,0 +1,234 @@
+//! Lanes: connections for bulk data.
+//!
+//! A lane carries headers (a 4-byte length, then postcard) and raw bytes, in whatever order its two ends
+//! have agreed. It belongs to one thread at a time, and has no buffer in the way of the bytes. After any
+//! error, or with an exchange left unfinished, the only thing to do with it is to drop it.
+
+mod pool;
+mod server;
+mod transport;
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
+
+use catena_types::Buffer;
+pub use pool::{LanePool, Opening};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+pub use server::LaneHandler;
+pub(crate) use server::LaneServer;
+use transport::Transport;
+
+use crate::error::malformed;
+use crate::handshake::Established;
+use crate::{Error, Peer};
+
+pub const MAX_HEADER_BYTES: usize = 4 << 20;
+const LENGTH_BYTES: usize = 4;
+/// How much of a file is encrypted at a time: little enough to stay in the processor's cache.
+const ENCRYPT_STEP_BYTES: usize = 256 << 10;
+
+/// The methods named `try_` never block. The others fail with `TimedOut` at the lane's deadline.
+///
+/// To drive several lanes from one thread, poll their descriptors, but only after a `try_` method has
+/// made no progress: TLS may hold bytes that the socket no longer shows.
+pub struct Lane {
+    transport: Transport,
+    peer: Peer,
+    deadline: Instant,
+    /// Encoded headers that have not been sent yet.
+    queued: Vec<u8>,
+    /// The header that is arriving, with its length, and how much of it is here.
+    arriving: Vec<u8>,
+    arrived: usize,
+}
+
+impl Lane {
+    pub(crate) fn new(established: Established, peer: Peer) -> io::Result<Self> {
+        let transport = Transport::new(established)?;
+        let arriving = vec![0; LENGTH_BYTES];
+        Ok(Self { transport, peer, deadline: Instant::now(), queued: Vec::new(), arriving, arrived: 0 })
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.peer
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.transport.is_encrypted()
+    }
+
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        self.deadline = deadline;
+    }
+
+    /// Holds a header back, to leave in one packet with whatever is sent next.
+    pub fn queue(&mut self, header: &impl Serialize) -> io::Result<()> {
+        let start = self.queued.len();
+        self.queued.extend([0; LENGTH_BYTES]);
+        postcard::to_io(header, &mut self.queued).map_err(io::Error::other)?;
+        let bytes = self.queued.len() - start - LENGTH_BYTES;
+        if bytes > MAX_HEADER_BYTES {
+            return Err(Error::TooLarge { bytes, limit: MAX_HEADER_BYTES }.into());
+        }
+        self.queued[start..][..LENGTH_BYTES].copy_from_slice(&(bytes as u32).to_le_bytes());
+        Ok(())
+    }
+
+    /// Sends the queued headers and this one.
+    pub fn send(&mut self, header: &impl Serialize) -> io::Result<()> {
+        self.queue(header)?;
+        self.send_bytes(&[])
+    }
+
+    /// Sends the queued headers and all of `bytes`.
+    pub fn send_bytes(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !self.try_send(&mut bytes)? {
+            self.wait(PollFlags::OUT)?;
+        }
+        Ok(())
+    }
+
+    /// Sends the queued headers and a span of a file, which is not copied unless the lane is encrypted.
+    ///
+    /// The kernel reads the file's cached pages until the peer has received them, which may be after this
+    /// returns. If the span is overwritten meanwhile, only the peer's checksums will tell.
+    pub fn send_file(&mut self, file: impl AsFd, mut offset: u64, length: usize) -> io::Result<()> {
+        if self.is_encrypted() || length == 0 {
+            return self.copy_file(file.as_fd(), offset, length);
+        }
+        while !self.queued.is_empty() {
+            match self.transport.try_send_before_file(&self.queued)? {
+                0 => self.wait(PollFlags::OUT)?,
+                sent => _ = self.queued.drain(..sent),
+            }
+        }
+        let end = offset + length as u64;
+        while offset < end {
+            let left = (end - offset) as usize;
+            if self.transport.try_send_file(file.as_fd(), &mut offset, left)? == 0 {
+                self.wait(PollFlags::OUT)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn copy_file(&mut self, file: BorrowedFd<'_>, offset: u64, length: usize) -> io::Result<()> {
+        let mut buffer = Buffer::new(length.min(ENCRYPT_STEP_BYTES));
+        let mut done = 0;
+        while done < length {
+            let step = (length - done).min(buffer.len());
+            let read = rustix::io::pread(file, &mut buffer[..step], offset + done as u64)?;
+            if read == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.send_bytes(&buffer[..read])?;
+            done += read;
+        }
+        self.send_bytes(&[])
+    }
+
+    /// Sends what fits of the queued headers and of `bytes`, which it advances. True once all has gone.
+    pub fn try_send(&mut self, bytes: &mut &[u8]) -> io::Result<bool> {
+        while !self.queued.is_empty() || !bytes.is_empty() {
+            let sent = self.transport.try_send(&[IoSlice::new(&self.queued), IoSlice::new(bytes)])?;
+            if sent == 0 {
+                return Ok(false);
+            }
+            let of_headers = sent.min(self.queued.len());
+            self.queued.drain(..of_headers);
+            *bytes = &bytes[sent - of_headers..];
+        }
+        self.transport.try_flush()
+    }
+
+    pub fn receive<H: DeserializeOwned>(&mut self) -> io::Result<H> {
+        loop {
+            match self.try_receive()? {
+                Some(header) => return Ok(header),
+                None => self.wait(PollFlags::IN)?,
+            }
+        }
+    }
+
+    /// Fills `buffer`.
+    pub fn receive_bytes(&mut self, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let received = self.receive_some(buffer)?;
+            buffer = &mut buffer[received..];
+        }
+        Ok(())
+    }
+
+    /// Waits for at least one byte, unless `buffer` is empty. For passing bytes on as they come.
+    pub fn receive_some(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.try_receive_bytes(&mut [IoSliceMut::new(buffer)])? {
+                0 if !buffer.is_empty() => self.wait(PollFlags::IN)?,
+                received => return Ok(received),
+            }
+        }
+    }
+
+    /// The next header, once all of it has arrived.
+    pub fn try_receive<H: DeserializeOwned>(&mut self) -> io::Result<Option<H>> {
+        while self.arrived < self.arriving.len() {
+            match self.transport.try_receive(&mut [IoSliceMut::new(&mut self.arriving[self.arrived..])])? {
+                0 => return Ok(None),
+                received => self.arrived += received,
+            }
+            if let Ok(length) = self.arriving[..self.arrived].try_into() {
+                let bytes = u32::from_le_bytes(length) as usize;
+                if bytes > MAX_HEADER_BYTES {
+                    return Err(malformed(Error::TooLarge { bytes, limit: MAX_HEADER_BYTES }));
+                }
+                self.arriving.resize(LENGTH_BYTES + bytes, 0);
+            }
+        }
+        let header = postcard::from_bytes(&self.arriving[LENGTH_BYTES..]).map_err(malformed)?;
+        self.arrived = 0;
+        self.arriving.truncate(LENGTH_BYTES);
+        self.arriving.shrink_to(1024);
+        Ok(Some(header))
+    }
+
+    /// Receives what has arrived into `buffers`, in order. Zero means nothing yet: a closed lane is an error.
+    pub fn try_receive_bytes(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
+        if buffers.iter().all(|buffer| buffer.is_empty()) {
+            return Ok(0);
+        }
+        self.transport.try_receive(buffers)
+    }
+
+    /// Whether bytes, or the end of the lane, arrive within `limit`.
+    pub fn readable_within(&mut self, limit: Duration) -> bool {
+        self.transport.holds_received_bytes() || ready_within(self.as_fd(), PollFlags::IN, limit)
+    }
+
+    /// Whether the lane takes more bytes, or fails, within `limit`.
+    pub fn writable_within(&self, limit: Duration) -> bool {
+        ready_within(self.as_fd(), PollFlags::OUT, limit)
+    }
+
+    fn wait(&self, event: PollFlags) -> io::Result<()> {
+        let left = self.deadline.saturating_duration_since(Instant::now());
+        if ready_within(self.as_fd(), event, left) || Instant::now() < self.deadline {
+            return Ok(());
+        }
+        Err(Error::Timeout { address: self.peer.address }.into())
+    }
+}
+
+impl AsFd for Lane {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.transport.as_fd()
+    }
+}
+
+/// A signal may cut the wait short.
+fn ready_within(descriptor: BorrowedFd<'_>, event: PollFlags, limit: Duration) -> bool {
+    let limit = Timespec::try_from(limit).ok();
+    poll(&mut [PollFd::from_borrowed_fd(descriptor, event)], limit.as_ref()).is_ok_and(|ready| ready > 0)
+}

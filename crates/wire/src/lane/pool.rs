@@ -1,0 +1,176 @@
+//! Outgoing lanes: opened on demand, kept while they are in use, closed when they are not.
+//!
+//! Handshakes run in the background, so whoever wants a lane can stop waiting for it at any moment. A lane
+//! that nobody waited for joins the pool.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, PollFlags, eventfd};
+use tokio::sync::Semaphore;
+
+use super::{Lane, ready_within};
+use crate::handshake::{self, HANDSHAKE_TIMEOUT, Purpose};
+use crate::{Endpoint, Error, Peer, Role, runtime};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_IDLE_PER_SERVER: usize = 128;
+const MAX_HANDSHAKES_PER_SERVER: usize = 32;
+
+/// Clones share the lanes.
+#[derive(Clone)]
+pub struct LanePool(Arc<Shared>);
+
+struct Shared {
+    endpoint: Endpoint,
+    servers: Mutex<HashMap<SocketAddr, Lanes>>,
+}
+
+struct Lanes {
+    /// Oldest first. The newest is used first, so that a surplus grows old and is closed.
+    idle: VecDeque<(Instant, Lane)>,
+    handshakes: Arc<Semaphore>,
+}
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self { idle: VecDeque::new(), handshakes: Semaphore::new(MAX_HANDSHAKES_PER_SERVER).into() }
+    }
+}
+
+impl LanePool {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        let shared = Arc::new(Shared { endpoint: endpoint.clone(), servers: Mutex::default() });
+        runtime().spawn(close_idle_lanes(Arc::downgrade(&shared)));
+        Self(shared)
+    }
+
+    /// An idle lane or a new one, with `deadline` set on it.
+    pub fn get(&self, address: SocketAddr, deadline: Instant) -> Result<Lane, Error> {
+        let mut lane = match self.take_idle(address) {
+            Some(lane) => lane,
+            None => self.open(address)?.wait(deadline).ok_or(Error::Timeout { address })??,
+        };
+        lane.set_deadline(deadline);
+        Ok(lane)
+    }
+
+    pub fn take_idle(&self, address: SocketAddr) -> Option<Lane> {
+        loop {
+            let (_, mut lane) = self.0.servers.lock().get_mut(&address)?.idle.pop_back()?;
+            // A server never speaks unasked, so there is something to read only if it closed the lane.
+            if !lane.readable_within(Duration::ZERO) {
+                return Some(lane);
+            }
+        }
+    }
+
+    /// Starts to open a new lane, without blocking.
+    pub fn open(&self, address: SocketAddr) -> Result<Opening, Error> {
+        let done = eventfd(0, EventfdFlags::CLOEXEC).map_err(|error| unreachable(address, error))?;
+        let slot = Arc::new(Slot { pool: self.clone(), done, outcome: Mutex::new(None) });
+        let (pool, wanted) = (self.clone(), Arc::downgrade(&slot));
+        runtime().spawn(async move {
+            let Some(outcome) = pool.dial(address, &wanted).await else { return };
+            match wanted.upgrade() {
+                Some(slot) => slot.fill(outcome),
+                None => outcome.into_iter().for_each(|lane| pool.put(lane)),
+            }
+        });
+        Ok(Opening(slot))
+    }
+
+    /// Takes back a lane whose last exchange was finished.
+    pub fn put(&self, lane: Lane) {
+        let mut servers = self.0.servers.lock();
+        let idle = &mut servers.entry(lane.peer().address).or_default().idle;
+        if idle.len() < MAX_IDLE_PER_SERVER {
+            idle.push_back((Instant::now(), lane));
+        }
+    }
+
+    /// Closes the idle lanes to a server that has stopped answering. They may be dead without knowing it.
+    pub fn close_idle(&self, address: SocketAddr) {
+        let _closed = self.0.servers.lock().get_mut(&address).map(|lanes| std::mem::take(&mut lanes.idle));
+    }
+
+    /// Does not dial if nobody wants the lane by the time that its turn comes.
+    async fn dial(&self, address: SocketAddr, wanted: &Weak<Slot>) -> Option<Result<Lane, Error>> {
+        let handshakes = self.0.servers.lock().entry(address).or_default().handshakes.clone();
+        let Ok(_turn) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshakes.acquire()).await else {
+            return Some(Err(Error::Timeout { address }));
+        };
+        wanted.upgrade()?;
+        let purpose = Purpose::Lane { encrypt: self.0.endpoint.encrypt_bulk };
+        Some(handshake::dial(&self.0.endpoint, address, purpose).await.and_then(|established| {
+            Lane::new(established, Peer { role: Role::Server, address })
+                .map_err(|error| unreachable(address, error))
+        }))
+    }
+}
+
+fn unreachable(address: SocketAddr, reason: impl ToString) -> Error {
+    Error::Unreachable { address, reason: reason.to_string() }
+}
+
+async fn close_idle_lanes(shared: Weak<Shared>) {
+    loop {
+        tokio::time::sleep(IDLE_TIMEOUT / 4).await;
+        let Some(shared) = shared.upgrade() else { return };
+        shared.servers.lock().retain(|_, lanes| {
+            lanes.idle.retain(|(since, _)| since.elapsed() < IDLE_TIMEOUT);
+            !lanes.idle.is_empty() || Arc::strong_count(&lanes.handshakes) > 1
+        });
+    }
+}
+
+/// A lane whose handshake is under way. Its descriptor becomes readable when that has ended.
+pub struct Opening(Arc<Slot>);
+
+struct Slot {
+    pool: LanePool,
+    done: OwnedFd,
+    outcome: Mutex<Option<Result<Lane, Error>>>,
+}
+
+impl Slot {
+    fn fill(&self, outcome: Result<Lane, Error>) {
+        *self.outcome.lock() = Some(outcome);
+        let _ = rustix::io::write(&self.done, &1u64.to_ne_bytes());
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        if let Some(Ok(lane)) = self.outcome.get_mut().take() {
+            self.pool.put(lane);
+        }
+    }
+}
+
+impl Opening {
+    /// Gives the outcome once. Set the lane's deadline before using its blocking methods.
+    pub fn try_finish(&self) -> Option<Result<Lane, Error>> {
+        self.0.outcome.lock().take()
+    }
+
+    /// [`Self::try_finish`], after waiting until `deadline` at most.
+    pub fn wait(&self, deadline: Instant) -> Option<Result<Lane, Error>> {
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            if ready_within(self.as_fd(), PollFlags::IN, left) {
+                break;
+            }
+        }
+        self.try_finish()
+    }
+}
+
+impl AsFd for Opening {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.done.as_fd()
+    }
+}

@@ -1,0 +1,166 @@
+//! Serves incoming lanes from a bounded number of plain threads.
+//!
+//! Idle lanes are parked in an epoll set, on which the idle threads wait. The thread that wakes serves the
+//! request itself, and stays with the lane for as long as more follow: no request is ever handed over.
+
+use std::collections::HashMap;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
+
+use super::Lane;
+use crate::Role;
+
+/// How long a thread waits for a lane's next request before it parks the lane.
+const LINGER: Duration = Duration::from_millis(20);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_THREAD_LIFE: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
+/// Parked lanes are known by their descriptors, and none has this number.
+const STOP: u64 = u64::MAX;
+
+pub trait LaneHandler: Send + Sync + 'static {
+    /// Serves one request, from its first header to the end of its answer, and may block to do so. The
+    /// lane's deadline is 30 s away. An error closes the lane. It must check `lane.peer().role` itself.
+    fn serve(&self, lane: &mut Lane) -> io::Result<()>;
+}
+
+/// Dropping it closes the parked lanes, and the others after their current request.
+pub struct LaneServer {
+    for_servers: Arc<Crew>,
+    for_others: Arc<Crew>,
+}
+
+impl LaneServer {
+    pub fn start(handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
+        let for_servers = Crew::new(handler.clone(), max_threads)?;
+        Ok(Self { for_servers, for_others: Crew::new(handler, max_threads)? })
+    }
+
+    pub fn adopt(&self, lane: Lane) -> io::Result<()> {
+        let crew = if lane.peer().role == Role::Server { &self.for_servers } else { &self.for_others };
+        crew.park(lane)?;
+        crew.keep_one_waiting();
+        Ok(())
+    }
+}
+
+impl Drop for LaneServer {
+    fn drop(&mut self) {
+        self.for_servers.stop();
+        self.for_others.stop();
+    }
+}
+
+struct Crew {
+    handler: Arc<dyn LaneHandler>,
+    max_threads: usize,
+    epoll: OwnedFd,
+    stop: OwnedFd,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    parked: HashMap<u64, Lane>,
+    threads: usize,
+    /// Threads that have no lane.
+    waiting: usize,
+    stopped: bool,
+}
+
+impl Crew {
+    fn new(handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Arc<Self>> {
+        let (epoll, stop) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
+        epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
+        Ok(Arc::new(Self { handler, max_threads, epoll, stop, state: Mutex::default() }))
+    }
+
+    fn stop(&self) {
+        let mut state = self.state.lock();
+        state.stopped = true;
+        state.parked.clear();
+        let _ = rustix::io::write(&self.stop, &1u64.to_ne_bytes());
+    }
+
+    fn park(&self, lane: Lane) -> io::Result<()> {
+        let key = lane.as_fd().as_raw_fd() as u64;
+        let mut state = self.state.lock();
+        if !state.stopped {
+            epoll::add(&self.epoll, &lane, EventData::new_u64(key), EventFlags::IN | EventFlags::ONESHOT)?;
+            state.parked.insert(key, lane);
+        }
+        Ok(())
+    }
+
+    fn keep_one_waiting(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if state.waiting > 0 || state.threads >= self.max_threads {
+            return;
+        }
+        state.threads += 1;
+        state.waiting += 1;
+        drop(state);
+        let crew = self.clone();
+        if let Err(error) = std::thread::Builder::new().name("lane".into()).spawn(move || crew.work()) {
+            tracing::warn!(%error, "cannot start a thread to serve lanes");
+            let mut state = self.state.lock();
+            state.threads -= 1;
+            state.waiting -= 1;
+        }
+    }
+
+    fn work(self: Arc<Self>) {
+        while let Some(lane) = self.next_lane() {
+            self.keep_one_waiting();
+            let peer = lane.peer().address;
+            if let Err(error) = self.serve(lane) {
+                tracing::debug!(%peer, %error, "closed a lane");
+            }
+            self.state.lock().waiting += 1;
+        }
+    }
+
+    /// Waits for a parked lane to speak. Nothing, if this thread is no longer needed.
+    fn next_lane(&self) -> Option<Lane> {
+        loop {
+            let mut events = [MaybeUninit::uninit()];
+            let woken = epoll::wait(&self.epoll, &mut events, Some(&IDLE_THREAD_LIFE));
+            let key = woken.ok().and_then(|(events, _)| Some(events.first()?.data.u64()));
+            let mut state = self.state.lock();
+            if let Some(lane) = key.and_then(|key| state.parked.remove(&key)) {
+                state.waiting -= 1;
+                drop(state);
+                let _ = epoll::delete(&self.epoll, &lane);
+                return Some(lane);
+            }
+            if state.stopped || state.waiting > 1 {
+                state.waiting -= 1;
+                state.threads -= 1;
+                return None;
+            }
+        }
+    }
+
+    fn serve(&self, mut lane: Lane) -> io::Result<()> {
+        loop {
+            lane.set_deadline(Instant::now() + REQUEST_TIMEOUT);
+            self.handler.serve(&mut lane)?;
+            let more = lane.transport.holds_received_bytes()
+                || (self.can_linger() && lane.readable_within(LINGER) && !self.state.lock().stopped);
+            if !more {
+                return self.park(lane);
+            }
+        }
+    }
+
+    /// With no thread to spare, lanes take turns in the order in which they spoke.
+    fn can_linger(&self) -> bool {
+        self.state.lock().waiting > 0
+    }
+}

@@ -1,0 +1,102 @@
+//! A non-blocking socket, with or without TLS. Zero bytes means "not now"; the end of the stream is an error.
+
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use rustix::net::SendFlags;
+use rustls::Connection;
+
+use crate::error::malformed;
+use crate::handshake::{Established, Stream};
+
+pub struct Transport {
+    socket: TcpStream,
+    tls: Option<Box<Connection>>,
+}
+
+impl Transport {
+    pub fn new(established: Established) -> io::Result<Self> {
+        let (socket, tls) = match established.stream {
+            Stream::Client(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, Connection::from(tls))
+            }
+            Stream::Server(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, Connection::from(tls))
+            }
+        };
+        Ok(Self { socket: socket.into_std()?, tls: established.encrypted.then(|| tls.into()) })
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
+    pub fn try_send(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        if !self.try_flush()? {
+            return Ok(0);
+        }
+        match &mut self.tls {
+            Some(tls) => tls.writer().write_vectored(parts),
+            None => progress(self.socket.write_vectored(parts)),
+        }
+    }
+
+    /// True once TLS holds nothing back.
+    pub fn try_flush(&mut self) -> io::Result<bool> {
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            if progress(tls.write_tls(&mut self.socket))? == 0 {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Lets the kernel hold `bytes` for the file's first packet, which saves the peer a wake-up.
+    pub fn try_send_before_file(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        assert!(!self.is_encrypted());
+        let flags = SendFlags::MORE | SendFlags::NOSIGNAL;
+        progress(rustix::net::send(&self.socket, bytes, flags).map_err(Into::into))
+    }
+
+    pub fn try_send_file(
+        &mut self,
+        file: BorrowedFd<'_>,
+        offset: &mut u64,
+        length: usize,
+    ) -> io::Result<usize> {
+        assert!(!self.is_encrypted());
+        progress(rustix::fs::sendfile(&self.socket, file, Some(offset), length).map_err(Into::into))
+    }
+
+    pub fn try_receive(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return progress(self.socket.read_vectored(buffers)) };
+        loop {
+            let received = progress(tls.reader().read_vectored(buffers))?;
+            if received > 0 || progress(tls.read_tls(&mut self.socket))? == 0 {
+                return Ok(received);
+            }
+            tls.process_new_packets().map_err(malformed)?;
+        }
+    }
+
+    pub fn holds_received_bytes(&mut self) -> bool {
+        self.tls.as_mut().is_some_and(|tls| !tls.wants_read())
+    }
+}
+
+impl AsFd for Transport {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn progress(outcome: io::Result<usize>) -> io::Result<usize> {
+    match outcome {
+        Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+        Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => Ok(0),
+        outcome => outcome,
+    }
+}

@@ -1,0 +1,27 @@
+//! How nodes talk to each other.
+//!
+//! A node listens on one port. Every connection begins with mutual TLS, and then becomes one of two kinds:
+//!
+//! - A **control connection** stays encrypted, and multiplexes the small typed calls and one-way messages
+//!   of one [`Service`]. See [`Caller`], [`Leader`] and [`Handler`].
+//! - A **[`Lane`]** carries chunks, one request at a time, on the thread that wants them. See [`LanePool`]
+//!   and [`LaneHandler`].
+//!
+//! The two never share a socket, so a commit or a heartbeat cannot wait behind a chunk.
+
+mod control;
+mod credentials;
+mod endpoint;
+mod error;
+mod handshake;
+mod lane;
+mod listener;
+pub mod manager;
+pub mod storage;
+
+pub use control::{Caller, Handler, Leader, Service};
+pub use credentials::{Credentials, CredentialsError, Role};
+pub use endpoint::{Endpoint, Peer, runtime};
+pub use error::Error;
+pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
+pub use listener::{Listener, Server};

@@ -1,0 +1,171 @@
+//! A node's one port.
+//!
+//! Until it has proved its credentials, a connection costs one of a fixed number of slots for a limited
+//! time. When the slots run out the oldest is evicted, so idle strangers cannot lock anyone out.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::control::Dispatcher;
+use crate::endpoint::tune;
+use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, Offer, Purpose};
+use crate::lane::LaneServer;
+use crate::{Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
+
+const BACKLOG: i32 = 4096;
+const MAX_HANDSHAKES: usize = 512;
+/// A handshake may keep its slot this long however many are waiting, so that a crowd makes progress.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
+
+/// A bound port that is not served yet.
+pub struct Listener {
+    endpoint: Endpoint,
+    socket: std::net::TcpListener,
+    address: SocketAddr,
+    lanes: Option<LaneServer>,
+}
+
+/// Serves until it is dropped, which closes the port and every connection.
+#[must_use = "dropping a server stops it"]
+pub struct Server {
+    address: SocketAddr,
+    task: AbortHandle,
+}
+
+impl Listener {
+    pub fn bind(endpoint: &Endpoint, address: SocketAddr) -> io::Result<Self> {
+        let role = endpoint.credentials.role();
+        if role != Role::Server {
+            return Err(io::Error::other(format!("a server needs server credentials, not the {role}'s")));
+        }
+        let socket = listen(address)
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+        Ok(Self { endpoint: endpoint.clone(), address: socket.local_addr()?, socket, lanes: None })
+    }
+
+    /// With the port that the kernel chose, if it was bound to port 0.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Accepts lanes too. Servers' lanes get up to `max_threads`, and everyone else's as many again, so
+    /// that clients cannot occupy the threads that their own writes need further down a chain.
+    pub fn with_lanes(self, handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
+        Ok(Self { lanes: Some(LaneServer::start(handler, max_threads)?), ..self })
+    }
+
+    /// Starts serving in the background: on the current tokio runtime, or outside one on [`runtime`].
+    pub fn serve<S: Service>(self, handler: Arc<impl Handler<S>>) -> io::Result<Server> {
+        let runtime = Handle::try_current().unwrap_or_else(|_| runtime().handle().clone());
+        let _context = runtime.enter();
+        let socket = TcpListener::from_std(self.socket)?;
+        let task = runtime.spawn(run(socket, self.endpoint, Dispatcher::new(handler), self.lanes));
+        Ok(Server { address: self.address, task: task.abort_handle() })
+    }
+}
+
+impl Server {
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    tune(SockRef::from(&socket))?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+async fn run<S: Service, H: Handler<S>>(
+    socket: TcpListener,
+    endpoint: Endpoint,
+    dispatcher: Dispatcher<S, H>,
+    lanes: Option<LaneServer>,
+) {
+    let offer = Offer { service: S::NAME, lanes: lanes.is_some() };
+    let mut handshakes = Handshakes { endpoint, offer, tasks: JoinSet::new(), by_age: VecDeque::new() };
+    let mut connections = JoinSet::new();
+    loop {
+        let crowded_until = handshakes.crowded_until();
+        tokio::select! {
+            socket = next_socket(&socket, crowded_until) => handshakes.begin(socket),
+            Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
+                (Ok(Some((established, peer, Purpose::Control { .. }))), _) => {
+                    connections.spawn(dispatcher.clone().serve(established.stream, peer));
+                }
+                (Ok(Some((established, peer, Purpose::Lane { .. }))), Some(lanes)) => {
+                    if let Err(error) = Lane::new(established, peer).and_then(|lane| lanes.adopt(lane)) {
+                        tracing::warn!(peer = %peer.address, %error, "cannot serve a lane");
+                    }
+                }
+                _ => {}
+            },
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+async fn next_socket(listener: &TcpListener, not_before: Option<Instant>) -> TcpStream {
+    if let Some(moment) = not_before {
+        sleep_until(moment).await;
+    }
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; check the limit on open files");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+struct Handshakes {
+    endpoint: Endpoint,
+    offer: Offer,
+    tasks: JoinSet<Option<(Established, Peer, Purpose)>>,
+    by_age: VecDeque<(Instant, AbortHandle)>,
+}
+
+impl Handshakes {
+    /// If every slot is taken, the moment from which the oldest may be evicted.
+    fn crowded_until(&mut self) -> Option<Instant> {
+        self.by_age.retain(|(_, task)| !task.is_finished());
+        let (began, _) = self.by_age.front().filter(|_| self.by_age.len() >= MAX_HANDSHAKES)?;
+        Some(*began + HANDSHAKE_GRACE)
+    }
+
+    fn begin(&mut self, socket: TcpStream) {
+        if self.by_age.len() >= MAX_HANDSHAKES
+            && let Some((_, oldest)) = self.by_age.pop_front()
+        {
+            oldest.abort();
+        }
+        let (endpoint, offer) = (self.endpoint.clone(), self.offer);
+        let task = self.tasks.spawn(async move {
+            let peer = socket.peer_addr().ok()?;
+            let outcome =
+                timeout(HANDSHAKE_TIMEOUT, handshake::accept(&endpoint, socket, offer)).await.ok()?;
+            outcome.inspect_err(|error| tracing::debug!(%peer, %error, "refused a connection")).ok()
+        });
+        self.by_age.push_back((Instant::now(), task));
+    }
+}

@@ -1,0 +1,230 @@
+//! What the manager is asked, and what it answers.
+//!
+//! Only the leader answers. A standby says [`Response::NotLeader`], and the caller tries the next address.
+//! Every request may be repeated safely.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use catena_types::heartbeat::{Counters, Grant, Heartbeat};
+use catena_types::{Chain, ChainId, TargetId};
+use serde::{Deserialize, Serialize};
+
+use crate::Service;
+
+/// How often a meta server announces itself. It also does so at once when it starts to lead.
+pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Manager;
+
+impl Service for Manager {
+    const NAME: &'static str = "manager";
+    const MAX_FRAME_BYTES: usize = 16 << 20;
+
+    type Request = Request;
+    type Response = Response;
+    type Message = ();
+
+    fn is_not_leader(response: &Response) -> bool {
+        matches!(response, Response::NotLeader)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Servers only. Answered by `Grant`, `Incumbent`, `NotYet` or `Refused`.
+    Heartbeat(Heartbeat),
+    /// The chains that changed after this revision of the table; zero asks for all. Answered by `Table`.
+    Table { since: u64 },
+    /// Servers only. Answered by `Done`.
+    AnnounceMeta(MetaServer),
+    /// Answered by `Metas`.
+    Metas,
+    /// Answered by `Status`.
+    Status,
+    /// Admins only. Answered by `Done` once the order is durable, by `NotYet` or by `Refused`.
+    Admin(Admin),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Grant(Grant),
+    /// Another incarnation holds the server's name. Send this one as `Heartbeat::replaces` from now on.
+    Incumbent(u64),
+    Table(Table),
+    /// Leaders first, the latest term first. Empty for a moment after the manager's own failover.
+    Metas(Vec<MetaServer>),
+    Status(Box<Status>),
+    Done,
+    /// This is the leader, but something must be committed first. Ask it again shortly.
+    NotYet,
+    NotLeader,
+    /// Asking again will not help. The text is for the operator.
+    Refused(String),
+}
+
+/// A page of changes to the chain table, and the latest advice on where to put new data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// What to send as `since` next. Revisions hold across managers.
+    pub revision: u64,
+    /// Further pages are waiting.
+    pub more: bool,
+    /// Chains are numbered from zero up to this, and never go away. Zero until the cluster has formed.
+    pub chain_count: u32,
+    pub chains: Vec<Chain>,
+    /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
+    /// Always the whole list.
+    pub avoid: Vec<TargetId>,
+    pub space: Space,
+}
+
+/// Room for files: the drives' bytes divided by the number of copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetaServer {
+    pub volume: u32,
+    pub address: SocketAddr,
+    /// The term in which it leads its volume; none for a standby.
+    pub term: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Admin {
+    /// Moves every copy elsewhere, without ever going below the full number of copies.
+    Drain(Drives),
+    Undrain(Drives),
+    /// Declares drives that are down gone for good: their chains are rebuilt at once, and they leave the
+    /// status. Refused while one of them is the last hope of a chain.
+    Forget(Drives),
+}
+
+/// One drive of a server, or all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Drives {
+    pub server: String,
+    pub slot: Option<u16>,
+}
+
+impl fmt::Display for Drives {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.slot {
+            Some(slot) => write!(formatter, "drive {slot} of {}", self.server),
+            None => formatter.write_str(&self.server),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The address at which the leading manager listens.
+    pub leader: String,
+    pub term: u64,
+    pub revision: u64,
+    pub copies: u8,
+    pub min_copies: u8,
+    pub space: Space,
+    pub chains: ChainHealth,
+    /// Chains that serve nothing until one of their last holders returns.
+    pub unavailable: Vec<UnavailableChain>,
+    pub activities: Vec<Activity>,
+    pub servers: Vec<ServerStatus>,
+    pub metas: Vec<MetaServer>,
+    /// Sentences for the operator: why the cluster has not formed, why evictions are on hold, and the like.
+    pub warnings: Vec<String>,
+}
+
+impl Status {
+    /// The cluster has formed, and every chain has all its copies on servers that answer.
+    pub fn is_whole(&self) -> bool {
+        self.chains.total > 0 && self.chains.whole == self.chains.total
+    }
+}
+
+/// Chains by the number of members that answer. The last four add up to the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainHealth {
+    pub total: u32,
+    pub whole: u32,
+    /// Short of copies, but taking writes.
+    pub degraded: u32,
+    pub read_only: u32,
+    pub unavailable: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnavailableChain {
+    pub chain: ChainId,
+    /// Any one of these would bring it back. If there are none, its data is lost.
+    pub waiting_for: Vec<TargetId>,
+}
+
+/// Background work that is under way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    pub kind: ActivityKind,
+    pub chains_done: u32,
+    pub chains_left: u32,
+    /// At most this much remains to copy; a returning target needs only what it missed.
+    pub bytes_left: u64,
+    pub bytes_per_second: u64,
+    /// Unknown while nothing moves.
+    pub seconds_left: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ActivityKind {
+    Repair,
+    Drain,
+    Rebalance,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub name: String,
+    pub domain: String,
+    pub address: SocketAddr,
+    pub up: bool,
+    /// Since its last heartbeat, or since this manager began to lead.
+    pub silent_ms: u64,
+    pub targets: Vec<TargetStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TargetStatus {
+    pub id: TargetId,
+    pub slot: u16,
+    pub state: TargetState,
+    /// Why it is failed, slow or cut off.
+    pub reason: Option<String>,
+    /// The number of chains that it is a member of.
+    pub chains: u32,
+    pub joining: u32,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub counters: Counters,
+    /// How much each counter grew in a recent second.
+    pub rates: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TargetState {
+    Up,
+    Down,
+    Failed,
+    /// A laggard: persistently slower than its peers, and moved out of the chains that can spare it.
+    Slow,
+    /// It reaches the manager, but not some of its neighbours.
+    CutOff,
+    Draining,
+    /// In no chain any more, and safe to remove.
+    Drained,
+}

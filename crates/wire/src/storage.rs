@@ -1,0 +1,83 @@
+//! What is said on a lane to a storage server: a [`Request`], then its [`Response`].
+
+use catena_types::{BLOCK_BYTES, ChainId, ChainVersion, ChunkId, Refusal, TargetId, Version, Write};
+use serde::{Deserialize, Serialize};
+
+/// The most identifiers in one [`Response::Listed`].
+pub const MAX_LISTED: u32 = 16_384;
+
+/// One target's copy of a chain, at the version that the sender believes to be current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub chain: ChainId,
+    pub version: ChainVersion,
+    pub target: TargetId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// To any member. Answered with `Data`, `Unchanged` or `Refused`.
+    Read(Read),
+    /// To the head, and followed by a patch's bytes, with one checksum for each of their block pieces.
+    /// The server consumes the bytes even if it refuses. Answered with `Written` or `Refused`.
+    Write { route: Route, write: Write, checksums: Vec<u32> },
+    /// To any member, from servers and admins only: the live chunks above `after`, in order, fences among
+    /// them. Answered with `Listed`, which is empty only at the end, or `Refused`.
+    List { route: Route, after: Option<ChunkId>, limit: u32 },
+    /// From servers only. One message of the chain protocol follows, as a header of its own.
+    Peer,
+    /// Answered with `Pong`, touching no drive. Shows that a server that went silent is back.
+    Ping,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub route: Route,
+    pub chunk: ChunkId,
+    pub offset: u32,
+    pub length: u32,
+    /// The reader holds this version, and wants no bytes if it is still the current one.
+    pub known: Option<Version>,
+    /// Bytes from this replica failed their checksums. It must check its copy before it sends any, and if
+    /// that is damaged, refuse with `Corrupt` and repair it.
+    pub verify: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// Followed by `length` bytes.
+    Data(Data),
+    Unchanged,
+    Written {
+        version: Version,
+    },
+    Listed(Vec<ChunkId>),
+    Pong,
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Data {
+    pub version: Version,
+    pub chunk_length: u32,
+    /// With `length`, exactly the [`Read::span`] of the request.
+    pub offset: u32,
+    pub length: u32,
+    /// One for each block that is sent.
+    pub checksums: Vec<u32>,
+    /// How many other requests the target had in progress.
+    pub queue_depth: u32,
+}
+
+impl Read {
+    /// The offset and length of what is sent: the range asked for, widened to whole blocks so that it can
+    /// be checked, and clipped to the chunk. Nothing is sent if the chunk holds none of the range.
+    pub fn span(&self, chunk_length: u32) -> (u32, u32) {
+        let start = self.offset - self.offset % BLOCK_BYTES;
+        if self.length == 0 || self.offset >= chunk_length {
+            return (start, 0);
+        }
+        let end = (u64::from(self.offset) + u64::from(self.length)).next_multiple_of(BLOCK_BYTES.into());
+        (start, end.min(chunk_length.into()) as u32 - start)
+    }
+}
