@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use catena_types::sabotage::Bug;
 use catena_types::{
     ChainVersion, ChunkId, ChunkState, InodeId, Operation, Patch, Payload, Refusal, Version, Write, Writer,
 };
@@ -10,8 +11,6 @@ use catena_types::{
 use crate::replica::Step;
 use crate::{Action, Replica, Stage, Ticket};
 
-/// How many clients' latest writes a chunk remembers.
-const REMEMBERED_WRITERS: usize = 256;
 const QUEUED_WRITES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -114,7 +113,7 @@ impl Replica {
         let base = before.as_ref().filter(|state| !state.deleted).map(|state| state.version);
         let before = before.unwrap_or_default();
         let earlier = before.writers.iter().find(|writer| writer.request.client == write.request.client);
-        match earlier {
+        match earlier.filter(|_| !Bug::NoDuplicateCheck.is_on()) {
             Some(earlier) if earlier.request.sequence >= write.request.sequence => {
                 return Ok(Verdict::AlreadyWritten(earlier.version));
             }
@@ -126,15 +125,16 @@ impl Replica {
         let fence = step.index.state(ChunkId::fence_of(write.chunk.inode)).unwrap_or_default().fence;
         let patch = match write.operation {
             Operation::Fence => Patch::EMPTY,
-            _ if write.epoch < fence => return Err(Refusal::Fenced),
+            _ if write.epoch < fence && !Bug::NoFenceCheck.is_on() => return Err(Refusal::Fenced),
             Operation::Patch { create: false, .. } if base.is_none() => return Err(Refusal::Absent),
             Operation::Patch { patch, .. } => patch,
             Operation::Delete => Patch::EMPTY,
         };
-        let version = Version { chain: self.chain.version, sequence: self.round.last_sequence + 1 };
+        let chain = if Bug::ReusedVersion.is_on() { ChainVersion(1) } else { self.chain.version };
+        let version = Version { chain, sequence: self.round.last_sequence + 1 };
         let settled_below =
             self.pending.values().map(|pending| pending.state.version).fold(version, Ord::min);
-        let state = next_state(before, write, patch, version);
+        let state = next_state(before, write, patch, version, self.limits.remembered_writers);
         Ok(Verdict::Fresh(Stage { chunk: write.chunk, state, base, patch, settled_below }))
     }
 }
@@ -154,7 +154,13 @@ pub(crate) fn carries(patch: Patch, payload: &Payload) -> bool {
         && (patch.length == 0 || payload.offset() == patch.offset)
 }
 
-fn next_state(mut state: ChunkState, write: &Write, patch: Patch, version: Version) -> ChunkState {
+fn next_state(
+    mut state: ChunkState,
+    write: &Write,
+    patch: Patch,
+    version: Version,
+    remembered: usize,
+) -> ChunkState {
     state.version = version;
     state.length = patch.length_after(state.length);
     state.deleted = write.operation == Operation::Delete;
@@ -164,7 +170,7 @@ fn next_state(mut state: ChunkState, write: &Write, patch: Patch, version: Versi
     }
     state.writers.retain(|writer| writer.request.client != write.request.client);
     state.writers.push(Writer { request: write.request, version });
-    if state.writers.len() > REMEMBERED_WRITERS {
+    if state.writers.len() > remembered {
         state.forgotten = state.writers.remove(0).version;
     }
     state

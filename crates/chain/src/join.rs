@@ -13,12 +13,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChunkId, ChunkState, Moment, Payload, Version};
 
 use crate::replica::Step;
 use crate::{Action, Message, Replica, Stage};
 
-pub(crate) const PAGE_CHUNKS: usize = 256;
 /// Background copies that may be in transit or on their way to the disk.
 const COPY_WINDOW: usize = 4;
 const LIST_RETRY: Duration = Duration::from_millis(100);
@@ -79,7 +79,7 @@ impl Replica {
     pub(crate) fn continue_join(&mut self, step: &mut Step) {
         let Some(mut join) = self.round.join.take() else { return };
         self.start_fetches(&mut join);
-        if join.wanted.len() < PAGE_CHUNKS && join.listing.is_none() && !join.compared_all {
+        if join.wanted.len() < self.limits.page_chunks && join.listing.is_none() && !join.compared_all {
             join.listing = Some(join.new_question());
         }
         self.ask_source(step, &mut join);
@@ -110,10 +110,10 @@ impl Replica {
         if join.listing.take_if(|asked| asked.nonce == nonce).is_none() {
             return;
         }
-        let ours = step.index.list(join.cursor, PAGE_CHUNKS);
+        let ours = step.index.list(join.cursor, self.limits.page_chunks);
         // Each page vouches for its own span only, so the comparison stops at the nearer end.
         let their_end = theirs.last().filter(|_| !is_last);
-        let our_end = ours.last().filter(|_| ours.len() == PAGE_CHUNKS);
+        let our_end = ours.last().filter(|_| ours.len() == self.limits.page_chunks);
         let end = their_end.into_iter().chain(our_end).map(|(chunk, _)| *chunk).min();
         let (theirs, ours) = (BTreeSet::from_iter(theirs), BTreeSet::from_iter(ours));
         let differing = theirs.symmetric_difference(&ours).map(|(chunk, _)| *chunk);
@@ -161,7 +161,7 @@ impl Replica {
     /// Whether what this joiner holds of the chunk is in doubt, or about to be replaced.
     pub(crate) fn is_being_copied(&self, chunk: ChunkId) -> bool {
         self.round.join.as_ref().is_some_and(|join| {
-            join.fetching.contains_key(&chunk)
+            (join.fetching.contains_key(&chunk) && !Bug::CopyOvertakesWrite.is_on())
                 || self.installing.contains(&chunk)
                 || self.pending.contains_key(&chunk)
         })

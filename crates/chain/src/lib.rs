@@ -37,4 +37,4 @@ mod source;
 
 pub use event::{Action, Event, Index, Ticket};
 pub use message::{Envelope, Message, Stage};
-pub use replica::{Replica, TICK};
+pub use replica::{Limits, Replica, TICK};

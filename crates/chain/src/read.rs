@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChainVersion, ChunkId, ChunkState, Member, Moment, Refusal, Version};
 
 use crate::replica::Step;
@@ -42,7 +43,8 @@ impl Replica {
             return step.refuse(ticket, refusal);
         }
         let after = (self.chain.version, self.round.queries.last_nonce);
-        let Some(pending) = self.pending.get_mut(&chunk).filter(|pending| pending.is_dirty()) else {
+        let dirty = self.pending.get_mut(&chunk).filter(|pending| pending.is_dirty());
+        let Some(pending) = dirty.filter(|_| !Bug::DirtyReadWithoutQuery.is_on()) else {
             let committed = step.index.state(chunk);
             return serve(step, ticket, chunk, committed.as_ref());
         };
@@ -76,7 +78,8 @@ impl Replica {
         let query = (self.chain.version, nonce);
         for (chunk, version) in committed {
             let Some(pending) = self.pending.get_mut(&chunk) else { continue };
-            let readers = pending.readers.extract_if(.., |read| read.after < query).collect();
+            let may_use = |read: &mut WaitingRead| read.after < query || Bug::SharedStaleQuery.is_on();
+            let readers = pending.readers.extract_if(.., may_use).collect();
             let staged = (version == Some(pending.state.version)).then(|| pending.state.clone());
             let state = staged.or_else(|| step.index.state(chunk));
             self.answer(step, chunk, readers, state.as_ref());

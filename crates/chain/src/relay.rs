@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChunkId, ChunkState, Moment, Patch, Payload, Refusal, Version};
 
 use crate::head::carries;
@@ -51,7 +52,7 @@ impl Pending {
             body: None,
             durable: true,
             commit_arrived: false,
-            commit_passed: true,
+            commit_passed: !Bug::CleanAfterRestart.is_on(),
             aborting: false,
             writer: None,
             readers: Vec::new(),
@@ -121,7 +122,9 @@ impl Replica {
         let local = step.index.state(chunk).filter(|state| !state.deleted);
         let has_base = local.as_ref().map(|state| state.version) == stage.base;
         if self.round.join.is_some() {
-            if self.is_being_copied(chunk) || !(has_base || stage.patch.keep == 0) {
+            if self.is_being_copied(chunk)
+                || !(has_base || stage.patch.keep == 0 || Bug::PatchWithoutBase.is_on())
+            {
                 return self.hold_for_copy(stage, payload);
             }
         } else if !has_base || self.pending.contains_key(&chunk) {
@@ -249,7 +252,9 @@ impl Replica {
         }
         let (successor, is_member) = (self.successor(), self.is_member());
         let Some(pending) = self.pending.get_mut(&chunk) else { return };
-        if !pending.durable || !pending.commit_arrived || pending.aborting {
+        let durable =
+            pending.durable || (Bug::CommitBeforeSync.is_on() && successor.is_some() && !pending.is_orphan());
+        if !durable || !pending.commit_arrived || pending.aborting {
             return;
         }
         if pending.is_orphan() {
@@ -261,6 +266,9 @@ impl Replica {
             self.commit(step, chunk);
         } else if !std::mem::replace(&mut pending.commit_passed, true) {
             let version = pending.state.version;
+            if let Some(ticket) = pending.writer.take_if(|_| Bug::EarlyAcknowledgement.is_on()) {
+                step.actions.push(Action::Written { ticket, version });
+            }
             self.send(step, successor, Message::Commit { chunk, version });
         }
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::heartbeat::{Note, ReplicaNote};
+use catena_types::sabotage::Bug;
 use catena_types::{
     Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Payload, Refusal, TargetId, Version,
 };
@@ -23,9 +24,26 @@ const EARLY_WAIT: Duration = Duration::from_millis(500);
 /// Ticks, not time, so that a replica that was paused itself does not blame its neighbour.
 const SILENT_AFTER_TICKS: u32 = 14;
 
+/// Sizes that the simulator shrinks, so that a handful of chunks and clients reach them. Every replica of
+/// a chain must have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Limits {
+    /// How many chunks a resync compares at a time.
+    pub page_chunks: usize,
+    /// How many clients' latest writes a chunk remembers.
+    pub remembered_writers: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { page_chunks: 256, remembered_writers: 256 }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
     pub(crate) me: TargetId,
+    pub(crate) limits: Limits,
     pub(crate) chain: Chain,
     lease_until: Moment,
     pub(crate) pending: BTreeMap<ChunkId, Pending>,
@@ -72,6 +90,7 @@ impl Replica {
     pub fn new(me: TargetId, staged: impl IntoIterator<Item = (ChunkId, ChunkState)>) -> Self {
         Self {
             me,
+            limits: Limits::default(),
             chain: Chain::default(),
             lease_until: Moment::ZERO,
             pending: staged.into_iter().map(|(chunk, state)| (chunk, Pending::recovered(state))).collect(),
@@ -80,6 +99,10 @@ impl Replica {
             round: Round::default(),
             early: Vec::new(),
         }
+    }
+
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
     }
 
     /// `now` must be read after the driver has won exclusive use of the replica: the lease is checked at
@@ -120,7 +143,8 @@ impl Replica {
         if chain_version < self.chain.version {
             return Err(Refusal::NewerChain(Box::new(self.chain.clone())));
         }
-        let current = chain_version == self.chain.version && now < self.lease_until;
+        let leased = now < self.lease_until || Bug::NoLeaseCheck.is_on();
+        let current = chain_version == self.chain.version && leased;
         if current && self.is_member() && self.installing.is_empty() && !self.round.broken {
             Ok(())
         } else {
@@ -160,7 +184,8 @@ impl Replica {
             self.pending.values_mut().for_each(Pending::orphan);
         }
         if self.chain.joiner.is_some_and(|joiner| joiner.member.target == self.me) {
-            self.round.join = Some(Join::new(self.pending.keys().chain(&self.installing).copied()));
+            let uncertain = self.pending.keys().filter(|_| !Bug::UncertainVersionKept.is_on());
+            self.round.join = Some(Join::new(uncertain.chain(&self.installing).copied()));
         }
         self.roll_forward(step);
         self.admit(step);
@@ -238,7 +263,7 @@ impl Replica {
 
     /// Nothing may commit, or be passed on, while the chain has heirs.
     pub(crate) fn is_frozen(&self) -> bool {
-        !self.chain.heirs.is_empty()
+        !self.chain.heirs.is_empty() && !Bug::CommitDespiteHeirs.is_on()
     }
 
     pub(crate) fn predecessor(&self) -> Option<Member> {

@@ -2,7 +2,6 @@
 
 use catena_types::{ChunkId, Member, Version};
 
-use crate::join::PAGE_CHUNKS;
 use crate::replica::Step;
 use crate::{Action, Message, Replica};
 
@@ -16,8 +15,8 @@ impl Replica {
         if (is_live && uncertain) || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }
-        let chunks = step.index.list(after, PAGE_CHUNKS);
-        let is_last = chunks.len() < PAGE_CHUNKS;
+        let chunks = step.index.list(after, self.limits.page_chunks);
+        let is_last = chunks.len() < self.limits.page_chunks;
         self.send(step, joiner, Message::Page { nonce, chunks, is_last });
     }
 

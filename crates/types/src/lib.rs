@@ -7,6 +7,7 @@ pub mod heartbeat;
 mod id;
 mod layout;
 mod payload;
+pub mod sabotage;
 mod time;
 
 pub use buffer::Buffer;

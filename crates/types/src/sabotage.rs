@@ -1,0 +1,73 @@
+//! Deliberate protocol bugs, which show that the simulator's checks can fail.
+//!
+//! The switch exists only with the `sabotage` feature *and* debug assertions. Cargo unifies features across
+//! a workspace, so the feature alone would not keep it out of a release. In any other build
+//! [`Bug::is_on`] is the constant `false`, and the code that it guards is compiled away.
+
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Bug {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+bugs! {
+    /// A replica serves whenever the client's chain version matches its own.
+    NoLeaseCheck,
+    /// The head acknowledges once its own copy is durable.
+    EarlyAcknowledgement,
+    /// A commit passes a member whose copy is not yet durable.
+    CommitBeforeSync,
+    /// A retry is taken for a new write.
+    NoDuplicateCheck,
+    /// The head ignores a file's fence.
+    NoFenceCheck,
+    /// A new head numbers its writes as the first head did.
+    ReusedVersion,
+    /// A dirty read is answered with the local committed version.
+    DirtyReadWithoutQuery,
+    /// A read uses the answer to a query that was sent before it arrived.
+    SharedStaleQuery,
+    /// A version that is found staged after a restart counts as committed nowhere.
+    CleanAfterRestart,
+    /// A returning replica keeps versions that nobody else may have seen.
+    UncertainVersionKept,
+    /// A joiner applies a partial write to whatever it has.
+    PatchWithoutBase,
+    /// A joiner takes a live write while an older copy is on its way.
+    CopyOvertakesWrite,
+    /// The only member commits while the chain has heirs.
+    CommitDespiteHeirs,
+}
+
+#[cfg(all(feature = "sabotage", debug_assertions))]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+#[cfg(all(feature = "sabotage", debug_assertions))]
+impl Bug {
+    pub fn is_on(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+
+    /// Switches the bug on for the rest of this thread's life.
+    pub fn plant(self) {
+        PLANTED.set(Some(self));
+    }
+}
+
+#[cfg(not(all(feature = "sabotage", debug_assertions)))]
+impl Bug {
+    #[inline]
+    pub const fn is_on(self) -> bool {
+        false
+    }
+}
+
+#[cfg(not(debug_assertions))]
+const _: () = assert!(!Bug::NoLeaseCheck.is_on(), "a release build must have no switch");
