@@ -18,6 +18,8 @@ mod lane;
 mod listener;
 pub mod manager;
 pub mod storage;
+#[cfg(test)]
+mod tests;
 
 pub use control::{Caller, Handler, Leader, Service};
 pub use credentials::{Credentials, CredentialsError, Role};

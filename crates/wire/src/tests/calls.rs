@@ -1,0 +1,124 @@
+use tokio::task::JoinSet;
+
+use super::*;
+
+#[test]
+fn a_handler_sees_the_callers_role_and_source_address() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let ip = [127, 0, 0, 77].into();
+    for endpoint in [cluster.client, cluster.server] {
+        let role = endpoint.credentials.role();
+        let caller = Caller::<Echo>::new(&endpoint.with_source_ip(Some(ip)), server.address());
+        assert_eq!(caller.call_blocking(&Ask::WhoAmI, PATIENCE), Ok(Answer::YouAre(role, ip)));
+    }
+}
+
+#[tokio::test]
+async fn long_calls_hold_up_no_others_and_outlive_the_silence_limit() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let caller = cluster.caller(server.address());
+    let mut polls = JoinSet::new();
+    for caller in vec![caller.clone(); 100] {
+        polls.spawn(async move { caller.call(&Ask::WaitForRelease, PATIENCE).await });
+    }
+    let impatient = caller.call(&Ask::WaitForRelease, Duration::from_secs(2)).await;
+    assert_eq!(impatient, Err(Error::Timeout { address: server.address() }));
+    assert!(caller.call(&hello(), PATIENCE).await.is_ok());
+    node.release.send_replace(true);
+    assert!(polls.join_all().await.into_iter().all(|answer| answer == Ok(Answer::Released)));
+}
+
+#[test]
+fn abandoned_calls_cannot_pile_up_in_the_server() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let caller = cluster.caller(server.address());
+    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    for _ in 0..1100 {
+        let _ = caller.call_blocking(&Ask::WaitForRelease, Duration::ZERO);
+    }
+    assert_eq!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Busy { address: server.address() }));
+    assert!(node.waiting.load(SeqCst) <= 1024);
+    node.release.send_replace(true);
+    eventually(|| caller.call_blocking(&hello(), PATIENCE).is_ok());
+}
+
+#[test]
+fn large_frames_pass_and_oversized_ones_fail_alone() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let caller = cluster.caller(server.address());
+    let call = |length, times| caller.call_blocking(&Ask::Repeat("x".repeat(length), times), PATIENCE);
+    assert!(matches!(call(2 << 20, 0), Err(Error::TooLarge { .. })));
+    assert!(matches!(call(1, 2 << 20), Err(Error::TooLarge { .. })));
+    assert!(call(1_000_000, 1) == Ok(Answer::Text("x".repeat(1_000_000))));
+}
+
+#[test]
+fn messages_arrive_in_order() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let caller = cluster.caller(server.address());
+    assert!((0..10_000).all(|number| caller.send(&number)));
+    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    assert!(node.messages.lock().iter().copied().eq(0..10_000));
+}
+
+#[test]
+fn messages_to_a_frozen_server_are_dropped_when_the_queue_is_full() {
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let caller = Cluster::new().caller(frozen.local_addr().unwrap());
+    assert!(!(0..100_000).all(|number| caller.send(&number)));
+}
+
+#[test]
+fn a_caller_finds_a_restarted_server() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start_at(([127, 0, 0, 78], 0).into()).unwrap();
+    let address = server.address();
+    let caller = cluster.caller(address);
+    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    drop(server);
+    eventually(|| matches!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Unreachable { .. })));
+    let _server = cluster.start_at(address).unwrap();
+    eventually(|| caller.call_blocking(&hello(), PATIENCE).is_ok());
+}
+
+#[test]
+fn a_silent_connection_is_replaced_for_calls_and_for_messages() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let relay = Relay::to(server.address());
+    let [calling, sending] = [(); 2].map(|()| cluster.caller(relay.address));
+    calling.call_blocking(&hello(), PATIENCE).unwrap();
+    sending.call_blocking(&hello(), PATIENCE).unwrap();
+
+    relay.cut.store(true, SeqCst);
+    sending.send(&1);
+    assert!(matches!(calling.call_blocking(&hello(), PATIENCE), Err(Error::Lost { .. })));
+    relay.cut.store(false, SeqCst);
+    assert!(calling.call_blocking(&hello(), PATIENCE).is_ok());
+    eventually(|| sending.send(&2) && node.messages.lock().contains(&2));
+}
+
+#[test]
+fn the_leader_is_found_past_frozen_dead_and_standby_servers() {
+    let cluster = Cluster::new();
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let ((first, first_node), (second, second_node)) = (cluster.start(), cluster.start());
+    let dead = ([127, 0, 0, 1], 1).into();
+    let addresses = [frozen.local_addr().unwrap(), dead, first.address(), second.address()];
+    let leader = Leader::<Echo>::new(&cluster.client, &addresses);
+    for (standby, leading, address) in
+        [(&first_node, &second_node, second.address()), (&second_node, &first_node, first.address())]
+    {
+        standby.standby.store(true, SeqCst);
+        leading.standby.store(false, SeqCst);
+        assert_eq!(leader.call_blocking(&hello(), PATIENCE, soon()), Ok(Answer::Text("hello".into())));
+        assert_eq!(leader.addresses()[0], address);
+    }
+    first_node.standby.store(true, SeqCst);
+    assert!(leader.call_blocking(&hello(), PATIENCE, Instant::now() + Duration::from_millis(500)).is_err());
+}

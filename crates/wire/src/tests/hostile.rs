@@ -1,0 +1,152 @@
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+use crate::handshake::{Purpose, dial};
+
+fn rejection<S: Service<Request = Ask>>(endpoint: &Endpoint, address: SocketAddr) -> String {
+    match Leader::<S>::new(endpoint, &[address]).call_blocking(&hello(), PATIENCE, soon()) {
+        Err(Error::Rejected { reason, .. }) => reason,
+        other => panic!("not rejected: {:?}", other.err()),
+    }
+}
+
+fn greeting(cluster: &Cluster, version: u16) -> Vec<u8> {
+    [&b"CATENA"[..], &version.to_be_bytes(), &cluster.server.credentials.cluster().0.to_be_bytes()].concat()
+}
+
+fn assert_closed(mut socket: TcpStream) {
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let outcome = socket.read_to_end(&mut Vec::new());
+    assert!(!outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock), "it stayed open");
+}
+
+#[test]
+fn mistakes_are_explained() {
+    struct Other;
+    impl Service for Other {
+        const NAME: &'static str = "other";
+        type Request = Ask;
+        type Response = ();
+        type Message = ();
+    }
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    assert!(rejection::<Echo>(&Cluster::new().client, server.address()).contains("belongs to cluster"));
+    assert!(rejection::<Other>(&cluster.client, server.address()).contains("echo server"));
+    assert!(Listener::bind(&cluster.client, ([127, 0, 0, 1], 0).into()).is_err());
+
+    let future = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, greeting) = (future.local_addr().unwrap(), greeting(&cluster, 999));
+    std::thread::spawn(move || {
+        let (mut socket, _) = future.accept().unwrap();
+        socket.write_all(&greeting).unwrap();
+        assert_closed(socket);
+    });
+    assert!(rejection::<Echo>(&cluster.client, address).contains("protocol version 999"));
+}
+
+#[test]
+fn no_certificate_and_a_foreign_certificate_are_refused() {
+    struct Present(Option<Arc<dyn rustls::client::ResolvesClientCert>>);
+    impl std::fmt::Debug for Present {
+        fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("Present")
+        }
+    }
+    impl rustls::client::ResolvesClientCert for Present {
+        fn resolve(
+            &self,
+            _hints: &[&[u8]],
+            schemes: &[rustls::SignatureScheme],
+        ) -> Option<Arc<rustls::sign::CertifiedKey>> {
+            self.0.as_ref()?.resolve(&[], schemes)
+        }
+        fn has_certs(&self) -> bool {
+            self.0.is_some()
+        }
+    }
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let foreign = Cluster::new().server.credentials.dialing.client_auth_cert_resolver.clone();
+    for certificate in [None, Some(foreign)] {
+        let mut intruder = cluster.client.clone();
+        Arc::make_mut(&mut intruder.credentials.dialing).client_auth_cert_resolver =
+            Arc::new(Present(certificate));
+        assert!(Caller::<Echo>::new(&intruder, server.address()).call_blocking(&hello(), PATIENCE).is_err());
+        assert!(LanePool::new(&intruder).get(server.address(), soon()).is_err());
+    }
+    cluster.assert_serves(server.address());
+}
+
+#[test]
+fn a_client_cannot_pose_as_a_server() {
+    let mut cluster = Cluster::new();
+    cluster.server.credentials.accepting = cluster.client.credentials.accepting.clone();
+    let (impostor, _) = cluster.start();
+    assert!(rejection::<Echo>(&cluster.client, impostor.address()).contains("certificate"));
+}
+
+#[test]
+fn garbage_before_the_handshake_harms_nothing() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let mut random = StdRng::seed_from_u64(1);
+    for round in 0..100 {
+        let mut garbage = vec![0; 70_000];
+        random.fill_bytes(&mut garbage);
+        let prefix = [Vec::new(), greeting(&cluster, 1), [greeting(&cluster, 1), vec![22, 3, 3]].concat()];
+        let mut socket = TcpStream::connect(server.address()).unwrap();
+        let _ = socket.write_all(&[&prefix[round % 3][..], &garbage].concat());
+        assert_closed(socket);
+    }
+    cluster.assert_serves(server.address());
+}
+
+#[test]
+fn idle_strangers_neither_stay_nor_lock_others_out() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let idle: Vec<_> = (0..700).map(|_| TcpStream::connect(server.address()).unwrap()).collect();
+    cluster.assert_serves(server.address());
+    idle.into_iter().for_each(assert_closed);
+}
+
+#[test]
+fn bad_frames_end_only_their_own_connection() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let bystander = cluster.caller(server.address());
+    let waiting = runtime().spawn(async move { bystander.call(&Ask::WaitForRelease, PATIENCE).await });
+    let frame =
+        |length: u32, kind: u8, body: &[u8]| [&length.to_le_bytes()[..], &[kind], &[0; 8], body].concat();
+    let oversized = frame(u32::MAX, 0, &[]);
+    let unknown_kind = frame(0, 99, &[]);
+    let undecodable = frame(3, 0, &[255; 3]);
+    let unasked_response = frame(0, 1, &[]);
+    for bytes in [oversized, unknown_kind, undecodable, unasked_response] {
+        runtime().block_on(async {
+            let purpose = Purpose::Control { service: Echo::NAME.into() };
+            let mut stream = dial(&cluster.client, server.address(), purpose).await.unwrap().stream;
+            stream.write_all(&bytes).await.unwrap();
+            stream.flush().await.unwrap();
+            assert!(tokio::time::timeout(PATIENCE, stream.read_u8()).await.unwrap().is_err());
+        });
+    }
+    node.release.send_replace(true);
+    assert_eq!(runtime().block_on(waiting).unwrap(), Ok(Answer::Released));
+}
+
+#[test]
+fn bad_headers_end_only_their_own_lane() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let (oversized, undecodable) = ([255; 5], [1, 0, 0, 0, 255]);
+    for bytes in [oversized, undecodable].repeat(LANE_THREADS) {
+        let mut lane = LanePool::new(&cluster.client).get(server.address(), soon()).unwrap();
+        lane.send_bytes(&bytes).unwrap();
+        assert_ne!(lane.receive::<Role>().unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+    cluster.assert_serves(server.address());
+}

@@ -1,0 +1,90 @@
+use super::*;
+
+fn pattern(length: usize) -> Vec<u8> {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+#[test]
+fn bytes_are_encrypted_if_either_end_asks() {
+    for (by_client, by_server) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::new();
+        cluster.server.encrypt_bulk = by_server;
+        let (server, _) = cluster.start();
+        let relay = Relay::to(server.address());
+        let pool = LanePool::new(&cluster.client.with_encrypt_bulk(by_client));
+        let mut lane = pool.get(relay.address, soon()).unwrap();
+        round_trip(&mut lane, b"the weights of a secret model");
+        assert_eq!(relay.saw(b"secret model"), !by_client && !by_server);
+        for length in [0, 1, 16 << 10, 9 << 20, 77] {
+            round_trip(&mut lane, &pattern(length));
+        }
+    }
+}
+
+#[test]
+fn many_lanes_share_few_threads() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let pool = LanePool::new(&cluster.client);
+    std::thread::scope(|scope| {
+        for _ in 0..40 {
+            let mut lane = pool.get(server.address(), soon()).unwrap();
+            scope.spawn(move || (0..20).for_each(|_| round_trip(&mut lane, &pattern(100_000))));
+        }
+    });
+    assert!(node.most_lanes_in_service.load(SeqCst) <= LANE_THREADS);
+}
+
+#[test]
+fn stalled_clients_cannot_take_the_threads_that_servers_need() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let pool = LanePool::new(&cluster.client);
+    let mut stalled = [(); LANE_THREADS + 1].map(|()| pool.get(server.address(), soon()).unwrap());
+    stalled.iter_mut().for_each(|lane| lane.send(&1usize).unwrap());
+    eventually(|| node.lanes_in_service.load(SeqCst) == LANE_THREADS);
+    let deadline = Instant::now() + Duration::from_secs(20);
+    round_trip(&mut LanePool::new(&cluster.server).get(server.address(), deadline).unwrap(), b"forwarded");
+
+    stalled[0].set_deadline(Instant::now() + Duration::from_millis(20));
+    assert_eq!(stalled[0].receive::<Role>().unwrap_err().kind(), io::ErrorKind::TimedOut);
+}
+
+#[test]
+fn the_pool_keeps_lanes_that_nobody_waited_for_and_drops_closed_ones() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let (pool, address) = (LanePool::new(&cluster.client), server.address());
+    let relay = Relay::to(address);
+    let opening = pool.open(relay.address).unwrap();
+    eventually(|| relay.saw(b"CATENA"));
+    drop(opening);
+    eventually(|| pool.take_idle(relay.address).is_some());
+
+    pool.put(pool.get(address, soon()).unwrap());
+    pool.put(pool.take_idle(address).expect("it was just put back"));
+    drop(server);
+    eventually(|| pool.take_idle(address).map(|lane| pool.put(lane)).is_none());
+}
+
+#[test]
+fn both_ends_avoid_delays_and_pacing() {
+    struct Inspect;
+    impl LaneHandler for Inspect {
+        fn serve(&self, lane: &mut Lane) -> io::Result<()> {
+            lane.receive::<()>()?;
+            lane.send(&is_tuned(lane))
+        }
+    }
+    fn is_tuned(lane: &Lane) -> bool {
+        let socket = socket2::SockRef::from(lane);
+        let congestion = socket.tcp_congestion().unwrap();
+        socket.tcp_nodelay().unwrap() && (congestion.starts_with(b"cubic") || congestion.starts_with(b"reno"))
+    }
+    let cluster = Cluster::new();
+    let listener = Listener::bind(&cluster.server, ([127, 0, 0, 1], 0).into()).unwrap();
+    let server = listener.with_lanes(Arc::new(Inspect), 1).unwrap().serve(Arc::new(Node::default())).unwrap();
+    let mut lane = LanePool::new(&cluster.client).get(server.address(), soon()).unwrap();
+    lane.send(&()).unwrap();
+    assert!(lane.receive::<bool>().unwrap() && is_tuned(&lane));
+}
