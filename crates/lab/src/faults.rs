@@ -1,0 +1,99 @@
+//! Things that go wrong. Each has taken effect when its call returns, and no other node has been told.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+
+use crate::process::Process;
+use crate::{Cut, Kind, Lab, Node, directory, network, poll};
+
+impl Lab {
+    /// SIGKILL. Does nothing to a node that is not running.
+    pub fn kill(&self, node: Node) -> Result<()> {
+        self.plan().check_has(node)?;
+        self.kill_all(&[node])
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&self, node: Node) -> Result<()> {
+        let process = self.running(node)?;
+        process.signal(Signal::STOP)?;
+        let stopped = poll(Duration::from_secs(30), || Ok(process.is_stopped()))?;
+        ensure!(stopped, "{node} still runs after SIGSTOP; has something resumed it?");
+        Ok(())
+    }
+
+    /// Does nothing to a node that is not paused.
+    pub fn resume(&self, node: Node) -> Result<()> {
+        self.plan().check_has(node)?;
+        self.signal(&[node], Signal::CONT)
+    }
+
+    /// Kills a node and empties its disks.
+    pub fn wipe(&self, node: Node) -> Result<()> {
+        self.kill(node)?;
+        let disks = match node.kind {
+            Kind::Storage => (0..self.plan().drives).map(|drive| self.directory.drive(node, drive)).collect(),
+            _ => vec![self.directory.data(node)],
+        };
+        disks.iter().try_for_each(|disk| {
+            directory::empty(disk).with_context(|| format!("cannot empty {}", disk.display()))
+        })
+    }
+
+    /// Drops traffic silently, on top of the cuts that are in force. A cut outlasts its node's restart.
+    pub fn cut(&self, cut: Cut) -> Result<()> {
+        cut.ends().try_for_each(|node| self.plan().check_has(node))?;
+        ensure!(cut.from != Some(cut.node), "{} cannot be cut off from itself", cut.node);
+        let _lock = self.directory.lock()?;
+        self.change_cuts(|cuts| cuts.extend((!cuts.contains(&cut)).then_some(cut)))
+    }
+
+    /// Ends every cut that names the node, or only those between it and `from`.
+    pub fn heal(&self, node: Node, from: Option<Node>) -> Result<()> {
+        let named = Cut { node, from, one_way: false };
+        named.ends().try_for_each(|node| self.plan().check_has(node))?;
+        let _lock = self.directory.lock()?;
+        self.change_cuts(|cuts| {
+            cuts.retain(|cut| !named.ends().all(|node| cut.ends().any(|end| end == node)))
+        })
+    }
+
+    /// Sets one drive's bandwidth. Zero stalls it, and none restores the lab's own.
+    pub fn slow(&self, server: Node, drive: u16, mibps: Option<u32>) -> Result<()> {
+        let plan = self.plan();
+        plan.check_has(server)?;
+        ensure!(server.kind == Kind::Storage, "only storage nodes have drives to slow down");
+        ensure!(drive < plan.drives, "{server} has drives 0 to {}", plan.drives - 1);
+        self.directory.throttle(server, drive, mibps.or(plan.drive_mibps))
+    }
+
+    /// Resumes every node, heals every cut, and restores every drive's bandwidth. Starts nothing.
+    pub fn end_faults(&self) -> Result<()> {
+        let _lock = self.directory.lock()?;
+        let plan = self.plan();
+        self.change_cuts(Vec::clear)?;
+        for server in plan.nodes(Kind::Storage) {
+            (0..plan.drives).try_for_each(|drive| self.slow(server, drive, None))?;
+        }
+        self.signal(&plan.all_nodes(), Signal::CONT)
+    }
+
+    /// The caller holds the lock. A lab that was never cut needs neither nft nor privileges.
+    pub(crate) fn change_cuts(&self, change: impl FnOnce(&mut Vec<Cut>)) -> Result<()> {
+        let before = self.directory.cuts();
+        let mut cuts = before.clone();
+        change(&mut cuts);
+        if cuts == before {
+            return Ok(());
+        }
+        network::enforce(&self.plan(), &cuts)?;
+        self.directory.save_cuts(&cuts)
+    }
+
+    pub(crate) fn running(&self, node: Node) -> Result<Process> {
+        self.plan().check_has(node)?;
+        self.directory.process(node).with_context(|| format!("{node} is not running"))
+    }
+}

@@ -1,0 +1,106 @@
+//! Mounts, seen from outside. This process makes no call into one: it could wait for ever, and not even exit.
+
+use std::ffi::OsString;
+use std::fs;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::mount::{UnmountFlags, unmount};
+
+use crate::poll;
+use crate::process::{find_program, without_descriptors};
+
+pub(crate) struct Mounted {
+    pub path: PathBuf,
+    /// The kernel's name for the connection to the daemon.
+    connection: String,
+}
+
+/// Says what is missing for mounting, before anything is started.
+pub(crate) fn check_available() -> Result<()> {
+    fs::File::options().read(true).write(true).open("/dev/fuse").context(
+        "mounting needs FUSE, but /dev/fuse cannot be opened. Load the module with 'modprobe fuse', or \
+         start the container with '--device /dev/fuse --cap-add SYS_ADMIN'; '--mounts 0' does without",
+    )?;
+    ensure!(
+        rustix::process::geteuid().is_root() || find_program("fusermount3").is_some(),
+        "mounting needs root, or fusermount3 from Debian's package fuse3"
+    );
+    Ok(())
+}
+
+/// The FUSE mounts at or below `path`, dead ones too, the latest first.
+pub(crate) fn mounted_under(path: &Path) -> Result<Vec<Mounted>> {
+    let table = fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?;
+    let mounts = table.split(|byte| *byte == b'\n').rev().filter_map(parse);
+    Ok(mounts.filter(|mounted| mounted.path.starts_with(path)).collect())
+}
+
+/// Whether a call to the mount succeeds in time.
+pub(crate) fn answers(mount: &Path, limit: Duration) -> bool {
+    let mut command = Command::new("stat");
+    command.arg(mount).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    without_descriptors(|| {
+        let Ok(mut probe) = command.spawn() else { return false };
+        let _ = poll(limit, || Ok(probe.try_wait()?.is_some()));
+        let _ = probe.kill();
+        probe.try_wait().is_ok_and(|status| status.is_some_and(|status| status.success()))
+    })
+}
+
+impl Mounted {
+    /// Fails every call that waits for the daemon, and takes the mount away even from those who use it.
+    pub fn remove(&self) -> Result<()> {
+        // A forced unmount aborts the connection too, but only root may force one.
+        let _ = fs::write(format!("/sys/fs/fuse/connections/{}/abort", self.connection), "1");
+        if unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {
+            return Ok(());
+        }
+        let mut command = Command::new("fusermount3");
+        command.args(["-u", "-z"]).arg(&self.path).stdin(Stdio::null());
+        let complaint = match without_descriptors(|| command.output()) {
+            Ok(output) => String::from_utf8_lossy(&output.stderr).into_owned(),
+            Err(error) => format!("it takes root or fusermount3: {error}"),
+        };
+        if mounted_under(&self.path)?.iter().any(|other| other.connection == self.connection) {
+            bail!("cannot unmount {}: {}", self.path.display(), complaint.trim());
+        }
+        Ok(())
+    }
+}
+
+fn parse(line: &[u8]) -> Option<Mounted> {
+    let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
+    let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
+    let (_, minor) = str::from_utf8(fields.get(2)?).ok()?.split_once(':')?;
+    let path = unescape(fields.get(4)?);
+    (*kind == b"fuse" || kind.starts_with(b"fuse.")).then(|| Mounted { path, connection: minor.into() })
+}
+
+/// The kernel writes white space and backslashes as a backslash and three octal digits.
+fn unescape(mut field: &[u8]) -> PathBuf {
+    let octal = |digits: &[u8]| u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok();
+    let mut bytes = Vec::new();
+    while let Some((&first, rest)) = field.split_first() {
+        let escaped = rest.get(..3).filter(|_| first == b'\\').and_then(octal);
+        bytes.push(escaped.unwrap_or(first));
+        field = if escaped.is_some() { &rest[3..] } else { rest };
+    }
+    OsString::from_vec(bytes).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_fuse_mounts_are_found_and_their_paths_are_unescaped() {
+        let mounted = parse(br"90 25 0:52 / /my\040lab/mnt/0 rw shared:7 - fuse.catena catena rw").unwrap();
+        assert_eq!((mounted.path.to_str().unwrap(), &*mounted.connection), ("/my lab/mnt/0", "52"));
+        assert!(parse(b"91 25 0:53 / /lab/mnt rw - tmpfs fuse rw").is_none());
+        assert!(parse(b"").is_none());
+    }
+}

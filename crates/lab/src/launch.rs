@@ -1,0 +1,114 @@
+//! Each node's command line. Only the wait before rebuilding differs from production.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use catena_wire::Role;
+
+use crate::process::find_program;
+use crate::{Kind, Lab, Node, Plan, etcd, network};
+
+/// Long enough for a restart to count as an outage, and short enough to watch a rebuild.
+const REBUILD_AFTER_SECONDS: u32 = 10;
+const COPIES: u16 = 3;
+
+pub(crate) fn command(lab: &Lab, node: Node) -> Command {
+    let plan = lab.plan();
+    let mut command = match node.kind {
+        Kind::Etcd => etcd_member(lab, &plan, node),
+        Kind::Manager => manager(lab, &plan, node),
+        Kind::Storage => storage(lab, &plan, node),
+        Kind::Meta => meta(lab, &plan, node),
+        Kind::Mount => mount(lab, &plan, node),
+    };
+    command.args(plan.flags.iter().filter(|flag| flag.kind == node.kind).map(|flag| &flag.argument));
+    command.current_dir(lab.directory.root());
+    command
+}
+
+fn manager(lab: &Lab, plan: &Plan, node: Node) -> Command {
+    let mut command = server(lab, plan, node);
+    add_store(&mut command, lab, plan, node);
+    command.arg(format!("--expect-servers={}", plan.founders));
+    command.arg(format!("--rebuild-after-seconds={REBUILD_AFTER_SECONDS}"));
+    if plan.founders < COPIES {
+        command.args([format!("--copies={}", plan.founders), "--min-copies=1".into()]);
+    }
+    command
+}
+
+fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
+    let mut command = server(lab, plan, node);
+    command.args([managers(plan), format!("--name={node}"), format!("--domain=rack-{}", node.index)]);
+    for drive in 0..plan.drives {
+        command.arg("--drive").arg(lab.directory.drive(node, drive));
+    }
+    command.args(plan.drive_gib.map(|gib| format!("--drive-gib={gib}")));
+    command
+}
+
+fn meta(lab: &Lab, plan: &Plan, node: Node) -> Command {
+    let mut command = server(lab, plan, node);
+    add_store(&mut command, lab, plan, node);
+    command.arg(managers(plan));
+    command
+}
+
+fn mount(lab: &Lab, plan: &Plan, node: Node) -> Command {
+    let mut command = catena(lab, node, Role::Client);
+    command.args([managers(plan), format!("--source-ip={}", plan.address(node).ip())]);
+    command.arg(lab.directory.mount(node.index));
+    command
+}
+
+fn server(lab: &Lab, plan: &Plan, node: Node) -> Command {
+    let mut command = catena(lab, node, Role::Server);
+    command.arg(format!("--listen={}", plan.address(node)));
+    command
+}
+
+fn catena(lab: &Lab, node: Node, role: Role) -> Command {
+    let mut command = Command::new(&lab.binary);
+    command.arg(node.kind.name()).arg("--credentials").arg(lab.credentials(role));
+    command
+}
+
+fn managers(plan: &Plan) -> String {
+    format!("--managers={}", commas(plan, Kind::Manager, |manager| plan.address(manager).to_string()))
+}
+
+fn add_store(command: &mut Command, lab: &Lab, plan: &Plan, node: Node) {
+    command.arg("--store");
+    if plan.etcd {
+        command.arg(commas(plan, Kind::Etcd, |member| etcd::client_url(plan, member)));
+    } else {
+        command.arg(lab.directory.data(node));
+    }
+}
+
+fn etcd_member(lab: &Lab, plan: &Plan, node: Node) -> Command {
+    let (clients, peers) = (etcd::client_url(plan, node), etcd::peer_url(plan, node));
+    let members = commas(plan, Kind::Etcd, |member| format!("{member}={}", etcd::peer_url(plan, member)));
+    let mut command = Command::new(find_program("etcd").unwrap_or_else(|| "etcd".into()));
+    command.args(catena_store::ETCD_FLAGS).arg("--data-dir").arg(lab.directory.data(node)).args([
+        format!("--name={node}"),
+        format!("--listen-client-urls={clients}"),
+        format!("--advertise-client-urls={clients}"),
+        format!("--listen-peer-urls={peers}"),
+        format!("--initial-advertise-peer-urls={peers}"),
+        format!("--initial-cluster={members}"),
+    ]);
+    // etcd takes settings from ETCD_* variables too, and 3.4 wants to be told that ARM is all right.
+    command.env_clear();
+    if cfg!(target_arch = "aarch64") {
+        command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
+    }
+    let group = network::group(plan, node);
+    // SAFETY: one system call, which is safe between fork and exec. Where it is not allowed, nor are cuts.
+    unsafe { command.pre_exec(move || Ok(_ = libc::setgid(group))) };
+    command
+}
+
+fn commas(plan: &Plan, kind: Kind, text: impl Fn(Node) -> String) -> String {
+    plan.nodes(kind).into_iter().map(text).collect::<Vec<_>>().join(",")
+}

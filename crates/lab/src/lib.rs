@@ -1,0 +1,42 @@
+//! Whole clusters on one machine, and the faults to try them with.
+//!
+//! Each node is a process of its own, started from the production binary with production's flags. No
+//! supervisor runs beside them: a [`Lab`] is only a handle on a directory, and any number may be open.
+
+mod directory;
+mod etcd;
+mod faults;
+mod fuse;
+mod lab;
+mod launch;
+mod network;
+mod node;
+mod plan;
+mod process;
+mod scratch;
+mod sockets;
+mod wait;
+
+use std::time::{Duration, Instant};
+
+pub use directory::Directory;
+pub use lab::Lab;
+pub use network::Cut;
+pub use node::{Kind, Node};
+pub use plan::{Flag, Options, Plan};
+pub use scratch::ScratchLab;
+pub use wait::Goal;
+
+/// Asks until the answer is yes, or an error, or the time is up. Returns the last answer.
+pub fn poll(limit: Duration, mut done: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<bool> {
+    let started = Instant::now();
+    while !done()? {
+        if started.elapsed() >= limit {
+            return Ok(false);
+        }
+        std::thread::sleep(
+            (started.elapsed() / 4).clamp(Duration::from_millis(1), Duration::from_millis(50)),
+        );
+    }
+    Ok(true)
+}

@@ -1,0 +1,114 @@
+//! Cuts between nodes, as a packet filter table that belongs to one lab and touches only its addresses.
+//!
+//! Packets are dropped as they arrive. Dropped on the way out, they would give the sender an error at once,
+//! which a broken cable never does.
+//!
+//! Catena's nodes send from their own addresses. etcd cannot be told to, and calls its peers from 127.0.0.1.
+//! So each member runs under a group id of its own, and a connection is marked as that member's by the first
+//! packet that it sends on it after the cut.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::SUBNET_PREFIX;
+use crate::process::{find_program, without_descriptors};
+use crate::{Kind, Node, Plan};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub node: Node,
+    /// Everyone, if none: programs outside the lab too.
+    pub from: Option<Node>,
+    /// Only what `node` sends is lost.
+    pub one_way: bool,
+}
+
+impl Cut {
+    pub fn off(node: Node) -> Self {
+        Self { node, from: None, one_way: false }
+    }
+
+    pub fn between(node: Node, other: Node) -> Self {
+        Self { node, from: Some(other), one_way: false }
+    }
+
+    pub(crate) fn ends(self) -> impl Iterator<Item = Node> {
+        [self.node].into_iter().chain(self.from)
+    }
+}
+
+/// The group that an etcd member runs under, and the mark on its connections: its address, as a number.
+pub(crate) fn group(plan: &Plan, member: Node) -> u32 {
+    u32::from(plan.subnet) + u32::from(member.index)
+}
+
+/// Replaces the lab's table in one step. With no cuts, there is no table.
+pub(crate) fn enforce(plan: &Plan, cuts: &[Cut]) -> Result<()> {
+    let nft = find_program("nft").context("cutting needs nft, from Debian's package nftables")?;
+    let script = script(plan, cuts);
+    let output = without_descriptors(|| {
+        let mut command = Command::new(nft);
+        command.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = command.spawn()?;
+        // Should it have failed already, what it says is the better error.
+        let _ = child.stdin.take().map(|mut input| input.write_all(script.as_bytes()));
+        child.wait_with_output()
+    });
+    let output = output.context("cannot run nft")?;
+    ensure!(
+        output.status.success(),
+        "cannot change the packet filter, which takes root (CAP_NET_ADMIN) and a kernel with nftables: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    Ok(())
+}
+
+fn script(plan: &Plan, cuts: &[Cut]) -> String {
+    let table = format!("table ip catena_{:x}_{}", u32::from(plan.subnet), plan.port);
+    let mut lines = vec![format!("add {table}"), format!("delete {table}")];
+    if !cuts.is_empty() {
+        lines.push(format!("{table} {{\nchain mark_etcd {{ type filter hook output priority 0;"));
+        lines.extend(marks(plan, cuts));
+        lines.push("}\nchain cut { type filter hook input priority 0;".into());
+        for cut in cuts {
+            lines.extend(drops(plan, Some(cut.node), cut.from));
+            if !cut.one_way {
+                lines.extend(drops(plan, cut.from, Some(cut.node)));
+            }
+        }
+        lines.push("}\n}".into());
+    }
+    lines.join("\n") + "\n"
+}
+
+/// Tracking connections slows all of a machine's traffic, so only cuts of etcd members turn it on.
+fn marks(plan: &Plan, cuts: &[Cut]) -> impl Iterator<Item = String> {
+    let ends: BTreeSet<_> = cuts.iter().flat_map(|cut| cut.ends()).collect();
+    ends.into_iter().filter(|node| node.kind == Kind::Etcd).map(|member| {
+        let group = group(plan, member);
+        format!(
+            "ip saddr 127.0.0.1 ip daddr {}/{SUBNET_PREFIX} meta skgid {group} ct mark set {group}",
+            plan.subnet
+        )
+    })
+}
+
+fn drops(plan: &Plan, sender: Option<Node>, receiver: Option<Node>) -> Vec<String> {
+    let receivers = matches(plan, "daddr", receiver);
+    let rules = |from: String| receivers.iter().map(move |to| format!("{from} {to} drop"));
+    matches(plan, "saddr", sender).into_iter().flat_map(rules).collect()
+}
+
+/// The ways in which one end of a packet can belong to the node.
+fn matches(plan: &Plan, end: &str, node: Option<Node>) -> Vec<String> {
+    let Some(node) = node else { return vec![String::new()] };
+    let mut ways = vec![format!("ip {end} {}", plan.address(node).ip())];
+    if node.kind == Kind::Etcd {
+        ways.push(format!("ip {end} 127.0.0.1 ct mark {}", group(plan, node)));
+    }
+    ways
+}

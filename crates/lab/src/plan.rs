@@ -1,0 +1,230 @@
+//! What a lab consists of, and where each node listens.
+//!
+//! A lab takes a block of 4,096 loopback addresses at random, and a pair of ports. Every node has an address
+//! of its own, by which a packet filter can tell its traffic from that of the others. Both are kept for the
+//! life of the lab, because etcd's members remember them.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Kind, Node, sockets};
+
+pub(crate) const SUBNET_PREFIX: u32 = 20;
+const MAX_SERVERS: u16 = 2048;
+const MAX_MOUNTS: u16 = 1024;
+
+/// What to start. On a directory that holds a cluster, an option that is left out keeps its value.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// Storage servers, each in a failure domain of its own [default: 6]
+    #[arg(long, value_name = "N")]
+    pub servers: Option<u16>,
+    /// Drives in each server [default: 2]
+    #[arg(long, value_name = "N")]
+    pub drives: Option<u16>,
+    /// Mounts, each a separate client, at DIR/mnt/0, DIR/mnt/1, ... [default: 2]
+    #[arg(long, value_name = "N")]
+    pub mounts: Option<u16>,
+    /// Run three etcd members, two managers and two metas, in place of one manager and one meta
+    #[arg(long)]
+    pub etcd: bool,
+    /// Give every drive this bandwidth, shared by reads and writes [default: unlimited]
+    #[arg(long, value_name = "N")]
+    pub drive_mibps: Option<u32>,
+    /// Give every drive this size [default: whatever its file system has free]
+    #[arg(long, value_name = "N")]
+    pub drive_gib: Option<u32>,
+    /// Run only the chains: no meta and no mounts
+    #[arg(long, conflicts_with = "mounts")]
+    pub chains_only: bool,
+    /// Pass a flag to every node of a kind, as in storage=--encrypt-bulk; may be repeated
+    #[arg(long = "flag", value_name = "KIND=FLAG")]
+    pub flags: Vec<Flag>,
+}
+
+/// An extra command-line argument for every node of a kind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flag {
+    pub kind: Kind,
+    pub argument: String,
+}
+
+impl FromStr for Flag {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (kind, argument) = text.split_once('=').context("write it as in storage=--encrypt-bulk")?;
+        Ok(Self { kind: kind.parse()?, argument: argument.into() })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub servers: u16,
+    pub drives: u16,
+    pub mounts: u16,
+    pub etcd: bool,
+    pub chains_only: bool,
+    pub drive_mibps: Option<u32>,
+    pub drive_gib: Option<u32>,
+    pub flags: Vec<Flag>,
+    /// How many servers the cluster was formed from.
+    pub(crate) founders: u16,
+    pub(crate) subnet: Ipv4Addr,
+    /// Every node listens here. Members of etcd also use the next port, for each other.
+    pub(crate) port: u16,
+}
+
+impl Plan {
+    pub(crate) fn new(options: &Options) -> Result<Self> {
+        let servers = options.servers.unwrap_or(6);
+        let (subnet, port) = vacant_addresses()?;
+        let plan = Self {
+            servers,
+            drives: options.drives.unwrap_or(2),
+            mounts: if options.chains_only { 0 } else { 2 },
+            etcd: options.etcd,
+            chains_only: options.chains_only,
+            drive_mibps: None,
+            drive_gib: None,
+            flags: Vec::new(),
+            founders: servers,
+            subnet,
+            port,
+        };
+        plan.amended(options)
+    }
+
+    /// Takes the changes that cannot strand any data, and refuses the others.
+    pub(crate) fn amended(&self, options: &Options) -> Result<Self> {
+        let plan = Self {
+            servers: options.servers.unwrap_or(self.servers),
+            drives: options.drives.unwrap_or(self.drives),
+            mounts: options.mounts.unwrap_or(self.mounts),
+            drive_mibps: options.drive_mibps.or(self.drive_mibps),
+            drive_gib: options.drive_gib.or(self.drive_gib),
+            flags: if options.flags.is_empty() { self.flags.clone() } else { options.flags.clone() },
+            ..self.clone()
+        };
+        ensure!((1..=MAX_SERVERS).contains(&plan.servers), "--servers must be from 1 to {MAX_SERVERS}");
+        ensure!(plan.mounts <= MAX_MOUNTS, "--mounts must be at most {MAX_MOUNTS}");
+        ensure!(plan.drives > 0, "--drives must be at least 1");
+        ensure!(plan.drive_mibps != Some(0), "--drive-mibps must be at least 1; leave it out for no limit");
+        ensure!(plan.mounts == 0 || !plan.chains_only, "a lab that runs only the chains cannot be mounted");
+        let kept = plan.servers >= self.servers
+            && plan.drives == self.drives
+            && (self.etcd || !options.etcd)
+            && (self.chains_only || !options.chains_only);
+        ensure!(
+            kept,
+            "this directory holds a cluster of {} servers with {} drives each, {} etcd; \
+             restart it with no options, or use another directory",
+            self.servers,
+            self.drives,
+            if self.etcd { "with" } else { "without" }
+        );
+        Ok(plan)
+    }
+
+    pub fn count(&self, kind: Kind) -> u16 {
+        match kind {
+            Kind::Storage => self.servers,
+            Kind::Mount => self.mounts,
+            Kind::Etcd if self.etcd => 3,
+            Kind::Etcd => 0,
+            Kind::Meta if self.chains_only => 0,
+            Kind::Manager | Kind::Meta if self.etcd => 2,
+            Kind::Manager | Kind::Meta => 1,
+        }
+    }
+
+    pub fn nodes(&self, kind: Kind) -> Vec<Node> {
+        (0..self.count(kind)).map(|index| kind.node(index)).collect()
+    }
+
+    /// In an order in which they can be started.
+    pub fn all_nodes(&self) -> Vec<Node> {
+        Kind::ALL.into_iter().flat_map(|kind| self.nodes(kind)).collect()
+    }
+
+    pub(crate) fn check_has(&self, node: Node) -> Result<()> {
+        match self.count(node.kind) {
+            0 => bail!("this lab has no {} nodes", node.kind.name()),
+            count if node.index < count => Ok(()),
+            count => bail!("this lab has no {node}; the last of that kind is {}", node.kind.node(count - 1)),
+        }
+    }
+
+    pub fn address(&self, node: Node) -> SocketAddr {
+        let first = match node.kind {
+            Kind::Etcd => 0,
+            Kind::Manager => 256,
+            Kind::Meta => 512,
+            Kind::Mount => MAX_MOUNTS,
+            Kind::Storage => MAX_SERVERS,
+        };
+        (Ipv4Addr::from(u32::from(self.subnet) + u32::from(first + node.index)), self.port).into()
+    }
+
+    pub fn node_at(&self, address: SocketAddr) -> Option<Node> {
+        self.all_nodes().into_iter().find(|node| self.address(*node) == address)
+    }
+
+    pub fn managers(&self) -> Vec<SocketAddr> {
+        self.nodes(Kind::Manager).into_iter().map(|node| self.address(node)).collect()
+    }
+}
+
+/// Addresses that no socket uses now. Should a stopped lab have drawn the same block, the ports still differ.
+fn vacant_addresses() -> Result<(Ipv4Addr, u16)> {
+    let block = |address: Ipv4Addr| u32::from(address) >> (32 - SUBNET_PREFIX);
+    let listeners = sockets::listeners()?;
+    for _ in 0..100 {
+        let subnet = Ipv4Addr::new(127, rand::random_range(1..255), rand::random_range(0..16) << 4, 0);
+        // Below the ports that the kernel gives to outgoing connections.
+        let port = rand::random_range(10_000..30_000);
+        let taken =
+            listeners.iter().any(|at| matches!(at.ip(), IpAddr::V4(ip) if block(ip) == block(subnet)));
+        if !taken && (port..=port + 1).all(|port| TcpListener::bind((subnet, port)).is_ok()) {
+            return Ok((subnet, port));
+        }
+    }
+    bail!("cannot listen on any address in 127.0.0.0/8; is the loopback interface up?")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn the_largest_lab_gives_every_node_its_own_address_inside_the_subnet() {
+        let options = Options {
+            servers: Some(MAX_SERVERS),
+            mounts: Some(MAX_MOUNTS),
+            etcd: true,
+            ..Options::default()
+        };
+        let plan = Plan::new(&options).unwrap();
+        let mut seen = HashSet::new();
+        for node in plan.all_nodes() {
+            let IpAddr::V4(ip) = plan.address(node).ip() else { panic!("not IPv4") };
+            assert!(seen.insert(ip));
+            assert_eq!((u32::from(ip) ^ u32::from(plan.subnet)) >> (32 - SUBNET_PREFIX), 0);
+        }
+    }
+
+    #[test]
+    fn a_restart_keeps_the_plan_and_refuses_to_strand_data() {
+        let plan = Plan::new(&Options { drive_mibps: Some(50), ..Options::default() }).unwrap();
+        assert_eq!(plan.amended(&Options::default()).unwrap(), plan);
+        assert_eq!(plan.amended(&Options { mounts: Some(8), ..Options::default() }).unwrap().mounts, 8);
+        assert!(plan.amended(&Options { servers: Some(5), ..Options::default() }).is_err());
+        assert!(plan.amended(&Options { drives: Some(1), ..Options::default() }).is_err());
+        assert!(plan.amended(&Options { etcd: true, ..Options::default() }).is_err());
+    }
+}

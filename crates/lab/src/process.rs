@@ -1,0 +1,150 @@
+//! Processes that outlive the command that started them.
+//!
+//! A process id alone names nothing for long: after a crash or a reboot it may belong to a stranger. So a
+//! process is known by its id, the tick at which it started, and the boot.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, setsid, waitpid};
+use serde::{Deserialize, Serialize};
+
+use crate::poll;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Process {
+    pub id: u32,
+    start_tick: u64,
+    boot: String,
+}
+
+struct Stat {
+    state: char,
+    threads: u64,
+    start_tick: u64,
+}
+
+impl Process {
+    /// Starts `command` in a session of its own, with its output appended to `log`.
+    pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
+        // SAFETY: `setsid` is a single system call, which is safe between fork and exec.
+        unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        let id = without_descriptors(move || {
+            let log = fs::File::options().create(true).append(true).open(log)?;
+            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            let child = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()));
+            anyhow::Ok(child?.id())
+        })?;
+        let stat = stat(format!("/proc/{id}")).context("cannot find the new process; is /proc mounted?")?;
+        Ok(Self { id, start_tick: stat.start_tick, boot: boot() })
+    }
+
+    /// Whether any of its threads is left, and so may still hold its ports and locks.
+    pub fn is_alive(&self) -> bool {
+        let stat = stat(format!("/proc/{}", self.id));
+        let Some(stat) = stat.filter(|stat| stat.start_tick == self.start_tick && boot() == self.boot) else {
+            return false;
+        };
+        let ended = matches!(stat.state, 'Z' | 'X') && stat.threads <= 1;
+        if ended {
+            // This fails unless we are its parent, as a test is.
+            let _ = waitpid(self.pid(), WaitOptions::NOHANG);
+        }
+        !ended
+    }
+
+    /// Whether it has no thread left that could still do anything but finish a system call.
+    pub fn is_stopped(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.id)).into_iter().flatten().flatten();
+        threads.filter_map(|thread| stat(thread.path())).all(|stat| !matches!(stat.state, 'R' | 'S'))
+    }
+
+    /// Does nothing to a process that has ended.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        let Some(pid) = self.pid().filter(|_| self.is_alive()) else { return Ok(()) };
+        match kill_process(pid, signal) {
+            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot signal process {}", self.id)),
+        }
+    }
+
+    fn pid(&self) -> Option<Pid> {
+        Pid::from_raw(i32::try_from(self.id).ok()?)
+    }
+}
+
+/// Whether all of them ended in time.
+pub(crate) fn await_exit(processes: &[Process], limit: Duration) -> bool {
+    poll(limit, || Ok(!processes.iter().any(Process::is_alive))).unwrap_or(false)
+}
+
+/// Runs `work` on a thread that has no descriptors but the standard three, so that its children inherit none.
+///
+/// Marking them close-on-exec would not be enough. Closing the copy of a file on a FUSE mount flushes it, so
+/// a caller with a file open on a paused mount could never start another process.
+pub(crate) fn without_descriptors<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let isolated = || {
+        // SAFETY: only this new thread's private copy of the table loses the descriptors, and the callers'
+        // work uses none but those that it opens and closes itself. Before Linux 5.9 the call just fails.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        work()
+    };
+    let outcome = std::thread::scope(|scope| scope.spawn(isolated).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Looks on the PATH, and where Debian keeps the administrator's programs.
+pub(crate) fn find_program(name: &str) -> Option<PathBuf> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    let directories = std::env::split_paths(&path).chain(["/usr/bin", "/usr/sbin"].map(PathBuf::from));
+    directories.map(|directory| directory.join(name)).find(|program| program.is_file())
+}
+
+fn boot() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into()
+}
+
+fn stat(directory: impl AsRef<Path>) -> Option<Stat> {
+    let text = fs::read_to_string(directory.as_ref().join("stat")).ok()?;
+    // The program's name comes first, in parentheses, and may hold anything.
+    let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
+    Some(Stat {
+        state: fields.first()?.chars().next()?,
+        threads: fields.get(17)?.parse().ok()?,
+        start_tick: fields.get(19)?.parse().ok()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    fn sleeper() -> Process {
+        let mut command = Command::new("sleep");
+        command.arg("100");
+        Process::spawn(command, Path::new("/dev/null")).unwrap()
+    }
+
+    #[test]
+    fn a_stranger_with_the_same_id_is_left_alone() {
+        let stranger = sleeper();
+        let earlier = Process { start_tick: stranger.start_tick - 1, ..stranger.clone() };
+        let before_reboot = Process { boot: "another".into(), ..stranger.clone() };
+        for stale in [earlier, before_reboot] {
+            assert!(!stale.is_alive());
+            stale.signal(Signal::KILL).unwrap();
+        }
+        stranger.signal(Signal::STOP).unwrap();
+        assert!(poll(PATIENCE, || Ok(stranger.is_stopped())).unwrap());
+        assert!(stranger.is_alive());
+        stranger.signal(Signal::KILL).unwrap();
+        assert!(await_exit(&[stranger], PATIENCE));
+    }
+}

@@ -1,0 +1,198 @@
+//! Asking a lab how it is, and waiting for it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_wire::manager::{Request, Response, ServerStatus, Status};
+use catena_wire::{Leader, Role};
+
+use crate::{Kind, Lab, Node, etcd, fuse, poll, sockets};
+
+/// Generous, since hundreds of nodes may be starting on two cores.
+const STARTING: Duration = Duration::from_secs(180);
+/// How long `up` waits for repairs. A cluster that was stopped while it was damaged must still come up.
+const RECOVERING: Duration = Duration::from_secs(30);
+/// The time that the manager gets to act on a heartbeat before its verdict is believed.
+const REACTION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// Every chain has all its copies.
+    Whole,
+    /// Nothing is being drained or rebalanced either.
+    Settled,
+}
+
+impl Lab {
+    /// Waits a few seconds at most for a manager to lead.
+    pub fn status(&self) -> Result<Status> {
+        let manager = match self.manager.get() {
+            Some(manager) => manager,
+            None => {
+                let endpoint = self.endpoint(Role::Admin)?;
+                self.manager.get_or_init(|| Leader::new(&endpoint, &self.plan().managers()))
+            }
+        };
+        let deadline = Instant::now() + Duration::from_secs(3);
+        match manager.call_blocking(&Request::Status, Duration::from_secs(1), deadline)? {
+            Response::Status(status) => Ok(*status),
+            other => bail!("asked for its status, the manager answered {other:?}"),
+        }
+    }
+
+    /// The manager, meta or etcd member that leads, once there is one.
+    pub fn leader(&self, kind: Kind) -> Result<Node> {
+        let plan = self.plan();
+        let ask = || match kind {
+            Kind::Etcd => etcd::leader(&plan),
+            Kind::Manager => plan.node_at(self.status().ok()?.leader.parse().ok()?),
+            Kind::Meta => {
+                plan.node_at(self.status().ok()?.metas.iter().find(|meta| meta.term.is_some())?.address)
+            }
+            Kind::Storage | Kind::Mount => None,
+        };
+        let mut leader = None;
+        poll(RECOVERING, || {
+            leader = ask();
+            Ok(leader.is_some())
+        })?;
+        leader.with_context(|| format!("no {} leads", kind.name()))
+    }
+
+    pub fn wait(&self, goal: Goal, limit: Duration) -> Result<()> {
+        self.watch(goal, limit, |_| ())
+    }
+
+    /// [`Self::wait`], showing each status on the way.
+    pub fn watch(&self, goal: Goal, limit: Duration, mut show: impl FnMut(&Status)) -> Result<()> {
+        let (mut evidence, mut last) = (Evidence::default(), String::new());
+        let reached = poll(limit, || {
+            self.check_managed()?;
+            let status = self.status();
+            last = match &status {
+                Ok(status) => format!("{:?} {}", status.chains, status.warnings.join(" ")),
+                Err(error) => format!("{error:#}"),
+            };
+            Ok(evidence.weigh(goal, status.inspect(&mut show).ok()))
+        })?;
+        ensure!(reached, "still waiting after {} s: {last}", limit.as_secs());
+        Ok(())
+    }
+
+    /// Until each listens, or is mounted.
+    pub(crate) fn await_started(&self, nodes: &[Node]) -> Result<()> {
+        let plan = self.plan();
+        self.await_each(nodes, "start", |late| {
+            let (listeners, mounts) = (sockets::listeners()?, fuse::mounted_under(&self.directory.mounts())?);
+            late.retain(|node| match node.kind {
+                Kind::Mount => mounts.iter().all(|mount| mount.path != self.directory.mount(node.index)),
+                _ => !listeners.contains(&plan.address(*node)),
+            });
+            Ok(())
+        })
+    }
+
+    pub(crate) fn await_etcd(&self) -> Result<()> {
+        let plan = self.plan();
+        self.await_each(&plan.nodes(Kind::Etcd), "join a quorum", |late| {
+            late.retain(|member| !etcd::is_healthy(&plan, *member));
+            Ok(())
+        })
+    }
+
+    /// Until the manager hears from each of these storage servers and metas.
+    pub(crate) fn await_registration(&self, nodes: &[Node]) -> Result<()> {
+        let plan = self.plan();
+        self.await_each(nodes, "reach a leading manager", |late| {
+            let Ok(status) = self.status() else {
+                return self.check_managed();
+            };
+            let servers = status.servers.iter().filter(|server| server.up).map(|server| server.address);
+            let heard: Vec<_> = servers.chain(status.metas.iter().map(|meta| meta.address)).collect();
+            late.retain(|node| !heard.contains(&plan.address(*node)));
+            Ok(())
+        })
+    }
+
+    /// Until the chains take writes, if they are going to.
+    pub(crate) fn await_service(&self) -> Result<()> {
+        let plan = self.plan();
+        self.await_registration(&[plan.nodes(Kind::Storage), plan.nodes(Kind::Meta)].concat())?;
+        let outcome = self.wait(Goal::Whole, RECOVERING);
+        plan.nodes(Kind::Storage).into_iter().try_for_each(|server| self.check_alive(server))?;
+        if self.status().is_ok_and(|status| status.chains.total > 0) { Ok(()) } else { outcome }
+    }
+
+    pub(crate) fn await_mounts(&self) -> Result<()> {
+        self.await_each(&self.plan().nodes(Kind::Mount), "answer", |late| {
+            late.retain(|node| !fuse::answers(&self.directory.mount(node.index), RECOVERING));
+            Ok(())
+        })
+    }
+
+    /// Calls `strike_off` until it has removed every node. A node that ends meanwhile is an error.
+    fn await_each(
+        &self,
+        nodes: &[Node],
+        expected: &str,
+        mut strike_off: impl FnMut(&mut Vec<Node>) -> Result<()>,
+    ) -> Result<()> {
+        let mut late = nodes.to_vec();
+        poll(STARTING, || {
+            strike_off(&mut late)?;
+            nodes.iter().try_for_each(|node| self.check_alive(*node))?;
+            Ok(late.is_empty())
+        })?;
+        late.first().map_or(Ok(()), |node| self.blame(*node, &format!("did not {expected} in time")))
+    }
+
+    /// An error, with the end of its log, if the node is not running.
+    pub fn check_alive(&self, node: Node) -> Result<()> {
+        self.process_id(node).map_or_else(|| self.blame(node, "has stopped"), |_| Ok(()))
+    }
+
+    fn check_managed(&self) -> Result<()> {
+        if self.processes(&self.plan().nodes(Kind::Manager)).is_empty() {
+            return self.check_alive(Kind::Manager.node(0)).context("no manager is running");
+        }
+        Ok(())
+    }
+
+    fn blame(&self, node: Node, what: &str) -> Result<()> {
+        bail!(
+            "{node} {what}. {} ends:\n{}",
+            self.directory.log(node).display(),
+            self.directory.log_tail(node)
+        )
+    }
+}
+
+/// Just after a fault the manager has not noticed it, and still calls every chain whole. So a goal counts as
+/// reached only if it holds from before a fresh heartbeat of every server in a chain, until a while after.
+#[derive(Default)]
+struct Evidence {
+    /// The manager's term, and since when it has said that the goal holds.
+    held: Option<(u64, Instant)>,
+    all_heard: Option<Instant>,
+}
+
+impl Evidence {
+    fn weigh(&mut self, goal: Goal, status: Option<Status>) -> bool {
+        let holds =
+            |status: &Status| status.is_whole() && (goal == Goal::Whole || status.activities.is_empty());
+        let status = status.filter(holds);
+        match (&status, self.held) {
+            (Some(status), Some((term, since))) if status.term == term => {
+                let idle = |server: &ServerStatus| server.targets.iter().all(|target| target.chains == 0);
+                let heard = |server: &ServerStatus| {
+                    Duration::from_millis(server.silent_ms) + REACTION < since.elapsed()
+                };
+                if status.servers.iter().all(|server| idle(server) || heard(server)) {
+                    self.all_heard.get_or_insert_with(Instant::now);
+                }
+            }
+            _ => *self = Self { held: status.map(|status| (status.term, Instant::now())), all_heard: None },
+        }
+        self.all_heard.is_some_and(|since| since.elapsed() >= REACTION)
+    }
+}
