@@ -1,0 +1,99 @@
+//! The configuration service: it owns the chains, grants storage servers their leases, and plans repair.
+//!
+//! Every decision is made in [`planner`], which does no I/O. The rest of the crate is the process around it:
+//! `office` wins elections and commits the planner's batches, and `service` answers the network.
+
+mod office;
+pub mod planner;
+mod service;
+#[cfg(test)]
+mod tests;
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use catena_store::{Location, Store};
+use catena_wire::manager::Manager;
+use catena_wire::{Credentials, Endpoint, Listener};
+
+use crate::office::Office;
+use crate::planner::Settings;
+use crate::service::Service;
+
+/// Give every manager of a cluster the same options, apart from its addresses.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The cluster's server credentials
+    #[arg(long, value_name = "FILE")]
+    pub credentials: PathBuf,
+
+    /// Where servers and clients reach this manager
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+
+    /// Where the chains are recorded: etcd's endpoints (http://a:2379,http://b:2379), or a directory for a
+    /// manager that has no standbys
+    #[arg(long, value_name = "URL")]
+    pub store: Location,
+
+    /// Where connections to etcd come from [default: the IP of --listen]
+    #[arg(long, value_name = "IP")]
+    pub source_ip: Option<IpAddr>,
+
+    /// The copies of every chunk, each in a different failure domain
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=8))]
+    pub copies: u8,
+
+    /// A chain with fewer copies than this serves reads, but holds writes. Fixed when a chain is made
+    /// [default: 2, or 1 with --copies 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
+    pub min_copies: Option<u8>,
+
+    /// A new cluster forms once this many storage servers are up [default: once no more are arriving]
+    #[arg(long, value_name = "N")]
+    pub expect_servers: Option<usize>,
+
+    /// How long to wait for a server that is down before its copies are rebuilt elsewhere
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::default().rebuild_after.as_secs())]
+    pub rebuild_after_seconds: u64,
+}
+
+impl Config {
+    fn settings(&self) -> anyhow::Result<Settings> {
+        let defaults = Settings::default();
+        let min_copies = self.min_copies.unwrap_or(defaults.min_copies.min(self.copies));
+        ensure!(min_copies <= self.copies, "--min-copies cannot be more than --copies");
+        Ok(Settings {
+            copies: self.copies,
+            min_copies,
+            expect_servers: self.expect_servers,
+            rebuild_after: Duration::from_secs(self.rebuild_after_seconds),
+            ..defaults
+        })
+    }
+}
+
+/// Stands by or leads until the process is stopped.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let settings = config.settings()?;
+    let endpoint = Endpoint::new(Credentials::load(&config.credentials)?);
+    catena_wire::runtime().block_on(async {
+        let store = Store::open(&config.store, config.source_ip.or(Some(config.listen.ip())))?;
+        let listener = Listener::bind(&endpoint, config.listen)
+            .with_context(|| format!("cannot listen on {}", config.listen))?;
+        serve(listener, store, settings).await
+    })
+}
+
+/// Like [`run`], for a manager inside another program. Dropping the future stops it.
+pub async fn serve(listener: Listener, store: Store, settings: Settings) -> anyhow::Result<()> {
+    let office = Arc::new(Office::new(listener.address()));
+    let _server = listener.serve::<Manager>(Arc::new(Service::new(office.clone())))?;
+    let role = store.role("manager");
+    loop {
+        office.hold_one_term(&role, &settings).await?;
+    }
+}

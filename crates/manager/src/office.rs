@@ -1,0 +1,97 @@
+//! Leadership: wins a term, loads the records, and commits what the planner decides until it is deposed.
+//!
+//! The planner's lock is never held across a commit, so a slow store delays changes but no lease.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Context;
+use catena_store::{Batch, Deposed, Leader, Role};
+use catena_types::Moment;
+use parking_lot::Mutex;
+use tracing::{debug, info, warn};
+
+use crate::planner::{Change, Key, Planner, Record, Settings};
+
+pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
+
+const RECORDS: &str = "record/";
+
+pub struct Office {
+    pub address: SocketAddr,
+    term: Mutex<Option<Term>>,
+}
+
+struct Term {
+    leader: Leader,
+    planner: Planner,
+}
+
+impl Office {
+    pub fn new(address: SocketAddr) -> Self {
+        Self { address, term: Mutex::new(None) }
+    }
+
+    /// Runs `act` if this process provably leads now. A lease granted by it is timed from before now, and
+    /// any successor's term begins after now, so it does not matter how long the answer takes to leave.
+    pub fn while_leading<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
+        let mut term = self.term.lock();
+        let now = Moment::now();
+        term.as_mut().filter(|term| term.leader.is_valid(now)).map(|term| act(&mut term.planner, now))
+    }
+
+    pub async fn hold_one_term(&self, role: &Role, settings: &Settings) -> anyhow::Result<()> {
+        let leader = role.campaign(&self.address.to_string()).await;
+        let elected_at = Moment::now();
+        let records = load(role).await?;
+        info!(term = leader.term(), records = records.len(), "this manager leads");
+        let planner = Planner::new(settings.clone(), leader.term(), records, elected_at);
+        *self.term.lock() = Some(Term { leader: leader.clone(), planner });
+
+        let Err(Deposed) = self.govern(&leader).await;
+        *self.term.lock() = None;
+        warn!(term = leader.term(), "this manager no longer leads, and stands by");
+        Ok(())
+    }
+
+    async fn govern(&self, leader: &Leader) -> Result<std::convert::Infallible, Deposed> {
+        loop {
+            leader.valid().await?;
+            let Some(changes) = self.while_leading(Planner::plan).flatten() else {
+                tokio::time::sleep(PLAN_INTERVAL).await;
+                continue;
+            };
+            leader.commit(encode(&changes)).await?;
+            debug!(?changes, "committed");
+            if let Some(term) = self.term.lock().as_mut() {
+                term.planner.committed(Moment::now());
+            }
+        }
+    }
+}
+
+async fn load(role: &Role) -> anyhow::Result<Vec<Record>> {
+    let decode = |(key, value): (Vec<u8>, Vec<u8>)| {
+        postcard::from_bytes(&value).with_context(|| {
+            let key = String::from_utf8_lossy(&key);
+            format!("cannot read {key} in the store; if a later version of Catena wrote it, run that version")
+        })
+    };
+    role.load(RECORDS.as_bytes()).await.into_iter().map(decode).collect()
+}
+
+fn encode(changes: &[Change]) -> Batch {
+    let mut batch = Batch::default();
+    for change in changes {
+        let key = match change.key {
+            Key::Server(id) => format!("{RECORDS}server/{}", id.0),
+            Key::Target(id) => format!("{RECORDS}target/{:x}", id.0),
+            Key::Chain(id) => format!("{RECORDS}chain/{}", id.0),
+        };
+        match &change.record {
+            Some(record) => batch.put(key, postcard::to_stdvec(record).expect("records can be encoded")),
+            None => batch.delete(key),
+        }
+    }
+    batch
+}

@@ -1,0 +1,139 @@
+//! The operator's orders. Each one only records an intent for some targets; `joins` does the rest.
+
+use std::collections::BTreeSet;
+
+use catena_types::{Moment, TargetId};
+use catena_wire::manager::{Admin, Drives, Response};
+
+use super::fleet::Target;
+use super::record::{Intent, Key, Record, TargetRecord};
+use super::{Batch, Planner};
+
+impl Planner {
+    /// Answers `NotYet` until the order has been committed, and then `Done`; or `Refused`.
+    pub fn admin(&mut self, order: &Admin, now: Moment) -> Response {
+        self.advance(now);
+        let (targets, intent) = match self.check(order) {
+            Ok(checked) => checked,
+            Err(reason) => return Response::Refused(reason),
+        };
+        let is_durable = |id: &TargetId| {
+            self.fleet.targets[id].record.intent == intent
+                && !self.orders.contains_key(id)
+                && self.in_flight.as_ref().is_none_or(|batch| match batch.records.get(&Key::Target(*id)) {
+                    Some(Some(Record::Target(record))) => record.intent == intent,
+                    _ => true,
+                })
+        };
+        if targets.iter().all(is_durable) {
+            return Response::Done;
+        }
+        self.orders.extend(targets.into_iter().map(|id| (id, intent)));
+        Response::NotYet
+    }
+
+    fn check(&self, order: &Admin) -> Result<(BTreeSet<TargetId>, Intent), String> {
+        let (drives, intent) = match order {
+            Admin::Drain(drives) => (drives, Intent::Drain),
+            Admin::Undrain(drives) => (drives, Intent::Serve),
+            Admin::Forget(drives) => (drives, Intent::Forget),
+        };
+        let targets = self.resolve(drives)?;
+        match intent {
+            Intent::Serve => {}
+            Intent::Drain => self.check_room_without(drives, &targets)?,
+            Intent::Forget => {
+                targets.iter().try_for_each(|id| self.check_dispensable(drives, &self.fleet.targets[id]))?
+            }
+        }
+        Ok((targets, intent))
+    }
+
+    fn resolve(&self, drives: &Drives) -> Result<BTreeSet<TargetId>, String> {
+        let server = self.fleet.by_name.get(&drives.server).map(|id| &self.fleet.servers[id]);
+        let targets = server.iter().flat_map(|server| &server.targets).copied();
+        let in_slot =
+            |id: &TargetId| drives.slot.is_none_or(|slot| self.fleet.targets[id].record.slot == slot);
+        let targets: BTreeSet<TargetId> = targets.filter(in_slot).collect();
+        if targets.is_empty() {
+            return Err(format!("{drives} is not part of this cluster; `catena status` lists what is"));
+        }
+        Ok(targets)
+    }
+
+    fn check_room_without(&self, drives: &Drives, targets: &BTreeSet<TargetId>) -> Result<(), String> {
+        let staying = self.fleet.targets.values().filter(|target| {
+            target.record.intent == Intent::Serve
+                && self.fleet.is_present(target)
+                && !targets.contains(&target.record.id)
+        });
+        let domains: BTreeSet<_> =
+            staying.map(|target| &self.fleet.host(target.record.id).record.domain).collect();
+        if domains.len() < usize::from(self.settings.copies) {
+            return Err(format!(
+                "without {drives}, {} failure domains would be left for {} copies; add a server first",
+                domains.len(),
+                self.settings.copies
+            ));
+        }
+        Ok(())
+    }
+
+    fn check_dispensable(&self, drives: &Drives, target: &Target) -> Result<(), String> {
+        let id = target.record.id;
+        if self.fleet.is_present(target) && target.report.failure.is_none() && !self.fleet.host(id).dead {
+            return Err(format!("{drives} is not down; drain it, stop it, and then forget it"));
+        }
+        let mut chains =
+            target.usage.chains.iter().filter_map(|&chain| self.table.get(chain)).map(|entry| &entry.record);
+        match chains.find(|chain| {
+            chain.holders().any(|seat| seat.target == id)
+                && !chain.members.iter().any(|&seat| self.fleet.is_serving(seat))
+        }) {
+            Some(chain) => {
+                Err(format!("{drives} may hold the last copy of chain {}; bring it back", chain.id))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn record_orders(&mut self, batch: &mut Batch) {
+        self.orders.retain(|id, &mut intent| {
+            let Some(target) = self.fleet.targets.get(id).filter(|target| target.record.intent != intent)
+            else {
+                return false;
+            };
+            let must_wait = batch.has(Key::Target(*id)) || batch.is_full();
+            if !must_wait {
+                batch.put(Record::Target(TargetRecord { intent, ..target.record.clone() }));
+            }
+            must_wait
+        });
+    }
+
+    /// Deletes the retired targets that no chain mentions, and then the dead servers that have no targets.
+    pub(super) fn drop_unused_records(&self, batch: &mut Batch) {
+        // Only in a batch that changes no chain and admits nobody is it plain that nothing refers to them.
+        if batch.chain_count > 0 || !batch.admitted.is_empty() {
+            return;
+        }
+        let targets = self.fleet.targets.values().filter(|target| {
+            target.usage.chains.is_empty() && self.fleet.is_retired(target) && !self.fleet.is_up(target)
+        });
+        let servers = self.fleet.servers.values().filter(|server| server.dead && server.targets.is_empty());
+        let targets = targets.map(|target| Key::Target(target.record.id));
+        for key in targets.chain(servers.map(|server| Key::Server(server.record.id))) {
+            if !batch.is_full() {
+                batch.records.insert(key, None);
+            }
+        }
+        let dropped = batch.records.iter().filter(|(_, record)| record.is_none());
+        batch.displaced.extend(dropped.filter_map(|(key, _)| match key {
+            Key::Server(id) => Some(*id),
+            Key::Target(id) => {
+                Some(self.fleet.host(*id)).filter(|server| server.dead).map(|server| server.record.id)
+            }
+            Key::Chain(_) => None,
+        }));
+    }
+}

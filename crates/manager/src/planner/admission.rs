@@ -1,0 +1,230 @@
+//! Which process holds a server's name, and whether its drives are the ones that were last seen.
+//!
+//! A process claims a name by quoting the incarnation that holds it. Only the manager can have told it that
+//! number, so it was alive after the incumbent started: a delayed heartbeat of a dead process never wins.
+//! If it also has the incumbent's address and one of its drives, both of which are exclusive, the incumbent
+//! is dead and its lease with it. Otherwise the two may be running side by side, and the claim waits until
+//! the incumbent is judged dead.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_types::{Moment, TargetId};
+use catena_wire::manager::Response;
+use tracing::{info, warn};
+
+use super::fleet::Server;
+use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
+use super::{Batch, Planner};
+
+const MAX_CLAIMS: usize = 4096;
+const MAX_TARGETS_PER_SERVER: usize = 256;
+const MAX_NAME_BYTES: usize = 255;
+
+/// The marks that one survey records. A small cluster's are at most a second old, and a large one's cost
+/// the store no more than this many writes a second.
+const MARKS_PER_SURVEY: usize = 128;
+
+/// A process that waits for its name, or for a drive, to be recorded as its own.
+#[derive(Clone, Debug)]
+pub(super) struct Claim {
+    heartbeat: Heartbeat,
+    first_at: Moment,
+    last_at: Moment,
+}
+
+impl Planner {
+    /// The server that sent a heartbeat, or the answer for a process that is not yet on record as it is.
+    pub(super) fn identify(&mut self, heartbeat: &Heartbeat) -> Result<ServerId, Response> {
+        let holder = self.holder_of(&heartbeat.server);
+        let is_incumbent = holder.is_some_and(|server| server.record.incarnation == heartbeat.incarnation);
+        if let Some(server) = holder.filter(|_| is_incumbent)
+            && self.unrecorded(heartbeat).next().is_none()
+        {
+            return Ok(server.record.id);
+        }
+        // A process that has had a grant remembers chains, and nothing is known of what it has missed.
+        let has_lost_drive = || {
+            let mut hosts =
+                self.unrecorded(heartbeat).filter_map(|report| self.fleet.targets.get(&report.id));
+            hosts.any(|target| Some(target.record.server) != holder.map(|server| server.record.id))
+        };
+        if heartbeat.applied.is_some() && (!is_incumbent || has_lost_drive()) {
+            return Err(Response::Refused(format!(
+                "this process is no longer on record as {}: it was forgotten, or another took its name or a \
+                 drive. Restart it.",
+                heartbeat.server
+            )));
+        }
+        match holder.map(|server| server.record.incarnation) {
+            Some(incumbent) if !is_incumbent && heartbeat.replaces != Some(incumbent) => {
+                Err(Response::Incumbent(incumbent))
+            }
+            _ => Err(self.claim(heartbeat)),
+        }
+    }
+
+    fn holder_of(&self, name: &str) -> Option<&Server> {
+        self.fleet.by_name.get(name).map(|id| &self.fleet.servers[id])
+    }
+
+    /// The working drives that are not yet on record as this process's.
+    fn unrecorded<'a>(&'a self, heartbeat: &'a Heartbeat) -> impl Iterator<Item = &'a TargetReport> {
+        let server = self.fleet.by_name.get(&heartbeat.server).copied();
+        heartbeat.targets.iter().filter(move |report| {
+            let record = self.fleet.targets.get(&report.id).map(|target| &target.record);
+            report.failure.is_none()
+                && record.is_none_or(|record| {
+                    (Some(record.server), record.incarnation) != (server, heartbeat.incarnation)
+                })
+        })
+    }
+
+    fn claim(&mut self, heartbeat: &Heartbeat) -> Response {
+        if let Err(reason) = check_shape(heartbeat) {
+            return Response::Refused(reason);
+        }
+        let earlier = self.claims.get(&heartbeat.server);
+        if earlier.is_none() && self.claims.len() >= MAX_CLAIMS {
+            return Response::NotYet;
+        }
+        let earlier = earlier.filter(|claim| claim.heartbeat.incarnation == heartbeat.incarnation);
+        let first_at = earlier.map_or(self.now, |claim| claim.first_at);
+        let claim = Claim { heartbeat: heartbeat.clone(), first_at, last_at: self.now };
+        self.claims.insert(heartbeat.server.clone(), claim);
+
+        let persists = |rival: &&Server| rival.heard_at > first_at + self.settings.lease;
+        match self.rivals(heartbeat).filter(|rival| !rival.dead).find(persists) {
+            Some(rival) => Response::Refused(format!(
+                "{} is running at {} with the same name or a copy of the same drive. Stop one of the two.",
+                rival.record.name, rival.record.address
+            )),
+            None => Response::NotYet,
+        }
+    }
+
+    /// The processes that may still be running with the name or a drive that this one claims.
+    fn rivals<'a>(&'a self, heartbeat: &'a Heartbeat) -> impl Iterator<Item = &'a Server> {
+        let claimed = self.unrecorded(heartbeat).filter_map(|report| self.fleet.targets.get(&report.id));
+        let in_use = claimed.filter(|target| self.fleet.is_present(target));
+        let hosts: BTreeSet<ServerId> = in_use.map(|target| target.record.server).collect();
+        let holder = self.holder_of(&heartbeat.server).filter(|holder| {
+            let is_gone = holder.record.address == heartbeat.address && hosts.contains(&holder.record.id);
+            holder.record.incarnation != heartbeat.incarnation && !is_gone
+        });
+        let hosts = hosts.into_iter().map(|id| &self.fleet.servers[&id]);
+        hosts.filter(|host| host.record.name != heartbeat.server).chain(holder)
+    }
+
+    pub(super) fn admit_claims(&mut self, batch: &mut Batch) {
+        for (name, claim) in std::mem::take(&mut self.claims) {
+            let heartbeat = &claim.heartbeat;
+            let is_current = self.holder_of(&name).is_none_or(|holder| {
+                heartbeat.replaces == Some(holder.record.incarnation)
+                    || heartbeat.incarnation == holder.record.incarnation
+                        && self.unrecorded(heartbeat).next().is_some()
+            });
+            if !is_current || self.now - claim.last_at > self.settings.lease {
+                continue;
+            }
+            let is_contested =
+                self.rivals(heartbeat).any(|rival| !rival.dead || self.now < rival.lease_until)
+                    || heartbeat.targets.iter().any(|report| batch.has(Key::Target(report.id)));
+            if is_contested || batch.is_full() {
+                self.claims.insert(name, claim);
+            } else {
+                self.admit(claim.heartbeat, batch);
+            }
+        }
+    }
+
+    fn admit(&self, heartbeat: Heartbeat, batch: &mut Batch) {
+        let holder = self.holder_of(&heartbeat.server).map(|server| &server.record);
+        let id = holder.map_or_else(|| self.unused_server_id(batch), |record| record.id);
+        batch.displaced.extend(self.rivals(&heartbeat).map(|rival| rival.record.id));
+        if holder.is_none_or(|record| record.incarnation != heartbeat.incarnation) {
+            info!(server = heartbeat.server, address = %heartbeat.address, "a server has started");
+            batch.displaced.insert(id);
+            batch.put(Record::Server(ServerRecord {
+                id,
+                name: heartbeat.server.clone(),
+                domain: heartbeat.domain.clone(),
+                address: heartbeat.address,
+                incarnation: heartbeat.incarnation,
+            }));
+        }
+        for report in self.unrecorded(&heartbeat) {
+            batch.put(Record::Target(self.next_life(report, id, heartbeat.incarnation)));
+        }
+        batch.admitted.push((id, heartbeat));
+    }
+
+    fn unused_server_id(&self, batch: &Batch) -> ServerId {
+        let used = self.fleet.servers.keys().chain(batch.admitted.iter().map(|(id, _)| id));
+        ServerId(used.max().map_or(0, |id| id.0 + 1))
+    }
+
+    fn next_life(&self, report: &TargetReport, server: ServerId, incarnation: u64) -> TargetRecord {
+        let mut record = TargetRecord {
+            id: report.id,
+            server,
+            slot: report.slot,
+            capacity_bytes: report.capacity_bytes,
+            incarnation,
+            life: 0,
+            trusted_from: 0,
+            mark: report.mark,
+            intent: Intent::Serve,
+        };
+        if let Some(before) = self.fleet.targets.get(&report.id) {
+            let is_old_copy = report.mark_at_open < before.record.mark.max(before.report.mark);
+            record.life = before.record.life + 1;
+            record.trusted_from = before.record.trusted_from;
+            if is_old_copy {
+                warn!(target = %report.id, "a drive is an old copy of itself, and must join its chains afresh");
+                record.trusted_from = record.life;
+            }
+            if before.record.intent == Intent::Drain {
+                record.intent = Intent::Drain;
+            }
+        }
+        record
+    }
+
+    /// The batch that admitted this process has been committed.
+    pub(super) fn welcome(&mut self, id: ServerId, heartbeat: &Heartbeat) {
+        let server = self.fleet.server_mut(id);
+        server.reseated = false;
+        self.last_arrival = self.now;
+        self.fleet.hear(id);
+        self.absorb(id, heartbeat);
+        self.watch_server(id);
+    }
+
+    pub(super) fn record_marks(&mut self, batch: &mut Batch) {
+        let targets = &self.fleet.targets;
+        let later = targets.range((Bound::Excluded(self.mark_cursor), Bound::Unbounded));
+        let in_turn = later.chain(targets.range(..=self.mark_cursor)).map(|(_, target)| target);
+        for target in in_turn.filter(|target| target.report.mark > target.record.mark).take(MARKS_PER_SURVEY)
+        {
+            self.mark_cursor = target.record.id;
+            if !batch.has(Key::Target(target.record.id)) {
+                batch.put(Record::Target(TargetRecord { mark: target.report.mark, ..target.record.clone() }));
+            }
+        }
+    }
+}
+
+fn check_shape(heartbeat: &Heartbeat) -> Result<(), String> {
+    let working = || heartbeat.targets.iter().filter(|report| report.failure.is_none());
+    if [&heartbeat.server, &heartbeat.domain].iter().any(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
+        Err(format!("a server's name and its failure domain must each have 1 to {MAX_NAME_BYTES} bytes"))
+    } else if heartbeat.targets.len() > MAX_TARGETS_PER_SERVER {
+        Err(format!("a server has at most {MAX_TARGETS_PER_SERVER} drives; run several on this machine"))
+    } else if working().map(|report| report.id).collect::<BTreeSet<TargetId>>().len() < working().count() {
+        Err("two of the server's drives are copies of one another; empty one of them".into())
+    } else {
+        Ok(())
+    }
+}

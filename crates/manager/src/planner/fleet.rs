@@ -1,0 +1,384 @@
+//! The servers and targets: their records, what they last said, and which of them count as dead.
+//!
+//! An expired lease makes an eviction safe, but not wise: the fault may be the manager's. So silence is
+//! counted only while the manager itself was listening, and when much of the fleet falls silent together,
+//! the verdict waits. It only waits: a rack, or most of a small cluster, can really die.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catena_types::heartbeat::{Counters, GrantId, Holding, Note, ReplicaNote, TargetReport};
+use catena_types::{ChainId, JoinStage, Moment, TargetId};
+use tracing::{info, warn};
+
+use super::laggards::Pace;
+use super::leases::{Withheld, with_drift};
+use super::record::{ChainRecord, Intent, Key, Seat, ServerId, ServerRecord, TargetRecord};
+
+#[derive(Clone, Debug)]
+pub(super) struct Fleet {
+    pub servers: BTreeMap<ServerId, Server>,
+    pub by_name: BTreeMap<String, ServerId>,
+    pub targets: BTreeMap<TargetId, Target>,
+    /// The keys of `targets`, to draw samples from.
+    pub target_list: Vec<TargetId>,
+    lease: Duration,
+    now: Moment,
+    /// A clock that stands still while the manager is paused, starved or unsure that it leads.
+    listened: Duration,
+    /// On that clock: until when verdicts wait because too many servers were silent.
+    doubt_until: Duration,
+    rates_measured_at: Moment,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Server {
+    pub record: ServerRecord,
+    pub targets: BTreeSet<TargetId>,
+    /// The chains that have named one of its targets in this term.
+    pub chains: BTreeSet<ChainId>,
+    /// It has spoken in this term.
+    pub greeted: bool,
+    pub heard_at: Moment,
+    heard_listened: Duration,
+    /// Since when its heartbeats have come without a gap.
+    pub steady_since: Moment,
+    pub dead: bool,
+    /// When it last came back from the dead.
+    pub revived_at: Option<Moment>,
+    pub admitted_at: Moment,
+    /// No lease that it may hold, from this leader or an earlier one, lasts beyond this.
+    pub lease_until: Moment,
+    pub granted: Option<GrantId>,
+    pub applied: Option<GrantId>,
+    /// No chain counts on an earlier incarnation of it any more.
+    pub reseated: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Target {
+    pub record: TargetRecord,
+    pub usage: Usage,
+    pub report: Report,
+    pub withheld: BTreeMap<ChainId, Withheld>,
+    pub pace: Pace,
+}
+
+/// A target's share of the chains, counting the batch in flight.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Usage {
+    pub chains: BTreeSet<ChainId>,
+    /// The chains that it will be a member of once all repairs and moves are over.
+    pub load: i32,
+    pub memberships: i32,
+    pub heads: i32,
+    pub tails: i32,
+    pub inbound: Joins,
+    pub outbound: Joins,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Joins {
+    pub all: i32,
+    pub copying: i32,
+}
+
+/// What the current incarnation has said of a target.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Report {
+    pub mark: u64,
+    pub free_bytes: u64,
+    pub failure: Option<String>,
+    pub holdings: Option<BTreeMap<ChainId, Holding>>,
+    pub notes: Vec<ReplicaNote>,
+    pub counters: Counters,
+    pub rates: Counters,
+    counters_at_measure: Option<Counters>,
+}
+
+impl Report {
+    /// A delayed heartbeat cannot lower the mark or undo a failure.
+    pub fn absorb(&mut self, report: &TargetReport) {
+        self.mark = self.mark.max(report.mark);
+        self.free_bytes = report.free_bytes;
+        self.counters = report.counters;
+        self.counters_at_measure.get_or_insert(report.counters);
+        self.notes.clone_from(&report.notes);
+        if self.failure.is_none() {
+            self.failure.clone_from(&report.failure);
+        }
+        if let Some(holdings) = &report.holdings {
+            self.holdings = Some(holdings.iter().map(|holding| (holding.chain, *holding)).collect());
+        }
+    }
+
+    pub fn holding(&self, chain: ChainId) -> Option<Holding> {
+        self.holdings.as_ref()?.get(&chain).copied()
+    }
+}
+
+impl Target {
+    pub fn is_nearly_full(&self) -> bool {
+        self.report.free_bytes < self.record.capacity_bytes / 50
+    }
+}
+
+impl Fleet {
+    pub fn new(lease: Duration, now: Moment) -> Self {
+        Self {
+            servers: BTreeMap::new(),
+            by_name: BTreeMap::new(),
+            targets: BTreeMap::new(),
+            target_list: Vec::new(),
+            lease,
+            now,
+            listened: Duration::ZERO,
+            doubt_until: Duration::ZERO,
+            rates_measured_at: now,
+        }
+    }
+
+    pub fn server_mut(&mut self, id: ServerId) -> &mut Server {
+        self.servers.get_mut(&id).expect("the server is on record")
+    }
+
+    pub fn target_mut(&mut self, id: TargetId) -> &mut Target {
+        self.targets.get_mut(&id).expect("the target is on record")
+    }
+
+    pub fn host(&self, target: TargetId) -> &Server {
+        &self.servers[&self.targets[&target].record.server]
+    }
+
+    /// Its server's current incarnation came up with it.
+    pub fn is_present(&self, target: &Target) -> bool {
+        target.record.incarnation == self.servers[&target.record.server].record.incarnation
+    }
+
+    pub fn answers(&self, server: &Server) -> bool {
+        server.greeted && self.now - server.heard_at <= self.lease / 2
+    }
+
+    pub fn is_up(&self, target: &Target) -> bool {
+        let server = &self.servers[&target.record.server];
+        target.record.incarnation == server.record.incarnation
+            && target.report.failure.is_none()
+            && self.answers(server)
+    }
+
+    /// The seat's target is up, and has not restarted since it took the seat.
+    pub fn is_serving(&self, seat: Seat) -> bool {
+        let target = &self.targets[&seat.target];
+        seat.life == target.record.life && self.is_up(target)
+    }
+
+    /// The target has since turned out to be an old copy of the one that took the seat.
+    pub fn is_void(&self, seat: Seat) -> bool {
+        seat.life < self.targets[&seat.target].record.trusted_from
+    }
+
+    /// The drive that has taken a missing one's slot.
+    pub fn replacement(&self, target: &Target) -> Option<&Target> {
+        if self.is_present(target) {
+            return None;
+        }
+        let siblings = self.servers[&target.record.server].targets.iter().map(|id| &self.targets[id]);
+        siblings.filter(|other| self.is_present(other)).find(|other| other.record.slot == target.record.slot)
+    }
+
+    /// Nobody expects it back.
+    pub fn is_retired(&self, target: &Target) -> bool {
+        target.record.intent == Intent::Forget || self.replacement(target).is_some()
+    }
+
+    pub fn seat(&self, target: TargetId) -> Seat {
+        Seat { target, address: self.host(target).record.address, life: self.targets[&target].record.life }
+    }
+
+    pub fn has_noted(&self, seat: Seat, chain: &ChainRecord, note: Note) -> bool {
+        let target = &self.targets[&seat.target];
+        let note = ReplicaNote { chain: chain.id, version: chain.version, note };
+        seat.life == target.record.life && target.report.notes.contains(&note)
+    }
+
+    pub fn listen_until(&mut self, now: Moment) {
+        self.listened += (now - self.now).min(self.lease / 8);
+        self.now = now;
+    }
+
+    /// Returns whether the server had been dead.
+    pub fn hear(&mut self, id: ServerId) -> bool {
+        let (now, listened, gap) = (self.now, self.listened, self.lease / 5);
+        let server = self.server_mut(id);
+        if !server.greeted || now - server.heard_at > gap {
+            server.steady_since = now;
+        }
+        server.greeted = true;
+        server.heard_at = now;
+        server.heard_listened = listened;
+        if server.dead {
+            info!(server = server.record.name, "a server is back");
+            server.revived_at = Some(now);
+        }
+        std::mem::take(&mut server.dead)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.listened < self.doubt_until
+    }
+
+    /// Returns the servers that count as dead from now on.
+    pub fn judge(&mut self) -> Vec<ServerId> {
+        let (now, listened, lease) = (self.now, self.listened, self.lease);
+        let silence = |server: &Server| listened - server.heard_listened;
+        let living = || self.servers.values().filter(|server| !server.dead);
+        let (count, silent) =
+            (living().count(), living().filter(|&server| silence(server) > lease / 2).count());
+        if silent > (count / 2).min((count / 4).max(3)) {
+            self.doubt_until = listened + lease / 2;
+        }
+        let patience = if self.is_in_doubt() { lease * 5 / 2 } else { lease * 3 / 4 };
+
+        let mut died = Vec::new();
+        for server in self.servers.values_mut() {
+            if !server.dead && silence(server) > patience && now >= server.lease_until {
+                warn!(server = server.record.name, silent = ?now - server.heard_at, "a server counts as dead");
+                server.dead = true;
+                died.push(server.record.id);
+            }
+        }
+        died
+    }
+
+    pub fn measure_rates(&mut self) {
+        let span_ms = (self.now - self.rates_measured_at).as_millis().max(1) as u64;
+        self.rates_measured_at = self.now;
+        for report in self.targets.values_mut().map(|target| &mut target.report) {
+            if let Some(before) = &mut report.counters_at_measure {
+                report.rates = rates(std::mem::replace(before, report.counters), report.counters, span_ms);
+            }
+        }
+    }
+
+    pub fn adopt_server(&mut self, record: ServerRecord) {
+        self.by_name.insert(record.name.clone(), record.id);
+        let before = self.servers.remove(&record.id);
+        let (targets, chains, dead) =
+            before.map(|server| (server.targets, server.chains, server.dead)).unwrap_or_default();
+        let server = Server {
+            record,
+            targets,
+            chains,
+            greeted: false,
+            heard_at: self.now,
+            heard_listened: self.listened,
+            steady_since: self.now,
+            dead,
+            revived_at: None,
+            admitted_at: self.now,
+            // An earlier leader may have granted one at the last instant of its term.
+            lease_until: self.now + with_drift(self.lease),
+            granted: None,
+            applied: None,
+            reseated: false,
+        };
+        self.servers.insert(server.record.id, server);
+    }
+
+    pub fn adopt_target(&mut self, record: TargetRecord) {
+        let (id, server) = (record.id, record.server);
+        let target = match self.targets.remove(&id) {
+            Some(before) if before.record.life == record.life => Target { record, ..before },
+            Some(before) => {
+                self.server_mut(before.record.server).targets.remove(&id);
+                self.server_mut(server).chains.extend(&before.usage.chains);
+                Target { record, report: Report::default(), withheld: BTreeMap::new(), ..before }
+            }
+            None => {
+                self.target_list.push(id);
+                let (usage, report, withheld, pace) = Default::default();
+                Target { record, usage, report, withheld, pace }
+            }
+        };
+        self.server_mut(server).targets.insert(id);
+        self.targets.insert(id, target);
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        match key {
+            Key::Server(id) => {
+                self.servers.remove(&id);
+                self.by_name.retain(|_, server| *server != id);
+            }
+            Key::Target(id) => {
+                let target = self.targets.remove(&id).expect("the target is on record");
+                self.server_mut(target.record.server).targets.remove(&id);
+                self.target_list.retain(|&other| other != id);
+            }
+            Key::Chain(_) => unreachable!("chains never go away"),
+        }
+    }
+
+    /// A chain's new version has been decided.
+    pub fn account(&mut self, before: Option<&ChainRecord>, after: &ChainRecord) {
+        if let Some(before) = before {
+            before.targets().for_each(|target| _ = self.usage(target).chains.remove(&before.id));
+            self.count(before, -1);
+        }
+        after.targets().for_each(|target| _ = self.usage(target).chains.insert(after.id));
+        self.count(after, 1);
+    }
+
+    /// A chain's new version has been committed. Grants now carry it, so its leavers need no withholding.
+    pub fn publish(&mut self, before: Option<&ChainRecord>, after: &ChainRecord) {
+        for seat in before.iter().flat_map(|before| &before.members) {
+            if !after.members.contains(seat) {
+                self.target_mut(seat.target).withheld.remove(&after.id);
+            }
+        }
+        for target in after.targets() {
+            self.server_mut(self.targets[&target].record.server).chains.insert(after.id);
+        }
+    }
+
+    fn usage(&mut self, target: TargetId) -> &mut Usage {
+        &mut self.target_mut(target).usage
+    }
+
+    fn count(&mut self, chain: &ChainRecord, sign: i32) {
+        let expected = chain.members_and_joiner().map(|seat| seat.target).chain(chain.former.iter().copied());
+        for target in expected.filter(|&target| Some(target) != chain.outgoing).collect::<BTreeSet<_>>() {
+            self.usage(target).load += sign;
+        }
+        chain.members.iter().for_each(|seat| self.usage(seat.target).memberships += sign);
+        let (Some(head), Some(tail)) = (chain.members.first(), chain.members.last()) else { return };
+        self.usage(head.target).heads += sign;
+        self.usage(tail.target).tails += sign;
+        if let Some((joiner, stage)) = chain.joiner {
+            let count = |joins: &mut Joins| {
+                joins.all += sign;
+                joins.copying += sign * i32::from(stage == JoinStage::Copying);
+            };
+            count(&mut self.usage(joiner.target).inbound);
+            count(&mut self.usage(tail.target).outbound);
+        }
+    }
+}
+
+fn rates(before: Counters, after: Counters, span_ms: u64) -> Counters {
+    let rate =
+        |of: fn(&Counters) -> u64| of(&after).saturating_sub(of(&before)).saturating_mul(1000) / span_ms;
+    Counters {
+        reads: rate(|counters| counters.reads),
+        read_bytes: rate(|counters| counters.read_bytes),
+        read_bytes_as_tail: rate(|counters| counters.read_bytes_as_tail),
+        dirty_reads: rate(|counters| counters.dirty_reads),
+        version_queries: rate(|counters| counters.version_queries),
+        writes: rate(|counters| counters.writes),
+        written_bytes: rate(|counters| counters.written_bytes),
+        write_us: rate(|counters| counters.write_us),
+        copied_bytes: rate(|counters| counters.copied_bytes),
+        scrubbed_bytes: rate(|counters| counters.scrubbed_bytes),
+        repaired_chunks: rate(|counters| counters.repaired_chunks),
+    }
+}

@@ -1,0 +1,226 @@
+//! Who joins a chain, and when: repair, draining and rebalancing are all one join at a time.
+//!
+//! A chain that is short of a copy first hopes for a former member, which needs only what it missed. It
+//! takes a spare once it has waited long enough, or at once if it cannot take writes. To move a copy, a chain
+//! with all its copies takes one more and then lets the outgoing member go, so it is never short.
+//!
+//! A joiner becomes a member only by reporting, as a live joiner, that it caught up with exactly the current
+//! version. It holds no lease, so it can be dropped at any time.
+
+use std::time::Duration;
+
+use catena_types::heartbeat::Note;
+use catena_types::{JoinStage, TargetId};
+
+use super::Planner;
+use super::fleet::{Joins, Target};
+use super::membership::Outcome;
+use super::record::{ChainRecord, Intent, Seat};
+
+/// A chain of at most this size is copied in a moment, so its joiner goes live at once.
+const SMALL_CHAIN_BYTES: u64 = 8 << 20;
+
+/// A former member that is back within this has missed little, and goes live at once.
+const SHORT_ABSENCE: Duration = Duration::from_secs(5);
+
+const BROKEN_JOINER_BACKOFF: Duration = Duration::from_secs(5);
+
+/// A join starts only if the joiner and the tail each have fewer than this under way. Several copies at once
+/// keep a drive busy between one join's end and the next one's start. Moves leave room for repairs.
+const REPAIR_LIMIT: Joins = Joins { all: 32, copying: 4 };
+const MOVE_LIMIT: Joins = Joins { all: 8, copying: 2 };
+
+/// How a join would start, and whether there is room for it.
+#[derive(Clone, Copy)]
+pub(super) struct Pass {
+    stage: JoinStage,
+    limit: Joins,
+}
+
+impl Pass {
+    pub fn fits(self, joins: Joins) -> bool {
+        joins.all < self.limit.all && (self.stage == JoinStage::Live || joins.copying < self.limit.copying)
+    }
+}
+
+impl Planner {
+    pub(super) fn settle_joiner(
+        &mut self,
+        chain: &mut ChainRecord,
+        outcome: Outcome,
+        emptiest: Option<TargetId>,
+    ) {
+        let is_steady = !outcome.waiting
+            && !chain.members.is_empty()
+            && chain.members.iter().all(|&seat| self.fleet.is_serving(seat));
+        if let Some((seat, stage)) = chain.joiner {
+            if self.fleet.has_noted(seat, chain, Note::Broken) {
+                self.table[chain.id].barred = Some((seat.target, self.now + BROKEN_JOINER_BACKOFF));
+            }
+            if self.must_drop(chain, seat) {
+                chain.joiner = None;
+                chain.outgoing = None;
+            } else if is_steady && !outcome.changed && self.fleet.has_noted(seat, chain, Note::CaughtUp) {
+                self.advance_joiner(chain, seat, stage);
+            } else if stage == JoinStage::Copying && !chain.has_enough_to_write() {
+                chain.joiner = Some((seat, JoinStage::Live));
+            }
+        }
+        if !is_steady {
+            return;
+        }
+        let copies = usize::from(self.settings.copies);
+        if chain.members.len() < copies {
+            self.repair(chain);
+        } else if chain.members.len() == copies && chain.joiner.is_none() {
+            self.start_move(chain, emptiest);
+        }
+    }
+
+    /// The next failure would stop the chain's writes, or worse, so it does not wait its turn in the sweep.
+    pub(super) fn lacks_urgent_joiner(&self, chain: &ChainRecord) -> bool {
+        self.is_endangered(chain)
+            && chain.joiner.is_none()
+            && chain.members.iter().any(|&seat| self.fleet.is_serving(seat))
+    }
+
+    fn is_endangered(&self, chain: &ChainRecord) -> bool {
+        !chain.has_enough_to_write() || chain.members.len() + 1 < usize::from(self.settings.copies)
+    }
+
+    fn must_drop(&self, chain: &ChainRecord, joiner: Seat) -> bool {
+        let target = &self.fleet.targets[&joiner.target];
+        chain.members.is_empty()
+            || joiner.life != target.record.life
+            || !self.fleet.is_present(target)
+            || target.report.failure.is_some()
+            || self.fleet.host(joiner.target).dead
+            || !self.is_welcome(chain, target)
+    }
+
+    /// Whether a target may join a chain, room and failure domains aside. A chain that cannot take writes
+    /// accepts a draining, slow or suspect one.
+    pub(super) fn is_welcome(&self, chain: &ChainRecord, target: &Target) -> bool {
+        let server = target.record.server;
+        let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
+        let is_cut = |seat: &Seat| self.cuts.separate(server, self.fleet.targets[&seat.target].record.server);
+        (self.is_in_good_standing(target) || !chain.has_enough_to_write())
+            && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
+            && !chain.members.iter().any(is_cut)
+    }
+
+    pub(super) fn is_in_good_standing(&self, target: &Target) -> bool {
+        target.record.intent == Intent::Serve
+            && !target.pace.is_demoted()
+            && !self.cuts.blames(target.record.server)
+    }
+
+    fn advance_joiner(&self, chain: &mut ChainRecord, seat: Seat, stage: JoinStage) {
+        if stage == JoinStage::Copying {
+            chain.joiner = Some((seat, JoinStage::Live));
+            return;
+        }
+        chain.joiner = None;
+        chain.members.push(seat);
+        chain.heirs.clear();
+        let is_whole = chain.members.len() >= usize::from(self.settings.copies);
+        chain.former.retain(|&target| target != seat.target && !is_whole);
+        if chain.members.len() <= usize::from(self.settings.copies) {
+            chain.outgoing = None;
+        }
+    }
+
+    fn repair(&self, chain: &mut ChainRecord) {
+        let former = || chain.former.iter().map(|target| &self.fleet.targets[target]);
+        let returned = former().find(|target| self.can_join(chain, target));
+        let choice = match (chain.joiner, returned) {
+            // A spare that has a long way to go makes way for a former member.
+            (Some((seat, _)), Some(_)) if chain.former.contains(&seat.target) || self.is_small(chain) => None,
+            (_, Some(target)) => Some(target),
+            (Some(_), None) => None,
+            (None, None) => {
+                let mut replacements = former().filter_map(|target| self.fleet.replacement(target));
+                replacements.find(|target| self.can_join(chain, target)).or_else(|| self.repair_spare(chain))
+            }
+        };
+        if let Some(target) = choice {
+            let pass = self.pass(chain, Some(target.record.id), REPAIR_LIMIT);
+            if pass.fits(target.usage.inbound) && pass.fits(self.source_joins(chain)) {
+                chain.joiner = Some((self.fleet.seat(target.record.id), pass.stage));
+            }
+        }
+    }
+
+    fn repair_spare(&self, chain: &ChainRecord) -> Option<&Target> {
+        let former = chain.former.iter().map(|target| &self.fleet.targets[target]);
+        let awaited = former.filter(|target| {
+            let is_hopeless = target.report.failure.is_some() || self.fleet.is_retired(target);
+            target.record.intent == Intent::Serve && !is_hopeless
+        });
+        let is_worth_waiting = chain.has_enough_to_write()
+            && chain.members.len() + awaited.count() >= usize::from(self.settings.copies)
+            && self.time_short(chain) < self.settings.rebuild_after;
+        let pass = self.pass(chain, None, REPAIR_LIMIT);
+        if is_worth_waiting || !pass.fits(self.source_joins(chain)) {
+            return None;
+        }
+        self.pick_spare(chain, Some(pass))
+    }
+
+    fn start_move(&self, chain: &mut ChainRecord, emptiest: Option<TargetId>) {
+        let members = || chain.members.iter().map(|seat| &self.fleet.targets[&seat.target]);
+        let misplaced = members().find(|target| {
+            target.record.intent != Intent::Serve || self.shares_domain(target.record.id, &chain.members)
+        });
+        let overloaded = || {
+            let emptiest = &self.fleet.targets[&emptiest?];
+            self.fullest_member(chain).filter(|fullest| is_worth_moving(fullest, emptiest))
+        };
+        let Some(outgoing) = misplaced.or_else(overloaded) else { return };
+        let pass = self.pass(chain, None, MOVE_LIMIT);
+        if !pass.fits(self.source_joins(chain)) {
+            return;
+        }
+        let moving = ChainRecord { outgoing: Some(outgoing.record.id), ..chain.clone() };
+        if let Some(spare) = self.pick_spare(&moving, Some(pass))
+            && (misplaced.is_some() || is_worth_moving(outgoing, spare))
+        {
+            *chain = ChainRecord { joiner: Some((self.fleet.seat(spare.record.id), pass.stage)), ..moving };
+        }
+    }
+
+    fn pass(&self, chain: &ChainRecord, joiner: Option<TargetId>, limit: Joins) -> Pass {
+        let has_missed_little = joiner.is_some_and(|target| {
+            chain.has_heir(target) || chain.former.contains(&target) && self.time_short(chain) < SHORT_ABSENCE
+        });
+        // A chain that takes no writes has none to slow down.
+        let is_live = has_missed_little || self.is_small(chain) || !chain.has_enough_to_write();
+        Pass { stage: if is_live { JoinStage::Live } else { JoinStage::Copying }, limit }
+    }
+
+    fn source_joins(&self, chain: &ChainRecord) -> Joins {
+        chain.members.last().map(|tail| self.fleet.targets[&tail.target].usage.outbound).unwrap_or_default()
+    }
+
+    fn time_short(&self, chain: &ChainRecord) -> Duration {
+        self.table[chain.id].short_since.map_or(Duration::ZERO, |since| self.now - since)
+    }
+
+    fn is_small(&self, chain: &ChainRecord) -> bool {
+        self.size_of(chain).is_some_and(|bytes| bytes <= SMALL_CHAIN_BYTES)
+    }
+
+    /// As of a few seconds ago. Unknown until a member has reported its holdings in this term.
+    pub(super) fn size_of(&self, chain: &ChainRecord) -> Option<u64> {
+        let holdings =
+            chain.members.iter().filter_map(|seat| self.fleet.targets[&seat.target].report.holdings.as_ref());
+        holdings.map(|holdings| holdings.get(&chain.id).map_or(0, |holding| holding.bytes)).max()
+    }
+}
+
+/// After the move, and after one more like it, the source would still be the fuller of the two for its size.
+/// Each move thus evens things out, and none is ever undone by another.
+fn is_worth_moving(source: &Target, destination: &Target) -> bool {
+    let weigh = |load: i32, other: &Target| i128::from(load) * i128::from(other.record.capacity_bytes.max(1));
+    weigh(source.usage.load - 2, destination) >= weigh(destination.usage.load + 1, source)
+}

@@ -1,0 +1,172 @@
+//! Grants, and how a replica's lease is got back.
+//!
+//! A server times its lease from when it asked, which is before the manager answers. So by the manager's
+//! clock the lease is over one lease after the answer, plus what the two clocks may drift apart.
+//!
+//! To take one replica out, the manager withholds it from every later grant. The replica's lease is over
+//! once the server says that it applied such a grant, or once the last grant that covered it has run out.
+
+use std::time::Duration;
+
+use catena_types::heartbeat::{Grant, GrantId, Heartbeat, Note, TargetReport};
+use catena_types::{Chain, ChainId, Moment, TargetId};
+use catena_wire::manager::Response;
+
+use super::Planner;
+use super::fleet::Server;
+use super::record::{ChainRecord, Key, Seat, ServerId};
+
+/// The rates of two clocks differ by at most one part in this many.
+const DRIFT_DIVISOR: u32 = 20;
+
+pub(super) fn with_drift(span: Duration) -> Duration {
+    span + span / DRIFT_DIVISOR
+}
+
+fn without_drift(span: Duration) -> Duration {
+    span / (DRIFT_DIVISOR + 1) * DRIFT_DIVISOR
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Withheld {
+    /// Every grant of this term after this one withholds the replica.
+    after_serial: u64,
+    covered_until: Moment,
+}
+
+impl Planner {
+    pub(super) fn renew(&mut self, id: ServerId, heartbeat: &Heartbeat) -> Response {
+        if self.in_flight.as_ref().is_some_and(|batch| batch.displaced.contains(&id)) {
+            return Response::NotYet;
+        }
+        if heartbeat.applied.is_some_and(|applied| applied.table > self.table.revision()) {
+            let reason = "this server has seen a later chain table than the manager's store holds; \
+                          the manager was started on an old or empty store";
+            return Response::Refused(reason.into());
+        }
+        // A server whose heartbeats arrive, but to which no answer gets through, serves nothing. It must
+        // count as silent, and its lease must be left to run out.
+        let server = self.fleet.server_mut(id);
+        let hears_us = heartbeat.applied > server.applied || heartbeat.applied >= server.granted;
+        server.applied = server.applied.max(heartbeat.applied);
+        if hears_us && self.fleet.hear(id) {
+            self.watch_server(id);
+        }
+        self.absorb(id, heartbeat);
+        if !self.is_reseated(id) {
+            return Response::NotYet;
+        }
+        Response::Grant(self.grant(id, heartbeat, hears_us))
+    }
+
+    pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {
+        for report in &heartbeat.targets {
+            let Some(target) = self.fleet.targets.get_mut(&report.id) else { continue };
+            if (target.record.server, target.record.incarnation) != (id, heartbeat.incarnation) {
+                continue;
+            }
+            if report.failure.is_some() && target.report.failure.is_none() {
+                tracing::warn!(
+                    server = heartbeat.server,
+                    slot = report.slot,
+                    report.failure,
+                    "a drive has failed"
+                );
+                self.watched.extend(&target.usage.chains);
+            }
+            target.report.absorb(report);
+            let noted = report.notes.iter().filter(|note| !matches!(note.note, Note::Silent(_)));
+            self.watched
+                .extend(noted.map(|note| note.chain).filter(|chain| target.usage.chains.contains(chain)));
+        }
+        self.hear_complaints(id, heartbeat);
+    }
+
+    fn is_reseated(&mut self, id: ServerId) -> bool {
+        let server = &self.fleet.servers[&id];
+        let is_from_earlier_life = |seat: Seat| {
+            let target = &self.fleet.targets[&seat.target];
+            target.record.server == id
+                && seat.life != target.record.life
+                && self.fleet.is_present(target)
+                && target.report.failure.is_none()
+        };
+        let mut seats = server.chains.iter().flat_map(|&chain| self.table[chain].record.members_and_joiner());
+        let reseated = server.reseated || !seats.any(is_from_earlier_life);
+        drop(seats);
+        self.fleet.server_mut(id).reseated = reseated;
+        reseated
+    }
+
+    fn grant(&mut self, id: ServerId, heartbeat: &Heartbeat, extend: bool) -> Grant {
+        self.grant_serial += 1;
+        let grant_id = GrantId { term: self.term, serial: self.grant_serial, table: self.table.revision() };
+        let server = self.fleet.server_mut(id);
+        server.granted = Some(grant_id);
+        let lease = if extend {
+            server.lease_until = self.now + with_drift(self.settings.lease);
+            self.settings.lease
+        } else {
+            without_drift(server.lease_until - self.now)
+        };
+
+        let server = &self.fleet.servers[&id];
+        let withheld = server.targets.iter().flat_map(|&target| {
+            self.fleet.targets[&target].withheld.keys().map(move |&chain| (target, chain))
+        });
+        Grant {
+            id: grant_id,
+            lease,
+            chains: self.news_for(server, heartbeat.applied),
+            withheld: withheld.collect(),
+            discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
+        }
+    }
+
+    fn news_for(&self, server: &Server, applied: Option<GrantId>) -> Vec<Chain> {
+        let known = applied.map_or(0, |applied| applied.table);
+        if known == self.table.revision() {
+            Vec::new()
+        } else if applied.is_some() && known < self.inherited_revision {
+            // Which chains an earlier leader took it out of is not on record.
+            self.table.changed_since(known).map(ChainRecord::chain).collect()
+        } else {
+            let records = server.chains.iter().map(|&chain| &self.table[chain].record);
+            records.filter(|record| record.revision > known).map(ChainRecord::chain).collect()
+        }
+    }
+
+    fn unneeded_copies(&self, report: &TargetReport) -> impl Iterator<Item = (TargetId, ChainId)> {
+        let is_unneeded = |chain: &ChainRecord| {
+            chain.targets().all(|target| target != report.id)
+                && chain.members.len() >= usize::from(self.settings.copies)
+                && chain.members.iter().all(|&seat| self.fleet.is_serving(seat))
+                && !self.watched.contains(&chain.id)
+                && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
+        };
+        let held = report.holdings.iter().flatten().filter_map(|holding| self.table.get(holding.chain));
+        held.filter(move |entry| is_unneeded(&entry.record)).map(|entry| (report.id, entry.record.id))
+    }
+
+    /// Stops renewing a member's lease, and says whether the lease is over.
+    pub(super) fn withhold(&mut self, chain: ChainId, seat: Seat) -> bool {
+        let target = &self.fleet.targets[&seat.target];
+        if seat.life != target.record.life && target.report.failure.is_none()
+            || !self.fleet.is_present(target)
+        {
+            // The process that took the seat has been replaced, and its successor is granted nothing yet.
+            return true;
+        }
+        let server = self.fleet.host(seat.target);
+        let applied = server.applied.filter(|applied| applied.term == self.term);
+        let from_now = Withheld { after_serial: self.grant_serial, covered_until: server.lease_until };
+        let withheld = *self.fleet.target_mut(seat.target).withheld.entry(chain).or_insert(from_now);
+        self.now >= withheld.covered_until
+            || applied.is_some_and(|applied| applied.serial > withheld.after_serial)
+    }
+
+    /// Only for a member that no batch is removing.
+    pub(super) fn cover_again(&mut self, chain: ChainId, seat: Seat) {
+        self.fleet.target_mut(seat.target).withheld.remove(&chain);
+    }
+}

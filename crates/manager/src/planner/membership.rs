@@ -1,0 +1,214 @@
+//! Who leaves a chain, and who takes it over when nobody is left.
+//!
+//! While one member is sound, the others can go: the sound one has everything, and knows which writes are
+//! in flight. While none is, the chain stays as it is, since each of its members may be the only one to
+//! return. The first holders to come back then elect one of themselves, and the rest join from it.
+//!
+//! A member that has gone quiet is neither sound nor dead, and the chain waits to learn which. Writes are
+//! stalled by it anyway, and members that fail together should leave together, so that all become heirs.
+
+use std::cmp::Reverse;
+
+use catena_types::heartbeat::Note;
+use catena_types::{Moment, TargetId};
+
+use super::Planner;
+use super::record::{ChainRecord, Intent, Seat};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Condition {
+    /// Up, in the incarnation that took the seat.
+    Sound,
+    /// Up again with its drive as it left it, but nothing of what it held in memory.
+    Restarted,
+    Quiet,
+    Dead,
+    /// Its server is up, but the drive has failed or is missing.
+    Lost,
+    /// It says that its copy does not match the chain's.
+    Broken,
+    /// An old copy of the drive that took the seat.
+    Void,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Outcome {
+    /// Something must leave or be heard from. The chain must be looked at again soon.
+    pub waiting: bool,
+    /// The members or the heirs changed.
+    pub changed: bool,
+}
+
+impl Planner {
+    pub(super) fn settle_members(&mut self, chain: &mut ChainRecord) -> Outcome {
+        let before = (chain.members.clone(), chain.heirs.clone());
+        chain.heirs.retain(|&seat| !self.fleet.is_void(seat));
+        let since = self.proof_of_life_since(chain);
+        let members: Vec<(Seat, Condition)> =
+            chain.members.iter().map(|&seat| (seat, self.condition(chain, seat, since))).collect();
+        let any = |wanted: Condition| members.iter().any(|&(_, condition)| condition == wanted);
+
+        let waiting = if any(Condition::Quiet) {
+            !members.iter().all(|(_, condition)| matches!(condition, Condition::Sound | Condition::Quiet))
+        } else if any(Condition::Dead) && self.is_recovering(chain) {
+            true
+        } else if any(Condition::Sound) {
+            let leavers = self.leavers(chain, &members);
+            self.remove(chain, &members, &leavers)
+        } else if let Some(successor) = self.successor(chain, &members) {
+            self.take_over(chain, &members, successor)
+        } else {
+            let leavers = worthless(&members);
+            self.remove(chain, &members, &leavers)
+        };
+
+        // A withheld lease must never outlast the wish to have it back.
+        let waiting = waiting || self.has_withheld(chain);
+        if let [(member, Condition::Sound)] = members[..]
+            && self.fleet.has_noted(member, chain, Note::BlockedByHeirs)
+        {
+            chain.heirs.clear();
+        }
+        Outcome { waiting, changed: (&chain.members, &chain.heirs) != (&before.0, &before.1) }
+    }
+
+    fn has_withheld(&self, chain: &ChainRecord) -> bool {
+        chain.members.iter().any(|seat| self.fleet.targets[&seat.target].withheld.contains_key(&chain.id))
+    }
+
+    /// A member counts as up if it was heard after this. A power cut that restarted one member may have hit
+    /// the others too, so they must have spoken since.
+    fn proof_of_life_since(&self, chain: &ChainRecord) -> Moment {
+        let restarted =
+            chain.members.iter().filter(|seat| seat.life != self.fleet.targets[&seat.target].record.life);
+        let recently = Moment(self.now.0.saturating_sub(self.settings.lease / 2));
+        restarted.map(|seat| self.fleet.host(seat.target).admitted_at).fold(recently, Moment::max)
+    }
+
+    fn condition(&self, chain: &ChainRecord, seat: Seat, since: Moment) -> Condition {
+        let (target, server) = (&self.fleet.targets[&seat.target], self.fleet.host(seat.target));
+        if self.fleet.is_void(seat) {
+            Condition::Void
+        } else if !self.fleet.is_present(target) || target.report.failure.is_some() {
+            Condition::Lost
+        } else if self.fleet.has_noted(seat, chain, Note::Broken) {
+            Condition::Broken
+        } else if server.dead {
+            Condition::Dead
+        } else if !server.greeted || server.heard_at < since {
+            Condition::Quiet
+        } else if seat.life != target.record.life {
+            Condition::Restarted
+        } else {
+            Condition::Sound
+        }
+    }
+
+    /// Every holder that is up has only just returned. If it was the manager that was away, the rest will
+    /// follow in a moment, and the first one back must not evict them.
+    fn is_recovering(&self, chain: &ChainRecord) -> bool {
+        let hosts = chain.holders().map(|seat| self.fleet.host(seat.target));
+        let mut up = hosts.filter(|server| !server.dead).peekable();
+        up.peek().is_some()
+            && up.all(|server| server.revived_at.is_some_and(|at| self.now - at < self.settings.lease))
+    }
+
+    /// Who should leave a chain that has a sound member. At least one sound member stays.
+    fn leavers(&self, chain: &ChainRecord, members: &[(Seat, Condition)]) -> Vec<Seat> {
+        let sound = members.iter().filter(|(_, condition)| *condition == Condition::Sound);
+        let mut staying: Vec<Seat> = sound.map(|&(seat, _)| seat).collect();
+        while let Some(loser) = self.cut_off_among(&staying) {
+            staying.retain(|&seat| seat != loser);
+        }
+        if staying.len() > usize::from(chain.min_copies.max(2))
+            && let Some(slow) =
+                staying.iter().position(|seat| self.fleet.targets[&seat.target].pace.is_demoted())
+        {
+            staying.remove(slow);
+        }
+        if staying.len() > usize::from(self.settings.copies) {
+            let surplus = self.surplus(chain, &staying);
+            staying.retain(|seat| seat.target != surplus);
+        }
+        chain.members.iter().copied().filter(|seat| !staying.contains(seat)).collect()
+    }
+
+    fn surplus(&self, chain: &ChainRecord, members: &[Seat]) -> TargetId {
+        let eagerness = |seat: &&Seat| {
+            let target = &self.fleet.targets[&seat.target];
+            let shares_domain = self.shares_domain(seat.target, members);
+            let is_draining = target.record.intent != Intent::Serve;
+            (shares_domain, Some(seat.target) == chain.outgoing, is_draining, target.usage.load)
+        };
+        members.iter().max_by_key(eagerness).expect("a surplus is never empty").target
+    }
+
+    /// The holder that has seen the most, among those that are up. Any of them would be safe.
+    fn successor(&self, chain: &ChainRecord, members: &[(Seat, Condition)]) -> Option<TargetId> {
+        let restarted = members.iter().filter(|(_, condition)| *condition == Condition::Restarted);
+        let heirs = chain.heirs.iter().map(|seat| seat.target);
+        let heirs = heirs.filter(|target| self.fleet.is_up(&self.fleet.targets[target]));
+        restarted.map(|(seat, _)| seat.target).chain(heirs).min_by_key(|target| {
+            Reverse(self.fleet.targets[target].report.holding(chain.id).unwrap_or_default().highest)
+        })
+    }
+
+    /// Returns whether a lease is still out.
+    fn take_over(
+        &mut self,
+        chain: &mut ChainRecord,
+        members: &[(Seat, Condition)],
+        successor: TargetId,
+    ) -> bool {
+        let leases_out = members.iter().filter(|&&(seat, _)| !self.withhold(chain.id, seat)).count();
+        if leases_out == 0 {
+            chain.members = vec![self.fleet.seat(successor)];
+            chain.joiner = None;
+            record_departures(chain, members);
+        }
+        leases_out > 0
+    }
+
+    /// Removes all the leavers in one version, or none. Returns whether a lease is still out.
+    fn remove(&mut self, chain: &mut ChainRecord, members: &[(Seat, Condition)], leavers: &[Seat]) -> bool {
+        for &(seat, _) in members.iter().filter(|(seat, _)| !leavers.contains(seat)) {
+            self.cover_again(chain.id, seat);
+        }
+        let leases_out = leavers.iter().filter(|&&seat| !self.withhold(chain.id, seat)).count();
+        if leases_out == 0 && !leavers.is_empty() {
+            chain.members.retain(|seat| !leavers.contains(seat));
+            record_departures(chain, members);
+            if chain.members.len() >= usize::from(self.settings.copies) {
+                chain.former.clear();
+                chain.outgoing = None;
+            }
+        }
+        leases_out > 0
+    }
+}
+
+/// Who can go although no holder is up. A broken copy stays if it is all there is.
+fn worthless(members: &[(Seat, Condition)]) -> Vec<Seat> {
+    let with =
+        |wanted| members.iter().filter(move |(_, condition)| *condition == wanted).map(|&(seat, _)| seat);
+    let has_better = with(Condition::Dead).chain(with(Condition::Lost)).next().is_some();
+    with(Condition::Void).chain(with(Condition::Broken).skip(usize::from(!has_better))).collect()
+}
+
+/// Those of the earlier members that are members no more become former ones, and heirs if nothing can be
+/// committed without them.
+fn record_departures(chain: &mut ChainRecord, earlier: &[(Seat, Condition)]) {
+    let is_frozen = chain.members.len() <= 1 && !chain.has_enough_to_write();
+    for &(seat, condition) in earlier {
+        if is_frozen && !matches!(condition, Condition::Void | Condition::Broken) {
+            chain.heirs.push(seat);
+        }
+        if !chain.former.contains(&seat.target) {
+            chain.former.push(seat.target);
+        }
+    }
+    let members: Vec<TargetId> = chain.members.iter().map(|seat| seat.target).collect();
+    chain.heirs.retain(|seat| is_frozen && !members.contains(&seat.target));
+    chain.former.retain(|target| !members.contains(target));
+    chain.outgoing = chain.outgoing.filter(|target| members.contains(target));
+}

@@ -1,0 +1,329 @@
+//! Every decision of the manager, as a state machine with no I/O, clock or randomness.
+//!
+//! One planner lives for one term. Its driver passes it heartbeats and orders, but only while its
+//! leadership is provably valid, and calls [`Planner::plan`] every few tens of milliseconds. A plan is a
+//! batch of changes to [`Record`]s. The driver commits it and calls [`Planner::committed`]; heartbeats are
+//! answered meanwhile. If the outcome is in doubt it commits the same batch again, or drops the planner.
+//!
+//! The planner remembers no half-done procedures. Each chain's next version follows from its record and
+//! from what its targets last said, so work may be split over batches anywhere, and a successor carries on.
+//!
+//! Invariants:
+//! - No answer shows a change before it is committed.
+//! - A member leaves a chain only after its lease has run out or been handed back, and from that decision
+//!   on no lease covers it (`leases`).
+//! - Once an incarnation is on record, no earlier one holds a lease (`admission`). It gets none itself
+//!   while a chain still counts on what its predecessor held in memory.
+//! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
+
+mod admin;
+mod admission;
+mod cuts;
+mod fleet;
+mod joins;
+mod laggards;
+mod leases;
+mod membership;
+mod placement;
+mod record;
+mod status;
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catena_types::heartbeat::Heartbeat;
+use catena_types::{Chain, ChainId, ChainVersion, Moment, TargetId};
+use catena_wire::manager::Response;
+
+use self::admission::Claim;
+use self::cuts::Cuts;
+use self::fleet::Fleet;
+use self::record::{ChainRecord, Intent, ServerId};
+pub use self::record::{Change, Key, Record};
+use self::status::Outlook;
+use self::table::Table;
+
+/// No step adds to a batch beyond this, but for one server's admission. It bounds a commit's size, and the
+/// time for which planning keeps heartbeats waiting.
+const BATCH_RECORDS: usize = 1024;
+
+/// The chains that one sweep looks at for work that is not urgent.
+const SWEEP_CHAINS: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub copies: u8,
+    pub min_copies: u8,
+    /// Chains are first made once this many servers are up; without it, once arrivals have settled.
+    pub expect_servers: Option<usize>,
+    /// How long a chain waits for a lost member before it takes a spare.
+    pub rebuild_after: Duration,
+    /// Also the unit of every wait that concerns a failure.
+    pub lease: Duration,
+    pub chains_per_target: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            copies: 3,
+            min_copies: 2,
+            expect_servers: None,
+            rebuild_after: Duration::from_secs(600),
+            lease: Duration::from_secs(2),
+            chains_per_target: 32,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Planner {
+    settings: Settings,
+    term: u64,
+    now: Moment,
+    fleet: Fleet,
+    table: Table,
+    /// The revision that this term began with.
+    inherited_revision: u64,
+    grant_serial: u64,
+    claims: BTreeMap<String, Claim>,
+    orders: BTreeMap<TargetId, Intent>,
+    cuts: Cuts,
+    outlook: Outlook,
+    /// Chains that something has happened to, or that wait for something to happen soon.
+    watched: BTreeSet<ChainId>,
+    watch_cursor: ChainId,
+    sweep_cursor: usize,
+    mark_cursor: TargetId,
+    next_sweep: Moment,
+    next_survey: Moment,
+    /// Varies the sample from which spares are picked.
+    round: u64,
+    /// The number of chains to reach, while they are being made.
+    growing_to: usize,
+    last_arrival: Moment,
+    in_flight: Option<Batch>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Batch {
+    records: BTreeMap<Key, Option<Record>>,
+    /// The heartbeats of the processes that it admits.
+    admitted: Vec<(ServerId, Heartbeat)>,
+    /// Servers that lose their name or a drive by it, and so may be granted nothing meanwhile.
+    displaced: BTreeSet<ServerId>,
+    chain_count: u64,
+}
+
+impl Batch {
+    fn put(&mut self, record: Record) {
+        self.records.insert(record.key(), Some(record));
+    }
+
+    fn has(&self, key: Key) -> bool {
+        self.records.contains_key(&key)
+    }
+
+    fn is_full(&self) -> bool {
+        self.records.len() >= BATCH_RECORDS
+    }
+}
+
+impl Planner {
+    /// `now` must be later than the end of every earlier leader's validity.
+    pub fn new(
+        settings: Settings,
+        term: u64,
+        records: impl IntoIterator<Item = Record>,
+        now: Moment,
+    ) -> Self {
+        let mut planner = Self {
+            fleet: Fleet::new(settings.lease, now),
+            settings,
+            term,
+            now,
+            table: Table::default(),
+            inherited_revision: 0,
+            grant_serial: 0,
+            claims: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            cuts: Cuts::default(),
+            outlook: Outlook::default(),
+            watched: BTreeSet::new(),
+            watch_cursor: ChainId::default(),
+            sweep_cursor: 0,
+            mark_cursor: TargetId::default(),
+            next_sweep: now,
+            next_survey: now,
+            round: 0,
+            growing_to: 0,
+            last_arrival: now,
+            in_flight: None,
+        };
+        let mut records: Vec<Record> = records.into_iter().collect();
+        records.sort_by_key(Record::key);
+        for record in records {
+            if let Record::Chain(chain) = &record {
+                planner.fleet.account(None, chain);
+            }
+            planner.adopt(record);
+        }
+        planner.inherited_revision = planner.table.revision();
+        planner
+    }
+
+    /// Answers with `Grant`, `Incumbent`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived.
+    pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment) -> Response {
+        self.advance(now);
+        if heartbeat.applied.is_some_and(|applied| applied.term > self.term) {
+            return Response::NotLeader;
+        }
+        match self.identify(heartbeat) {
+            Ok(server) => self.renew(server, heartbeat),
+            Err(answer) => answer,
+        }
+    }
+
+    /// The next changes to commit, all or none. There are none while an earlier batch is out.
+    pub fn plan(&mut self, now: Moment) -> Option<Vec<Change>> {
+        self.advance(now);
+        if self.in_flight.is_some() {
+            return None;
+        }
+        self.round += 1;
+        self.notice_deaths();
+        self.notice_cuts();
+
+        let mut batch = Batch::default();
+        self.admit_claims(&mut batch);
+        self.record_orders(&mut batch);
+        self.review_watched(&mut batch);
+        self.grow(&mut batch);
+        if self.now >= self.next_sweep {
+            self.next_sweep = self.now + self.settings.lease / 20;
+            self.update_advice();
+            self.sweep(&mut batch);
+        }
+        if self.now >= self.next_survey {
+            self.next_survey = self.now + Duration::from_secs(1);
+            self.survey(&mut batch);
+        }
+
+        let changes: Vec<Change> =
+            batch.records.iter().map(|(&key, record)| Change { key, record: record.clone() }).collect();
+        (!changes.is_empty()).then(|| {
+            self.in_flight = Some(batch);
+            changes
+        })
+    }
+
+    /// The batch that [`Self::plan`] last returned is durable.
+    pub fn committed(&mut self, now: Moment) {
+        self.advance(now);
+        let batch = self.in_flight.take().expect("a batch was planned");
+        for (key, record) in batch.records {
+            match record {
+                Some(record) => self.adopt(record),
+                None => self.fleet.remove(key),
+            }
+        }
+        for (server, heartbeat) in batch.admitted {
+            self.welcome(server, &heartbeat);
+        }
+    }
+
+    /// A chain's committed version.
+    pub fn chain(&self, id: ChainId) -> Option<Chain> {
+        self.table.get(id).map(|entry| entry.record.chain())
+    }
+
+    fn advance(&mut self, now: Moment) {
+        self.now = self.now.max(now);
+        self.fleet.listen_until(self.now);
+    }
+
+    fn adopt(&mut self, record: Record) {
+        match record {
+            Record::Server(record) => self.fleet.adopt_server(record),
+            Record::Target(record) => self.fleet.adopt_target(record),
+            Record::Chain(record) => {
+                self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
+                self.watched.insert(record.id);
+                self.table.adopt(record, self.settings.copies, self.now);
+            }
+        }
+    }
+
+    fn notice_deaths(&mut self) {
+        for server in self.fleet.judge() {
+            self.watch_server(server);
+        }
+    }
+
+    fn watch_server(&mut self, server: ServerId) {
+        for target in &self.fleet.servers[&server].targets {
+            self.watched.extend(&self.fleet.targets[target].usage.chains);
+        }
+    }
+
+    fn review_watched(&mut self, batch: &mut Batch) {
+        let in_turn = self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
+        for id in in_turn.copied().take(BATCH_RECORDS).collect::<Vec<_>>() {
+            if batch.is_full() {
+                break;
+            }
+            self.watch_cursor = ChainId(id.0 + 1);
+            self.review(id, None, batch);
+        }
+    }
+
+    /// Starts the repairs and moves that had to wait, those of the chains with the fewest copies first.
+    fn sweep(&mut self, batch: &mut Batch) {
+        let count = self.table.len();
+        let window = (0..count.min(SWEEP_CHAINS)).map(|step| (self.sweep_cursor + step) % count);
+        let mut window: Vec<ChainId> = window.map(|index| ChainId(index as u32)).collect();
+        self.sweep_cursor = (self.sweep_cursor + window.len()) % count.max(1);
+        window.sort_by_key(|&id| self.table[id].record.members.len());
+        let emptiest = self.emptiest_target();
+        for id in window {
+            if !batch.is_full() && !batch.has(Key::Chain(id)) {
+                self.review(id, emptiest, batch);
+            }
+        }
+    }
+
+    /// Works out one chain's next version, if it needs one. Given the emptiest target, it also rebalances.
+    fn review(&mut self, id: ChainId, emptiest: Option<TargetId>, batch: &mut Batch) {
+        let mut next = self.table[id].record.clone();
+        let outcome = self.settle_members(&mut next);
+        self.settle_joiner(&mut next, outcome, emptiest);
+
+        if outcome.waiting || self.lacks_urgent_joiner(&next) {
+            self.watched.insert(id);
+        } else {
+            self.watched.remove(&id);
+        }
+        if next != self.table[id].record {
+            self.propose(next, batch);
+        }
+    }
+
+    fn propose(&mut self, mut next: ChainRecord, batch: &mut Batch) {
+        assert!(next.members.len() <= 1 || next.heirs.is_empty(), "only a lone member has heirs: {next:?}");
+        batch.chain_count += 1;
+        next.version = ChainVersion(next.version.0 + 1);
+        next.revision = self.table.revision() + batch.chain_count;
+        self.fleet.account(self.table.get(next.id).map(|entry| &entry.record), &next);
+        batch.put(Record::Chain(next));
+    }
+
+    /// Once a second, all that looks at every target.
+    fn survey(&mut self, batch: &mut Batch) {
+        self.fleet.measure_rates();
+        self.notice_laggards();
+        self.update_progress();
+        self.record_marks(batch);
+        self.drop_unused_records(batch);
+    }
+}

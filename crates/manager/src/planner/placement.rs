@@ -1,0 +1,194 @@
+//! Where copies go.
+//!
+//! One rule places new chains, spares and moves: take the target with the fewest chains for its size, among
+//! those in a failure domain that the chain does not use yet. A large fleet is sampled, not searched. Ties
+//! fall by a hash, which is what gives every target many different partners.
+
+use std::collections::BTreeSet;
+
+use catena_types::{ChainId, TargetId};
+
+use super::fleet::Target;
+use super::joins::Pass;
+use super::record::{ChainRecord, Seat};
+use super::{Batch, Planner};
+
+const SAMPLE_TARGETS: usize = 48;
+
+/// Making a chain costs a few samples, so fewer go into a batch than it could hold.
+const NEW_CHAINS_PER_BATCH: usize = 256;
+
+/// The finalizer of SplitMix64, applied to `seed + (step + 1) * 0x9e3779b97f4a7c15`.
+fn mix(seed: u64, step: u64) -> u64 {
+    let mut value = seed.wrapping_add(step.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// Chains for each byte of the drive, in a fixed point that orders any real sizes.
+fn fullness(target: &Target, extra: i32) -> i128 {
+    (i128::from(target.usage.load + extra) << 80) / i128::from(target.record.capacity_bytes.max(1))
+}
+
+impl Planner {
+    /// Makes the first chains, and more whenever the fleet has doubled.
+    pub(super) fn grow(&mut self, batch: &mut Batch) {
+        let wanted = |targets: usize| {
+            (targets * self.settings.chains_per_target).div_ceil(self.settings.copies.into())
+        };
+        let count = self.table.len();
+        if count >= self.growing_to {
+            if count * 2 > wanted(self.fleet.targets.len()) || self.obstacle_to_growth().is_some() {
+                return;
+            }
+            let wanted = wanted(self.usable_targets().count());
+            self.growing_to = if count * 2 <= wanted { wanted } else { count };
+        }
+        for index in (count..self.growing_to).take(NEW_CHAINS_PER_BATCH) {
+            let Some(chain) = self.new_chain(ChainId(index as u32)) else {
+                self.growing_to = index;
+                return;
+            };
+            self.propose(chain, batch);
+        }
+    }
+
+    /// Why no chains can be made now, as the operator should read it.
+    pub(super) fn obstacle_to_growth(&self) -> Option<String> {
+        let is_first = self.table.len() == 0;
+        let has_settled = self.now - self.last_arrival >= self.settings.lease && self.claims.is_empty();
+        let servers = self.fleet.servers.values().filter(|server| self.fleet.answers(server)).count();
+        match self.settings.expect_servers.filter(|_| is_first) {
+            Some(expected) if servers < expected => {
+                return Some(format!("{servers} of {expected} servers are up"));
+            }
+            None if !has_settled => return Some("servers are still arriving".into()),
+            _ => {}
+        }
+        let hosts = self.usable_targets().map(|target| self.fleet.host(target.record.id));
+        let domains = hosts.map(|server| &server.record.domain).collect::<BTreeSet<_>>().len();
+        let has_data = |target: &Target| {
+            target
+                .report
+                .holdings
+                .iter()
+                .flat_map(|holdings| holdings.values())
+                .any(|holding| holding.chunks > 0)
+        };
+        if domains < usize::from(self.settings.copies) {
+            Some(format!(
+                "{} copies need as many failure domains, and {domains} are up",
+                self.settings.copies
+            ))
+        } else if is_first && self.fleet.targets.values().any(has_data) {
+            // New chains would have these copies discarded.
+            Some(
+                "drives hold data of which the store has no record: check --store, or empty the drives"
+                    .into(),
+            )
+        } else {
+            None
+        }
+    }
+
+    fn usable_targets(&self) -> impl Iterator<Item = &Target> {
+        self.fleet
+            .targets
+            .values()
+            .filter(|target| self.fleet.is_up(target) && self.is_in_good_standing(target))
+    }
+
+    fn new_chain(&self, id: ChainId) -> Option<ChainRecord> {
+        let mut chain = ChainRecord { id, min_copies: self.settings.min_copies, ..ChainRecord::default() };
+        for _ in 0..self.settings.copies {
+            let spare = self.pick_spare(&chain, None)?;
+            chain.members.push(self.fleet.seat(spare.record.id));
+        }
+        // Heads order the writes and tails answer version queries, so both duties are shared out evenly.
+        let usage = |seat: &Seat| &self.fleet.targets[&seat.target].usage;
+        let copies = i32::from(self.settings.copies);
+        chain.members.sort_by_key(|seat| usage(seat).heads * copies - usage(seat).load);
+        chain.members[1..].sort_by_key(|seat| usage(seat).load - usage(seat).tails * copies);
+        Some(chain)
+    }
+
+    /// The best target for one more copy, among those with room for the pass that would bring it there.
+    pub(super) fn pick_spare(&self, chain: &ChainRecord, pass: Option<Pass>) -> Option<&Target> {
+        let bytes = pass.and_then(|_| self.size_of(chain)).unwrap_or(0);
+        let seed = mix(mix(chain.id.0.into(), chain.members.len() as u64), self.round);
+        let rank = |target: &Target| {
+            // What is left of an interrupted join need not be copied again.
+            let is_new = target.report.holding(chain.id).is_none();
+            (!self.is_in_good_standing(target), is_new, fullness(target, 1), mix(seed, target.record.id.0))
+        };
+        let has_room = |target: &Target| {
+            let needed = bytes.saturating_mul(1 + target.usage.inbound.copying as u64);
+            pass.is_none_or(|pass| pass.fits(target.usage.inbound) && target.report.free_bytes >= needed)
+        };
+        let is_fit = |target: &&Target| has_room(target) && self.can_join(chain, target);
+
+        let list = &self.fleet.target_list;
+        let sample =
+            (0..SAMPLE_TARGETS as u64).map(|step| &list[(mix(seed, step) % list.len() as u64) as usize]);
+        let best = |ids: &mut dyn Iterator<Item = &TargetId>| {
+            ids.map(|id| &self.fleet.targets[id]).filter(is_fit).min_by_key(|target| rank(target))
+        };
+        if list.len() <= SAMPLE_TARGETS {
+            return best(&mut list.iter());
+        }
+        // A join that finds nothing is tried again with another sample. A new chain cannot wait for that.
+        best(&mut { sample }).or_else(|| pass.is_none().then(|| best(&mut list.iter())).flatten())
+    }
+
+    pub(super) fn can_join(&self, chain: &ChainRecord, target: &Target) -> bool {
+        let id = target.record.id;
+        let domain = &self.fleet.host(id).record.domain;
+        let mut staying = chain.members.iter().filter(|seat| Some(seat.target) != chain.outgoing);
+        self.fleet.is_up(target)
+            && !chain.has_member(id)
+            && staying.all(|seat| self.fleet.host(seat.target).record.domain != *domain)
+            && self.is_welcome(chain, target)
+    }
+
+    pub(super) fn shares_domain(&self, target: TargetId, members: &[Seat]) -> bool {
+        let domain = &self.fleet.host(target).record.domain;
+        members
+            .iter()
+            .any(|seat| seat.target != target && self.fleet.host(seat.target).record.domain == *domain)
+    }
+
+    pub(super) fn emptiest_target(&self) -> Option<TargetId> {
+        let roomy = self.usable_targets().filter(|target| !target.is_nearly_full());
+        roomy.min_by_key(|target| fullness(target, 1)).map(|target| target.record.id)
+    }
+
+    pub(super) fn fullest_member(&self, chain: &ChainRecord) -> Option<&Target> {
+        chain
+            .members
+            .iter()
+            .map(|seat| &self.fleet.targets[&seat.target])
+            .max_by_key(|target| fullness(target, 0))
+    }
+
+    /// The moves that it would take to bring every usable target up to near its fair share.
+    pub(super) fn moves_to_balance(&self) -> u32 {
+        let load: i128 = self.usable_targets().map(|target| i128::from(target.usage.load)).sum();
+        let capacity: i128 =
+            self.usable_targets().map(|target| i128::from(target.record.capacity_bytes)).sum();
+        let share = |target: &Target| load * i128::from(target.record.capacity_bytes) / capacity.max(1);
+        self.usable_targets()
+            .map(|target| (share(target) - 1 - i128::from(target.usage.load)).max(0) as u32)
+            .sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_hash_is_splitmix64() {
+        let from_zero = [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4, 0x06c4_5d18_8009_454f];
+        assert_eq!([0, 1, 2].map(|step| super::mix(0, step)), from_zero);
+        assert_eq!(super::mix(1_234_567, 0), 6_457_827_717_110_365_317);
+    }
+}

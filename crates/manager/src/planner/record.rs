@@ -1,0 +1,147 @@
+//! What the manager keeps in its store: one record for each server, target and chain.
+
+use std::net::SocketAddr;
+
+use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId};
+use serde::{Deserialize, Serialize};
+
+/// A record to write, or with none, to delete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub key: Key,
+    pub record: Option<Record>,
+}
+
+/// In this order, a record refers only to records before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key {
+    Server(ServerId),
+    Target(TargetId),
+    Chain(ChainId),
+}
+
+/// A stored format: a new layout is a new variant, added at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Record {
+    Server(ServerRecord),
+    Target(TargetRecord),
+    Chain(ChainRecord),
+}
+
+impl Record {
+    pub fn key(&self) -> Key {
+        match self {
+            Self::Server(server) => Key::Server(server.id),
+            Self::Target(target) => Key::Target(target.id),
+            Self::Chain(chain) => Key::Chain(chain.id),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ServerRecord {
+    pub id: ServerId,
+    pub name: String,
+    pub domain: String,
+    pub address: SocketAddr,
+    pub incarnation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TargetRecord {
+    pub id: TargetId,
+    pub server: ServerId,
+    pub slot: u16,
+    pub capacity_bytes: u64,
+    /// The last incarnation of the server that came up with this drive.
+    pub incarnation: u64,
+    /// Counts the incarnations that have.
+    pub life: u32,
+    /// The life in which it last turned out to be an old copy. Seats from before that are void.
+    pub trusted_from: u32,
+    /// A mark that it has reported, though seldom the latest.
+    pub mark: u64,
+    pub intent: Intent,
+}
+
+/// What the operator wants of a target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Intent {
+    Serve,
+    Drain,
+    Forget,
+}
+
+/// A target's place in a chain. It names the life in which the target took it, so that one record that
+/// admits a restart marks all of the target's seats at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    pub target: TargetId,
+    pub address: SocketAddr,
+    pub life: u32,
+}
+
+impl Seat {
+    fn member(self) -> Member {
+        Member { target: self.target, address: self.address }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainRecord {
+    pub id: ChainId,
+    pub version: ChainVersion,
+    /// Of the whole table, when this version was made. No two chains have the same.
+    pub revision: u64,
+    pub min_copies: u8,
+    pub members: Vec<Seat>,
+    pub joiner: Option<(Seat, JoinStage)>,
+    pub heirs: Vec<Seat>,
+    /// Who has left since the chain last had all its copies. They are the cheapest to bring back.
+    pub former: Vec<TargetId>,
+    /// The member that leaves once the chain has one copy too many.
+    pub outgoing: Option<TargetId>,
+}
+
+impl ChainRecord {
+    pub fn chain(&self) -> Chain {
+        Chain {
+            id: self.id,
+            version: self.version,
+            members: self.members.iter().map(|seat| seat.member()).collect(),
+            joiner: self.joiner.map(|(seat, stage)| Joiner { member: seat.member(), stage }),
+            heirs: self.heirs.iter().map(|seat| seat.target).collect(),
+            min_copies: self.min_copies,
+        }
+    }
+
+    pub(super) fn has_member(&self, target: TargetId) -> bool {
+        self.members.iter().any(|seat| seat.target == target)
+    }
+
+    pub(super) fn has_heir(&self, target: TargetId) -> bool {
+        self.heirs.iter().any(|seat| seat.target == target)
+    }
+
+    pub(super) fn members_and_joiner(&self) -> impl Iterator<Item = Seat> + '_ {
+        self.members.iter().copied().chain(self.joiner.map(|(seat, _)| seat))
+    }
+
+    /// The members and the heirs: any one of them is enough to bring the chain back.
+    pub(super) fn holders(&self) -> impl Iterator<Item = Seat> + '_ {
+        self.members.iter().chain(&self.heirs).copied()
+    }
+
+    /// Every target that the record mentions, some of them twice.
+    pub(super) fn targets(&self) -> impl Iterator<Item = TargetId> + '_ {
+        let seats = self.members_and_joiner().chain(self.heirs.iter().copied());
+        seats.map(|seat| seat.target).chain(self.former.iter().copied())
+    }
+
+    pub(super) fn has_enough_to_write(&self) -> bool {
+        self.members.len() >= usize::from(self.min_copies)
+    }
+}

@@ -1,0 +1,251 @@
+//! What clients and operators are told. Nothing here decides anything.
+
+use std::collections::BTreeMap;
+
+use catena_types::{Moment, TargetId};
+use catena_wire::manager::{
+    Activity, ActivityKind, ChainHealth, ServerStatus, Space, Status, Table, TargetState, TargetStatus,
+    UnavailableChain,
+};
+
+use super::Planner;
+use super::fleet::{Server, Target};
+use super::record::{ChainRecord, Intent};
+
+const CHAINS_PER_PAGE: usize = 4096;
+
+/// What takes a look at every target or chain to know, as of the last survey.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outlook {
+    avoid: Vec<TargetId>,
+    space: Space,
+    /// The most chains that each kind of work has had left since it began.
+    peaks: BTreeMap<ActivityKind, u32>,
+    /// Smoothed over a few seconds.
+    copied_bytes_per_second: u64,
+    has_work: bool,
+    revision: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Work {
+    chains: u32,
+    bytes: u64,
+}
+
+impl Planner {
+    /// A page of the chains that changed after revision `since`.
+    pub fn table(&self, since: u64) -> Table {
+        let page: Vec<&ChainRecord> = self.table.changed_since(since).take(CHAINS_PER_PAGE).collect();
+        let revision = page.last().map_or(self.table.revision(), |record| record.revision);
+        Table {
+            revision,
+            more: revision < self.table.revision(),
+            chain_count: self.table.len() as u32,
+            chains: page.into_iter().map(ChainRecord::chain).collect(),
+            avoid: self.outlook.avoid.clone(),
+            space: self.outlook.space,
+        }
+    }
+
+    /// All but the leader's address and the metas, which the planner does not know.
+    pub fn status(&mut self, now: Moment) -> Status {
+        self.advance(now);
+        let (chains, unavailable) = self.health();
+        Status {
+            term: self.term,
+            revision: self.table.revision(),
+            copies: self.settings.copies,
+            min_copies: self.settings.min_copies,
+            space: self.space(),
+            chains,
+            unavailable,
+            activities: self.work().into_iter().map(|(kind, work)| self.activity(kind, work)).collect(),
+            servers: self
+                .fleet
+                .by_name
+                .values()
+                .map(|id| self.server_status(&self.fleet.servers[id]))
+                .collect(),
+            warnings: self.warnings(),
+            ..Status::default()
+        }
+    }
+
+    pub(super) fn update_advice(&mut self) {
+        let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
+        let avoid = targets.filter(|target| {
+            let is_down = !self.fleet.is_up(target) && self.fleet.host(target.record.id).greeted;
+            is_down || self.fleet.is_up(target) && (target.is_nearly_full() || target.pace.is_suspect())
+        });
+        self.outlook.avoid = avoid.map(|target| target.record.id).collect();
+        self.outlook.space = self.space();
+    }
+
+    pub(super) fn update_progress(&mut self) {
+        let rates = self.fleet.targets.values().map(|target| target.report.rates.copied_bytes);
+        let (rate, before) = (rates.fold(0, u64::saturating_add), self.outlook.copied_bytes_per_second);
+        self.outlook.copied_bytes_per_second = if before == 0 { rate } else { before / 4 * 3 + rate / 4 };
+        if self.outlook.has_work || self.outlook.revision != self.table.revision() {
+            let peak = |kind, work: Work| {
+                self.outlook.peaks.get(&kind).map_or(work.chains, |&peak| work.chains.max(peak))
+            };
+            self.outlook.peaks =
+                self.work().into_iter().map(|(kind, work)| (kind, peak(kind, work))).collect();
+            self.outlook.has_work = !self.outlook.peaks.is_empty();
+            self.outlook.revision = self.table.revision();
+        }
+    }
+
+    fn space(&self) -> Space {
+        let counted = || {
+            self.fleet
+                .targets
+                .values()
+                .filter(|target| self.fleet.is_up(target) && target.record.intent == Intent::Serve)
+        };
+        let for_files = |of: fn(&Target) -> u64| {
+            counted().map(of).fold(0, u64::saturating_add) / u64::from(self.settings.copies)
+        };
+        Space {
+            capacity_bytes: for_files(|target| target.record.capacity_bytes),
+            free_bytes: for_files(|target| target.report.free_bytes),
+        }
+    }
+
+    fn health(&self) -> (ChainHealth, Vec<UnavailableChain>) {
+        // Chains that are still to be made have no copies yet.
+        let total = self.table.len().max(self.growing_to) as u32;
+        let mut health =
+            ChainHealth { total, unavailable: total - self.table.len() as u32, ..ChainHealth::default() };
+        let mut unavailable = Vec::new();
+        for chain in self.table.records() {
+            let serving = chain.members.iter().filter(|&&seat| self.fleet.is_serving(seat)).count();
+            if serving == 0 {
+                health.unavailable += 1;
+                let holders = chain.holders().filter(|&seat| !self.fleet.is_void(seat));
+                let waiting_for = holders.map(|seat| seat.target).collect();
+                unavailable.push(UnavailableChain { chain: chain.id, waiting_for });
+            } else if serving < usize::from(chain.min_copies) {
+                health.read_only += 1;
+            } else if serving < usize::from(self.settings.copies).max(chain.members.len()) {
+                health.degraded += 1;
+            } else {
+                health.whole += 1;
+            }
+        }
+        (health, unavailable)
+    }
+
+    fn work(&self) -> BTreeMap<ActivityKind, Work> {
+        let mut work: BTreeMap<ActivityKind, Work> = BTreeMap::new();
+        let copies = usize::from(self.settings.copies);
+        for chain in self.table.records().filter(|chain| !chain.members.is_empty()) {
+            let is_draining = |target| self.fleet.targets[&target].record.intent == Intent::Drain;
+            let (kind, missing) = match chain.members.iter().filter(|seat| is_draining(seat.target)).count() {
+                _ if chain.members.len() < copies => (ActivityKind::Repair, copies - chain.members.len()),
+                0 if chain.joiner.is_none() && chain.members.len() == copies => continue,
+                0 => (ActivityKind::Rebalance, 1),
+                draining => (ActivityKind::Drain, draining),
+            };
+            let copied =
+                chain.joiner.and_then(|(seat, _)| self.fleet.targets[&seat.target].report.holding(chain.id));
+            let bytes = self.size_of(chain).unwrap_or(0).saturating_mul(missing as u64);
+            let work = work.entry(kind).or_default();
+            work.chains += 1;
+            work.bytes =
+                work.bytes.saturating_add(bytes.saturating_sub(copied.map_or(0, |holding| holding.bytes)));
+        }
+        // Moves are chosen as they start, so those still to come are taken to be like those under way.
+        if let Some(moves) = work.get_mut(&ActivityKind::Rebalance) {
+            let to_come = self.moves_to_balance();
+            moves.bytes =
+                (moves.bytes / u64::from(moves.chains)).saturating_mul(u64::from(moves.chains + to_come));
+            moves.chains += to_come;
+        }
+        work
+    }
+
+    fn activity(&self, kind: ActivityKind, work: Work) -> Activity {
+        let bytes_per_second = self.outlook.copied_bytes_per_second;
+        Activity {
+            kind,
+            chains_done: self.outlook.peaks.get(&kind).map_or(0, |peak| peak.saturating_sub(work.chains)),
+            chains_left: work.chains,
+            bytes_left: work.bytes,
+            bytes_per_second,
+            seconds_left: work.bytes.checked_div(bytes_per_second),
+        }
+    }
+
+    fn server_status(&self, server: &Server) -> ServerStatus {
+        let targets = server.targets.iter().map(|id| &self.fleet.targets[id]);
+        let shown = targets.filter(|target| target.usage.memberships > 0 || !self.fleet.is_retired(target));
+        let mut targets: Vec<TargetStatus> = shown.map(|target| self.target_status(target)).collect();
+        targets.sort_by_key(|target| target.slot);
+        ServerStatus {
+            name: server.record.name.clone(),
+            domain: server.record.domain.clone(),
+            address: server.record.address,
+            up: self.fleet.answers(server),
+            silent_ms: (self.now - server.heard_at).as_millis() as u64,
+            targets,
+        }
+    }
+
+    fn target_status(&self, target: &Target) -> TargetStatus {
+        let (state, reason) = self.state_of(target);
+        TargetStatus {
+            id: target.record.id,
+            slot: target.record.slot,
+            state,
+            reason,
+            chains: target.usage.memberships as u32,
+            joining: target.usage.inbound.all as u32,
+            capacity_bytes: target.record.capacity_bytes,
+            free_bytes: target.report.free_bytes,
+            counters: target.report.counters,
+            rates: target.report.rates,
+        }
+    }
+
+    fn state_of(&self, target: &Target) -> (TargetState, Option<String>) {
+        let is_draining = target.record.intent == Intent::Drain;
+        let is_in_use = || {
+            let mut committed =
+                self.fleet.host(target.record.id).chains.iter().map(|&id| &self.table[id].record);
+            committed.any(|chain| chain.targets().any(|other| other == target.record.id))
+        };
+        if let Some(failure) = &target.report.failure {
+            (TargetState::Failed, Some(failure.clone()))
+        } else if is_draining && target.usage.chains.is_empty() && !is_in_use() {
+            (TargetState::Drained, None)
+        } else if !self.fleet.is_present(target) {
+            (TargetState::Down, Some("its server started without this drive".into()))
+        } else if !self.fleet.is_up(target) {
+            (TargetState::Down, None)
+        } else if self.cuts.blames(target.record.server) {
+            let opponents =
+                self.cuts.opponents(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
+            let names: Vec<&str> = opponents.map(|server| server.record.name.as_str()).collect();
+            (TargetState::CutOff, Some(format!("nothing gets through between it and {}", names.join(", "))))
+        } else if target.pace.is_demoted() {
+            (TargetState::Slow, target.pace.reason.clone())
+        } else {
+            (if is_draining { TargetState::Draining } else { TargetState::Up }, None)
+        }
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if self.table.len() == 0 {
+            warnings.extend(
+                self.obstacle_to_growth().map(|reason| format!("The cluster has not formed: {reason}.")),
+            );
+        }
+        if self.fleet.is_in_doubt() {
+            warnings.push("Many servers fell silent at once, so evictions wait a few seconds longer.".into());
+        }
+        warnings
+    }
+}

@@ -1,0 +1,75 @@
+//! The committed chains, by number and in the order of their last change.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Index, IndexMut};
+
+use catena_types::{ChainId, Moment, TargetId};
+
+use super::record::ChainRecord;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Table {
+    entries: Vec<Entry>,
+    by_revision: BTreeMap<u64, ChainId>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    pub record: ChainRecord,
+    /// Since when, in this term, it has been short of copies.
+    pub short_since: Option<Moment>,
+    /// A joiner that gave up, and when it may try again.
+    pub barred: Option<(TargetId, Moment)>,
+}
+
+impl Table {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.by_revision.last_key_value().map_or(0, |(&revision, _)| revision)
+    }
+
+    pub fn get(&self, id: ChainId) -> Option<&Entry> {
+        self.entries.get(id.0 as usize)
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &ChainRecord> {
+        self.entries.iter().map(|entry| &entry.record)
+    }
+
+    /// Oldest change first.
+    pub fn changed_since(&self, revision: u64) -> impl Iterator<Item = &ChainRecord> {
+        let later = self.by_revision.range((Bound::Excluded(revision), Bound::Unbounded));
+        later.map(|(_, &id)| &self[id].record)
+    }
+
+    pub fn adopt(&mut self, record: ChainRecord, copies: u8, now: Moment) {
+        let is_short = record.members.len() < usize::from(copies);
+        self.by_revision.insert(record.revision, record.id);
+        if let Some(entry) = self.entries.get_mut(record.id.0 as usize) {
+            assert!(record.version > entry.record.version, "versions rise: {record:?}");
+            self.by_revision.remove(&entry.record.revision);
+            entry.short_since = is_short.then(|| entry.short_since.unwrap_or(now));
+            entry.record = record;
+        } else {
+            assert_eq!(record.id.0 as usize, self.entries.len(), "chains are numbered without gaps");
+            self.entries.push(Entry { record, short_since: is_short.then_some(now), barred: None });
+        }
+    }
+}
+
+impl Index<ChainId> for Table {
+    type Output = Entry;
+
+    fn index(&self, id: ChainId) -> &Entry {
+        &self.entries[id.0 as usize]
+    }
+}
+
+impl IndexMut<ChainId> for Table {
+    fn index_mut(&mut self, id: ChainId) -> &mut Entry {
+        &mut self.entries[id.0 as usize]
+    }
+}

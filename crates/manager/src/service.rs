@@ -1,0 +1,98 @@
+//! Answers the network, and checks who may ask what.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::Moment;
+use catena_wire::manager::{Admin, Manager, MetaServer, Request, Response, Status};
+use catena_wire::{Handler, Peer, Role};
+use parking_lot::Mutex;
+
+use crate::office::{Office, PLAN_INTERVAL};
+use crate::planner::Planner;
+
+/// A meta server that has not announced itself for this long is no longer listed.
+const META_EXPIRY: Duration = Duration::from_secs(10);
+const MAX_METAS: usize = 4096;
+
+/// How many times an order is looked at for having been committed, before the caller is told to ask again.
+const ORDER_CHECKS: usize = 50;
+
+pub struct Service {
+    office: Arc<Office>,
+    metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
+    /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
+    turnstile: tokio::sync::Mutex<()>,
+}
+
+impl Handler<Manager> for Service {
+    async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        let answer = match (request, peer.role) {
+            (Request::Heartbeat(heartbeat), Role::Server) => {
+                self.office.while_leading(|planner, now| planner.heartbeat(&heartbeat, now))
+            }
+            (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
+            (Request::Admin(order), Role::Admin) => self.obey(&order).await,
+            (Request::Table { since }, _) => {
+                self.in_turn(|planner, _| Response::Table(planner.table(since))).await
+            }
+            (Request::Metas, _) => self.in_turn(|_, now| Response::Metas(self.metas(now))).await,
+            (Request::Status, _) => self.in_turn(|planner, now| self.status(planner, now)).await,
+            (Request::Heartbeat(_) | Request::AnnounceMeta(_), _) => Some(needs("server")),
+            (Request::Admin(_), _) => Some(needs("admin")),
+        };
+        answer.unwrap_or(Response::NotLeader)
+    }
+}
+
+fn needs(role: &str) -> Response {
+    Response::Refused(format!("this needs the cluster's {role} credentials"))
+}
+
+impl Service {
+    pub fn new(office: Arc<Office>) -> Self {
+        Self { office, metas: Mutex::default(), turnstile: tokio::sync::Mutex::default() }
+    }
+
+    async fn in_turn(&self, act: impl FnOnce(&mut Planner, Moment) -> Response) -> Option<Response> {
+        let _turn = self.turnstile.lock().await;
+        self.office.while_leading(act)
+    }
+
+    async fn obey(&self, order: &Admin) -> Option<Response> {
+        for _ in 0..ORDER_CHECKS {
+            match self.in_turn(|planner, now| planner.admin(order, now)).await? {
+                Response::NotYet => tokio::time::sleep(PLAN_INTERVAL).await,
+                answer => return Some(answer),
+            }
+        }
+        Some(Response::NotYet)
+    }
+
+    fn status(&self, planner: &mut Planner, now: Moment) -> Response {
+        let leader = self.office.address.to_string();
+        Response::Status(Box::new(Status { leader, metas: self.metas(now), ..planner.status(now) }))
+    }
+
+    fn announce(&self, meta: MetaServer) -> Option<Response> {
+        let now = self.office.while_leading(|_, now| now)?;
+        let mut metas = self.metas.lock();
+        metas.retain(|_, &mut (_, heard_at)| now - heard_at < META_EXPIRY);
+        let key = (meta.volume, meta.address);
+        if metas.len() >= MAX_METAS && !metas.contains_key(&key) {
+            return Some(Response::Refused(format!("a cluster has at most {MAX_METAS} meta servers")));
+        }
+        metas.insert(key, (meta, now));
+        Some(Response::Done)
+    }
+
+    fn metas(&self, now: Moment) -> Vec<MetaServer> {
+        let metas = self.metas.lock();
+        let recent = metas.values().filter(|&&(_, heard_at)| now - heard_at < META_EXPIRY);
+        let mut recent: Vec<MetaServer> = recent.map(|&(meta, _)| meta).collect();
+        recent.sort_by_key(|meta| std::cmp::Reverse(meta.term));
+        recent
+    }
+}

@@ -1,0 +1,121 @@
+//! The process, over real connections and an embedded store.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use catena_store::{Location, Store};
+use catena_types::TargetId;
+use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_wire::manager::{Admin, Drives, Manager, MetaServer, Request, Response};
+use catena_wire::{Credentials, Endpoint, Leader, Listener};
+use tokio::task::JoinHandle;
+
+use crate::planner::Settings;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Running {
+    address: SocketAddr,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Running {
+    fn start(credentials: &Credentials, store: &Store) -> Self {
+        let listener =
+            Listener::bind(&Endpoint::new(credentials.clone()), ([127, 0, 0, 1], 0).into()).unwrap();
+        let settings = Settings { expect_servers: Some(4), ..Settings::default() };
+        Self {
+            address: listener.address(),
+            task: tokio::spawn(crate::serve(listener, store.clone(), settings)),
+        }
+    }
+
+    async fn ask(&self, credentials: &Credentials, request: Request) -> Response {
+        let leader = Leader::<Manager>::new(&Endpoint::new(credentials.clone()), &[self.address]);
+        leader.call(&request, PATIENCE, Instant::now() + PATIENCE).await.unwrap()
+    }
+}
+
+fn open(directory: &Path) -> Store {
+    Store::open(&Location::Embedded(directory.into()), None).unwrap()
+}
+
+fn heartbeat(index: u8) -> Heartbeat {
+    let id = TargetId(index.into());
+    Heartbeat {
+        server: format!("storage-{index}"),
+        domain: format!("rack-{index}"),
+        address: ([10, 0, 0, index], 7000).into(),
+        incarnation: 1,
+        replaces: None,
+        applied: None,
+        targets: vec![TargetReport {
+            id,
+            capacity_bytes: 1 << 30,
+            free_bytes: 1 << 30,
+            ..Default::default()
+        }],
+    }
+}
+
+fn drain() -> Request {
+    Request::Admin(Admin::Drain(Drives { server: "storage-0".into(), slot: None }))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_forms_and_the_next_leader_finds_it() {
+    let ([admin, server, client], directory) = (Credentials::ephemeral(), tempfile::tempdir().unwrap());
+    let store = open(directory.path());
+    let first = Running::start(&server, &store);
+    let mut heartbeats: Vec<Heartbeat> = (0..4).map(heartbeat).collect();
+    let deadline = Instant::now() + PATIENCE;
+    let chain_count = loop {
+        for heartbeat in &mut heartbeats {
+            if let Response::Grant(grant) = first.ask(&server, Request::Heartbeat(heartbeat.clone())).await {
+                heartbeat.applied = Some(grant.id);
+            }
+        }
+        match first.ask(&client, Request::Table { since: 0 }).await {
+            Response::Table(table) if table.chain_count > 0 => break table.chain_count,
+            _ => assert!(Instant::now() < deadline, "the cluster never formed"),
+        }
+    };
+    while first.ask(&admin, drain()).await != Response::Done {
+        assert!(Instant::now() < deadline, "the order was never committed");
+    }
+    first.task.abort();
+    first.task.await.unwrap_err();
+
+    let second = Running::start(&server, &store);
+    let Response::Status(status) = second.ask(&client, Request::Status).await else { panic!("no status") };
+    assert_eq!((status.term, status.chains.total, status.servers.len()), (2, chain_count, 4));
+    assert_eq!(second.ask(&admin, drain()).await, Response::Done);
+    assert!(matches!(
+        second.ask(&server, Request::Heartbeat(heartbeats[1].clone())).await,
+        Response::Grant(_)
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_role_may_do_only_its_own_part() {
+    let ([admin, server, client], directory) = (Credentials::ephemeral(), tempfile::tempdir().unwrap());
+    let manager = Running::start(&server, &open(directory.path()));
+    let standby = MetaServer { volume: 0, address: ([10, 0, 1, 1], 7000).into(), term: None };
+    let leader = MetaServer { volume: 0, address: ([10, 0, 1, 2], 7000).into(), term: Some(3) };
+
+    for (credentials, request) in [
+        (&client, Request::Heartbeat(heartbeat(0))),
+        (&admin, Request::Heartbeat(heartbeat(0))),
+        (&client, Request::AnnounceMeta(leader)),
+        (&client, drain()),
+        (&server, drain()),
+    ] {
+        let answer = manager.ask(credentials, request).await;
+        assert!(matches!(&answer, Response::Refused(reason) if reason.contains("credentials")), "{answer:?}");
+    }
+    for meta in [standby, leader] {
+        assert_eq!(manager.ask(&server, Request::AnnounceMeta(meta)).await, Response::Done);
+    }
+    assert_eq!(manager.ask(&client, Request::Metas).await, Response::Metas(vec![leader, standby]));
+}
