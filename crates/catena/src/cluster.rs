@@ -1,0 +1,80 @@
+//! How an operator's command finds its cluster: by a lab's directory, or by addresses and credentials.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_lab::Lab;
+use catena_wire::manager::{Admin, Manager, Request, Response, Status};
+use catena_wire::{Credentials, Endpoint, Leader, Role};
+
+/// Long enough to sit out a manager's failover.
+const PATIENCE: Duration = Duration::from_secs(5);
+const ATTEMPT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Address {
+    /// A lab's directory, in place of --managers and --credentials
+    #[arg(value_name = "DIR")]
+    lab: Option<PathBuf>,
+    /// Every manager's address
+    #[arg(long, env = "CATENA_MANAGERS", value_name = "IP:PORT,...", value_delimiter = ',')]
+    managers: Vec<SocketAddr>,
+    /// The cluster's admin.pem
+    #[arg(long, env = "CATENA_CREDENTIALS", value_name = "FILE")]
+    credentials: Option<PathBuf>,
+}
+
+pub struct Cluster {
+    pub endpoint: Endpoint,
+    manager: Leader<Manager>,
+}
+
+impl Address {
+    pub fn connect(&self) -> Result<Cluster> {
+        match (&self.lab, &self.credentials) {
+            (Some(directory), _) => Cluster::of_lab(&Lab::open(directory, &std::env::current_exe()?)?),
+            (None, Some(credentials)) if !self.managers.is_empty() => {
+                Cluster::new(credentials, &self.managers)
+            }
+            _ => bail!("say which cluster: give a lab's directory, or both --managers and --credentials"),
+        }
+    }
+}
+
+impl Cluster {
+    pub fn of_lab(lab: &Lab) -> Result<Self> {
+        Self::new(&lab.credentials(Role::Admin), &lab.plan().managers())
+    }
+
+    fn new(credentials: &Path, managers: &[SocketAddr]) -> Result<Self> {
+        let endpoint = Endpoint::new(Credentials::load(credentials)?);
+        Ok(Self { manager: Leader::new(&endpoint, managers), endpoint })
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        match self.ask(&Request::Status)? {
+            Response::Status(status) => Ok(*status),
+            other => bail!("asked for its status, the manager answered {other:?}"),
+        }
+    }
+
+    /// Returns once the order is durable.
+    pub fn order(&self, order: Admin) -> Result<()> {
+        let response = self.ask(&Request::Admin(order))?;
+        ensure!(response == Response::Done, "the manager answered {response:?}");
+        Ok(())
+    }
+
+    fn ask(&self, request: &Request) -> Result<Response> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.manager.call_blocking(request, ATTEMPT, deadline).context("no manager answers")? {
+                Response::NotYet => std::thread::sleep(Duration::from_millis(50)),
+                Response::Refused(reason) => bail!("the manager refuses: {reason}"),
+                response => return Ok(response),
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The one binary: every kind of node, and the tools for those who run them.
+
+mod cluster;
+mod drives;
+mod lab;
+mod status;
+mod terminal;
+
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use catena_wire::{Credentials, Role};
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+use crate::terminal::say;
+
+/// A distributed file system for training clusters
+#[derive(Parser)]
+#[command(version, max_term_width = 110, after_help = HINTS)]
+enum Command {
+    /// Show a cluster's health, space, repairs and servers
+    Status(status::Options),
+    /// Move every copy off a server or a drive, so that it can be removed
+    Drain(drives::Drain),
+    /// Declare a dead server or drive gone for good, and rebuild its chains at once
+    Forget(drives::Selection),
+    /// Run a manager, which places the chains and grants storage servers their leases
+    Manager(catena_manager::Config),
+    /// Run a whole cluster on this machine, and break it
+    #[command(subcommand)]
+    Lab(lab::Command),
+    /// Manage the files that prove membership of a cluster
+    #[command(subcommand)]
+    Credentials(CredentialsCommand),
+}
+
+const HINTS: &str =
+    "To try it: catena lab up /tmp/lab\nNodes log to standard error; CATENA_LOG=debug says more.";
+
+#[derive(Subcommand)]
+enum CredentialsCommand {
+    /// Found a cluster: write admin.pem, server.pem and client.pem into DIR
+    Create {
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+    },
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    start_logging(&command);
+    match run(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let _ = writeln!(std::io::stderr(), "catena: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Status(options) => status::run(&options),
+        Command::Drain(drain) => drives::drain(&drain),
+        Command::Forget(selection) => drives::forget(&selection),
+        Command::Manager(config) => catena_manager::run(config),
+        Command::Lab(command) => lab::run(command),
+        Command::Credentials(CredentialsCommand::Create { directory }) => create_credentials(&directory),
+    }
+}
+
+fn start_logging(command: &Command) {
+    let is_node = matches!(command, Command::Manager(_));
+    let filter = EnvFilter::try_from_env("CATENA_LOG");
+    let filter = filter.unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "error" }));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+    if is_node {
+        // Release builds abort by themselves. In any build, a node that has lost a thread must not limp on.
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            std::process::abort();
+        }));
+    }
+}
+
+fn create_credentials(directory: &Path) -> Result<()> {
+    say(format!("Founded cluster {}. Keep these files secret:", Credentials::create(directory)?))?;
+    let holders = [
+        (Role::Server, "storage servers, managers and metas"),
+        (Role::Client, "hosts that mount"),
+        (Role::Admin, "operators"),
+    ];
+    holders
+        .iter()
+        .try_for_each(|(role, who)| say(format!("  {} for {who}", role.file_in(directory).display())))
+}

@@ -1,0 +1,66 @@
+//! Words and figures for people. Results go to standard output, and progress to standard error.
+
+use std::fmt::Display;
+use std::io::{ErrorKind, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+
+/// Prints a line. A reader that has gone, as `head` does, is no error.
+pub fn say(line: impl Display) -> Result<()> {
+    match writeln!(std::io::stdout(), "{line}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => Ok(outcome?),
+    }
+}
+
+/// Something that takes a while: a spinner on a terminal, and one line when it has ended.
+pub struct Step {
+    spinner: ProgressBar,
+}
+
+impl Step {
+    pub fn begin(title: impl Into<String>) -> Self {
+        let style = ProgressStyle::with_template("{spinner} {prefix} {elapsed:.dim} {wide_msg:.dim}");
+        let spinner = ProgressBar::new_spinner()
+            .with_style(style.expect("the template is valid"))
+            .with_prefix(title.into())
+            .with_finish(ProgressFinish::AndClear);
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        Self { spinner }
+    }
+
+    pub fn report(&self, progress: String) {
+        self.spinner.set_message(progress);
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.spinner.elapsed()
+    }
+
+    pub fn end(self) {
+        self.spinner.finish_and_clear();
+        let seconds = self.elapsed().as_secs_f64();
+        let _ = writeln!(std::io::stderr(), "{}: done in {seconds:.1} s", self.spinner.prefix());
+    }
+}
+
+pub fn plural(count: impl Into<u64>, noun: &str) -> String {
+    match count.into() {
+        1 => format!("1 {noun}"),
+        count => format!("{count} {noun}s"),
+    }
+}
+
+pub fn bytes(count: u64) -> String {
+    HumanBytes(count).to_string()
+}
+
+pub fn span(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        _ => format!("{} h {} min", seconds / 3600, seconds % 3600 / 60),
+    }
+}
