@@ -1,0 +1,289 @@
+//! The command line, and the defaults that depend on the machine.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::{Args, ValueEnum, value_parser};
+use indicatif::HumanBytes;
+use serde::{Deserialize, Serialize};
+
+pub const KIB: u64 = 1 << 10;
+pub const MIB: u64 = 1 << 20;
+pub const GIB: u64 = 1 << 30;
+
+/// Measure any file system through POSIX calls, verifying every byte.
+#[derive(Args, Clone, Debug)]
+pub struct Config {
+    pub workload: Workload,
+    /// Directories that all show the same place in one file system; threads are spread over them
+    #[arg(required = true, value_name = "MOUNT")]
+    pub mounts: Vec<PathBuf>,
+    /// Print the result as one JSON object, with a timeline
+    #[arg(long)]
+    pub json: bool,
+    /// Print a line for each second of the run too
+    #[arg(long)]
+    pub timeline: bool,
+    #[command(flatten)]
+    pub options: Options,
+    #[command(flatten)]
+    pub ranks: Ranks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
+pub enum Workload {
+    /// The highest read rate that keeps lock-step accelerators 90% busy, amid checkpoints and appends
+    Train,
+    /// Reads of samples, as fast as they go
+    Read,
+    /// Write, fsync, rename, restore through other mounts, delete
+    Checkpoint,
+    /// Many readers of pieces that are being rewritten
+    Hot,
+    /// Appends to one file from every mount
+    Append,
+    /// Create, stat, read, list, rename and delete small files
+    Metadata,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
+pub enum Access {
+    /// O_DIRECT, so that a data set smaller than memory still measures the file system
+    Direct,
+    Buffered,
+    Mmap,
+}
+
+#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+pub struct Options {
+    /// Length of the measured run; train searches for about as long again
+    #[arg(long, default_value_t = 10.0, value_parser = positive)]
+    pub seconds: f64,
+    /// Threads that read, on each rank (read, hot) [default: 16 and 64, fewer on few cores]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
+    readers: Option<u32>,
+    /// Threads that write, on each rank (checkpoint, hot, append, metadata) [default: 8; 4 for hot]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
+    writers: Option<u32>,
+    /// Size of a sample, hot piece, record or small file, such as 64K or 1M-8M
+    /// [default: 1M-8M, 64K, 100-4K and 4K]
+    #[arg(long)]
+    size: Option<Sizes>,
+    /// Size of the data set, and the most that append writes [default: 2G, less on a small machine]
+    #[arg(long, value_parser = bytes)]
+    data: Option<u64>,
+    /// Files that the data set is cut into
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..))]
+    pub shards: u32,
+    /// Skew of the choice of what to read; 0 is uniform [default: 0; 0.99 for hot]
+    #[arg(long)]
+    zipf: Option<f64>,
+    /// How samples are read
+    #[arg(long, default_value = "direct")]
+    pub access: Access,
+    /// Open and close the shard for each sample
+    #[arg(long)]
+    pub reopen: bool,
+    /// Read each shard from start to end
+    #[arg(long, conflicts_with = "zipf")]
+    pub sequential: bool,
+    /// Ask for this many GiB/s in all, in place of the most (train, read)
+    #[arg(long, value_parser = positive)]
+    pub gibps: Option<f64>,
+
+    /// Simulated hosts on each rank [default: one for every four cores, at least one for each mount]
+    #[arg(long, help_heading = "Train", value_parser = value_parser!(u32).range(1..=100_000))]
+    hosts: Option<u32>,
+    /// Threads in each host's data loader
+    #[arg(long, help_heading = "Train", default_value_t = 4, value_parser = value_parser!(u32).range(1..=256))]
+    pub loaders: u32,
+    /// Samples that each host consumes in a step
+    #[arg(long, help_heading = "Train", default_value_t = 4, value_parser = value_parser!(u64).range(1..=1 << 20))]
+    pub batch: u64,
+    /// Batches that a host may read ahead; PyTorch keeps two for each loader
+    #[arg(long, help_heading = "Train", default_value_t = 8, value_parser = value_parser!(u64).range(1..=1 << 20))]
+    pub prefetch: u64,
+    /// Find the peak, then measure at this percentage of it
+    #[arg(long, help_heading = "Train", value_parser = positive, conflicts_with = "gibps")]
+    pub percent_of_peak: Option<f64>,
+    /// Seconds from the start of one checkpoint to the start of the next
+    #[arg(long, help_heading = "Train", default_value_t = 10.0, value_parser = positive)]
+    pub checkpoint_every: f64,
+
+    /// Size of a whole checkpoint; 0 trains without [default: half of the data set; a quarter in train]
+    #[arg(long, help_heading = "Checkpoints", value_parser = bytes)]
+    checkpoint_size: Option<u64>,
+    /// Size of each write
+    #[arg(long, help_heading = "Checkpoints", default_value = "4M")]
+    pub write_size: Sizes,
+    /// All writers fill unaligned slices of one file
+    #[arg(long, help_heading = "Checkpoints")]
+    pub one_file: bool,
+
+    /// Pieces in the hot file, 4 MiB apart
+    #[arg(long, help_heading = "Hot", default_value_t = 64, value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub pieces: u32,
+    /// Fail on a torn or stale read; otherwise they are counted, as even ext4 tears reads
+    #[arg(long, help_heading = "Hot")]
+    pub strict: bool,
+
+    /// Follow and verify the file while it grows
+    #[arg(long, help_heading = "Append")]
+    pub tail: bool,
+
+    /// The most files that each writer creates
+    #[arg(long, help_heading = "Metadata", default_value_t = 10_000)]
+    pub files: u64,
+    /// All writers share one directory
+    #[arg(long, help_heading = "Metadata")]
+    pub one_directory: bool,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Several machines")]
+pub struct Ranks {
+    /// How many processes run this job; all follow the workload and options of rank 0
+    #[arg(long = "ranks", default_value_t = 1, requires_all = ["rank", "rendezvous"],
+          value_parser = value_parser!(u32).range(1..=100_000))]
+    pub count: u32,
+    /// Which of them this is, from 0
+    #[arg(long, default_value_t = 0)]
+    pub rank: u32,
+    /// Where rank 0 listens for the others
+    #[arg(long, value_name = "HOST:PORT")]
+    pub rendezvous: Option<String>,
+}
+
+/// What every rank does: the options of rank 0, with the defaults that suit its machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub workload: Workload,
+    pub options: Options,
+    /// New for each run, so that no cache or leftover holds the right bytes.
+    pub seed: u64,
+    pub duration: Duration,
+    pub readers: usize,
+    pub writers: usize,
+    pub hosts: usize,
+    pub sizes: Sizes,
+    pub zipf: f64,
+    pub data_bytes: u64,
+    pub checkpoint_bytes: u64,
+}
+
+impl Plan {
+    pub fn new(config: &Config) -> Self {
+        let (workload, options) = (config.workload, config.options.clone());
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = |given: Option<u32>, default: usize| given.map_or(default, |count| count as usize);
+        let hot = workload == Workload::Hot;
+        let mounts = config.mounts.len();
+        let data_bytes = options.data.unwrap_or_else(|| default_data_bytes(&config.mounts[0], cores));
+        let checkpoint_share = if workload == Workload::Train { 4 } else { 2 };
+        Self {
+            workload,
+            seed: rand::random(),
+            duration: Duration::from_secs_f64(options.seconds),
+            readers: threads(options.readers, (2 * cores).min(16).max(mounts) * if hot { 4 } else { 1 }),
+            writers: threads(options.writers, if hot { 4 } else { mounts.max(8) }),
+            hosts: threads(options.hosts, (cores / 4).min(8).max(mounts)),
+            sizes: options.size.unwrap_or(match workload {
+                Workload::Train | Workload::Read | Workload::Checkpoint => {
+                    Sizes { least: MIB, most: 8 * MIB }
+                }
+                Workload::Hot => Sizes { least: 64 * KIB, most: 64 * KIB },
+                Workload::Append => Sizes::RECORDS,
+                Workload::Metadata => Sizes { least: 4 * KIB, most: 4 * KIB },
+            }),
+            zipf: options.zipf.unwrap_or(if hot { 0.99 } else { 0.0 }),
+            data_bytes,
+            checkpoint_bytes: options.checkpoint_size.unwrap_or(data_bytes / checkpoint_share),
+            options,
+        }
+    }
+}
+
+/// Leaves room for three copies of the data set and two checkpoints, on a disk that all copies may share.
+fn default_data_bytes(mount: &Path, cores: usize) -> u64 {
+    let machine = rustix::system::sysinfo();
+    let memory = machine.totalram.saturating_mul(machine.mem_unit.into());
+    let free =
+        rustix::fs::statvfs(mount).map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize));
+    (2 * GIB).min(memory / 16).min(free / 8).min(cores as u64 * 256 * MIB).max(128 * MIB) / MIB * MIB
+}
+
+/// An inclusive range of sizes in bytes, never empty and never from zero.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sizes {
+    pub least: u64,
+    pub most: u64,
+}
+
+impl Sizes {
+    pub const RECORDS: Self = Self { least: 100, most: 4 * KIB };
+
+    /// Maps a random number to a size.
+    pub fn pick(self, random: u64) -> usize {
+        (self.least + random % (self.most - self.least + 1)) as usize
+    }
+
+    pub fn mean(self) -> f64 {
+        (self.least + self.most) as f64 / 2.0
+    }
+}
+
+impl std::fmt::Display for Sizes {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [least, most] =
+            [self.least, self.most].map(|size| HumanBytes(size).to_string().replace(".00", ""));
+        if least == most { formatter.write_str(&least) } else { write!(formatter, "{least} to {most}") }
+    }
+}
+
+impl FromStr for Sizes {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (least, most) = text.split_once('-').unwrap_or((text, text));
+        let (least, most) = (bytes(least)?, bytes(most)?);
+        if least == 0 || least > most || most > GIB {
+            return Err("give a size from 1 byte to 1G, or a rising range such as 1M-8M".into());
+        }
+        Ok(Self { least, most })
+    }
+}
+
+fn bytes(text: &str) -> Result<u64, String> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let unit = match unit.to_ascii_lowercase().as_str() {
+        "" | "b" => Some(1),
+        "k" | "kib" => Some(KIB),
+        "m" | "mib" => Some(MIB),
+        "g" | "gib" => Some(GIB),
+        "t" | "tib" => Some(KIB * GIB),
+        _ => None,
+    };
+    unit.zip(number.trim().parse::<u64>().ok())
+        .and_then(|(unit, number)| number.checked_mul(unit))
+        .ok_or_else(|| format!("'{text}' is not a size; write it as 100000, 64K, 4M or 2G"))
+}
+
+fn positive(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (0.001..=1e7).contains(number));
+    number.ok_or_else(|| "give a number from 0.001 to 10000000".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_parse_or_are_refused() {
+        assert_eq!("100-8MiB".parse(), Ok(Sizes { least: 100, most: 8 * MIB }));
+        assert_eq!("64k".parse(), Ok(Sizes { least: 64 * KIB, most: 64 * KIB }));
+        for wrong in ["", "0", "2M-1M", "1X", "-1", "99999999999999T"] {
+            assert!(wrong.parse::<Sizes>().is_err(), "{wrong}");
+        }
+    }
+}

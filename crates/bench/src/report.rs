@@ -1,0 +1,156 @@
+//! A workload's result, for people and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use serde_json::{Map, Value, json};
+
+use crate::config::GIB;
+use crate::job::Job;
+use crate::tally::{Tally, gibps};
+
+pub struct Report {
+    title: String,
+    lines: Vec<(&'static str, String)>,
+    fields: Map<String, Value>,
+    operations: Vec<(&'static str, Tally)>,
+}
+
+impl Report {
+    pub(crate) fn new(job: &Job, shape: String) -> Self {
+        let workload = format!("{:?}", job.plan.workload).to_lowercase();
+        let mounts = job.ranks * job.directories.len();
+        let title = format!("{workload}: {shape}, on {mounts} mount{}", if mounts == 1 { "" } else { "s" });
+        let mut report = Self { title, lines: Vec::new(), fields: Map::new(), operations: Vec::new() };
+        report.field("workload", workload).field("ranks", job.ranks).field("mounts", mounts);
+        report.field("description", shape);
+        report
+    }
+
+    /// Adds a line for people.
+    pub(crate) fn line(&mut self, label: &'static str, text: String) -> &mut Self {
+        self.lines.push((label, text));
+        self
+    }
+
+    /// Adds a field for programs.
+    pub(crate) fn field(&mut self, key: &str, value: impl Into<Value>) -> &mut Self {
+        self.fields.insert(key.to_owned(), value.into());
+        self
+    }
+
+    /// Adds a row to the table. The first one's figures also stand at the top of the JSON.
+    pub(crate) fn operation(&mut self, name: &'static str, tally: Tally) -> &mut Self {
+        self.operations.push((name, tally));
+        self
+    }
+
+    pub(crate) fn cost(&mut self, cost: &Cost, bytes: u64) -> &mut Self {
+        let per_gib = cost.cpu_seconds / (bytes as f64 / GIB as f64);
+        self.field("started_unix_seconds", cost.started_unix_seconds).field("cpu_seconds_per_gib", per_gib);
+        self.line("processor", format!("{per_gib:.2} CPU-s for each GiB, whole machine"))
+    }
+
+    pub fn json(&self) -> Value {
+        let mut object = self.operations.first().map(|(_, tally)| summary(tally)).unwrap_or_default();
+        object.extend(self.fields.clone());
+        let operations = self.operations.iter().map(|(name, tally)| {
+            let mut operation = summary(tally);
+            operation.insert("timeline".into(), timeline(tally));
+            (name.replace(' ', "_"), Value::Object(operation))
+        });
+        object.insert("operations".into(), Value::Object(operations.collect()));
+        object.into()
+    }
+
+    pub fn text(&self, with_timeline: bool) -> String {
+        let mut text = format!("{}\n\n", self.title);
+        for (label, line) in &self.lines {
+            let _ = writeln!(text, "  {label:<16}{line}");
+        }
+        let headings = ["count", "per second", "GiB/s", "p50 ms", "p99 ms", "p99.9 ms", "longest ms"];
+        text += &row("", headings.map(String::from));
+        for (name, tally) in &self.operations {
+            let totals = tally.totals();
+            let rates = [
+                totals.operations.to_string(),
+                format!("{:.1}", tally.per_second()),
+                if totals.bytes == 0 { "-".into() } else { format!("{:.3}", tally.gibps()) },
+            ];
+            let waits =
+                [50.0, 99.0, 99.9, 100.0].map(|percent| format!("{:.2}", ms(tally.percentile(percent))));
+            text += &row(name, rates.into_iter().chain(waits));
+        }
+        for (name, tally) in self.operations.iter().filter(|_| with_timeline) {
+            text += "\n";
+            text += &row(name, ["second", "count", "GiB/s", "longest ms"].map(String::from));
+            for (second, totals) in tally.timeline.iter().enumerate() {
+                let (rate, longest) = (gibps(totals.bytes, Duration::from_secs(1)), ms(totals.longest));
+                let counts = [second.to_string(), totals.operations.to_string()];
+                text += &row("", counts.into_iter().chain([format!("{rate:.3}"), format!("{longest:.2}")]));
+            }
+        }
+        text + "\n\n  Every byte read was verified."
+    }
+}
+
+fn row(name: &str, cells: impl IntoIterator<Item = String>) -> String {
+    cells.into_iter().fold(format!("\n  {name:<14}"), |row, cell| format!("{row}{cell:>12}"))
+}
+
+fn ms(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1000.0
+}
+
+fn summary(tally: &Tally) -> Map<String, Value> {
+    let totals = tally.totals();
+    let fields = [
+        ("count", json!(totals.operations)),
+        ("bytes", json!(totals.bytes)),
+        ("seconds", json!(tally.elapsed.as_secs_f64())),
+        ("per_second", json!(tally.per_second())),
+        ("gib_per_second", json!(tally.gibps())),
+        ("p50_ms", json!(ms(tally.percentile(50.0)))),
+        ("p99_ms", json!(ms(tally.percentile(99.0)))),
+        ("p999_ms", json!(ms(tally.percentile(99.9)))),
+        ("longest_ms", json!(ms(totals.longest))),
+    ];
+    fields.into_iter().map(|(key, value)| (key.to_owned(), value)).collect()
+}
+
+fn timeline(tally: &Tally) -> Value {
+    let seconds = tally.timeline.iter();
+    seconds
+        .map(|second| json!({"count": second.operations, "bytes": second.bytes, "longest_ms": ms(second.longest)}))
+        .collect()
+}
+
+/// When something ran, and how busy the ranks' machines were with it and with everything else.
+#[derive(Default)]
+pub struct Cost {
+    pub started_unix_seconds: f64,
+    pub cpu_seconds: f64,
+}
+
+impl Cost {
+    pub(crate) fn of<T>(job: &Job, work: impl FnOnce() -> Result<T>) -> Result<(T, Self)> {
+        let started_unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let before = busy_seconds();
+        let result = work()?;
+        // Ranks that share a machine count it once.
+        let machine = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let machines = job.group.concatenate(vec![(machine, busy_seconds() - before)])?;
+        let cpu_seconds = BTreeMap::from_iter(machines).into_values().sum();
+        Ok((result, Self { started_unix_seconds, cpu_seconds }))
+    }
+}
+
+fn busy_seconds() -> f64 {
+    const USER_NICE_SYSTEM_IRQ_SOFTIRQ: [usize; 5] = [1, 2, 3, 6, 7];
+    let statistics = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks = |column: usize| statistics.split_whitespace().nth(column)?.parse::<f64>().ok();
+    let busy: f64 = USER_NICE_SYSTEM_IRQ_SOFTIRQ.into_iter().filter_map(ticks).sum();
+    busy / rustix::param::clock_ticks_per_second() as f64
+}

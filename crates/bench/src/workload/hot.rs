@@ -1,0 +1,158 @@
+//! Many readers of a few pieces that are being rewritten, compared with the readers and the writers alone.
+//!
+//! Each piece has one writer, so its versions only rise, and each of its words tells which version wrote
+//! it. A word that no version wrote is a wrong byte. A read of mixed versions is torn, and one that is
+//! older than this rank has already written or read is stale.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+
+use anyhow::{Result, bail, ensure};
+use catena_types::Buffer;
+
+use crate::config::MIB;
+use crate::corpus::{Direct, Popularity, read_whole};
+use crate::job::{Job, On, Worker};
+use crate::pattern::Pattern;
+use crate::report::Report;
+use crate::tally::{Meter, Tally};
+
+const NAME: &str = "hot";
+/// Gives each piece a chunk of its own, in file systems with chunks up to this size.
+const SPACING_BYTES: u64 = 4 * MIB;
+
+pub fn run(job: &Job) -> Result<Report> {
+    let plan = &job.plan;
+    let hot = Hot::create(job)?;
+    let read = || job.measure(&job.group, plan.readers, |worker, meter| hot.read(worker, meter));
+    let write = || job.measure(&job.background_group, plan.writers, |worker, meter| hot.write(worker, meter));
+    job.progress.phase("measuring the readers alone");
+    let reads_alone = read()?;
+    job.progress.phase("measuring the writers alone");
+    let writes_alone = write()?;
+    job.progress.phase("measuring both");
+    let (reads, writes) = job.both(read, write)?;
+    let torn = job.group.combine(hot.torn.load(SeqCst), u64::saturating_add)?;
+    let stale = job.group.combine(hot.stale.load(SeqCst), u64::saturating_add)?;
+
+    let (readers, writers) = (job.ranks * plan.readers, job.ranks * plan.writers);
+    let shape =
+        format!("{readers} readers and {writers} writers of {} pieces of {}", hot.newest.len(), plan.sizes);
+    let mut report = Report::new(job, shape);
+    for (label, both, alone) in [("reads", &reads, &reads_alone), ("writes", &writes, &writes_alone)] {
+        let kept = percent_kept(both, alone);
+        report.line(label, format!("{:.0} a second, {kept:.0}% of their rate alone", both.per_second()));
+        report.field(&format!("{label}_kept_percent"), kept);
+    }
+    report.line("anomalies", format!("{torn} torn reads, {stale} stale reads"));
+    report.field("torn_reads", torn).field("stale_reads", stale);
+    report.operation("read", reads).operation("write", writes);
+    report.operation("read alone", reads_alone).operation("write alone", writes_alone);
+    Ok(report)
+}
+
+fn percent_kept(both: &Tally, alone: &Tally) -> f64 {
+    100.0 * both.per_second() / alone.per_second()
+}
+
+struct Hot<'job> {
+    job: &'job Job,
+    direct: Direct,
+    piece_bytes: usize,
+    /// The newest version of each piece that this rank has written or read.
+    newest: Vec<AtomicU32>,
+    torn: AtomicU64,
+    stale: AtomicU64,
+}
+
+impl<'job> Hot<'job> {
+    fn create(job: &'job Job) -> Result<Self> {
+        let sizes = job.plan.sizes;
+        ensure!(
+            sizes.least == sizes.most && sizes.most.is_multiple_of(4096),
+            "hot needs one --size, a multiple of 4K"
+        );
+        let pieces = (job.plan.options.pieces as usize).max(job.ranks * job.plan.writers);
+        let newest = (0..pieces).map(|_| AtomicU32::new(0)).collect();
+        let piece_bytes = sizes.most as usize;
+        let hot = Self { job, direct: Direct::Off, piece_bytes, newest, torn: 0.into(), stale: 0.into() };
+        job.progress.phase("writing the pieces");
+        job.once(&job.group, |directory| {
+            let path = directory.join(NAME);
+            let file = File::create_new(&path).on("create", &path)?;
+            let mut buffer = Buffer::new(piece_bytes);
+            for offset in (0..pieces).map(|piece| hot.offset(piece)) {
+                hot.pattern().fill(offset, &mut buffer);
+                file.write_all_at(&buffer, offset).on("write", &path)?;
+            }
+            file.sync_all().on("fsync", &path)
+        })?;
+        Ok(Self { direct: Direct::probe(job, &job.directories[0].join(NAME)), ..hot })
+    }
+
+    fn pattern(&self) -> Pattern {
+        self.job.pattern(NAME)
+    }
+
+    fn offset(&self, piece: usize) -> u64 {
+        piece as u64 * (self.piece_bytes as u64).next_multiple_of(SPACING_BYTES)
+    }
+
+    fn running(&self, meter: &Meter) -> Result<bool> {
+        self.job.before(meter.start + self.job.plan.duration / 3)
+    }
+
+    fn write(&self, worker: Worker, meter: &mut Meter) -> Result<()> {
+        let path = worker.directory.join(NAME);
+        let file = self.direct.options().write(true).open(&path).on("open", &path)?;
+        let mine: Vec<usize> = (worker.number..self.newest.len()).step_by(worker.of).collect();
+        let popularity = Popularity::new(mine.len() as u64, self.job.plan.zipf)?;
+        let (mut random, mut buffer) = (rand::make_rng(), Buffer::new(self.piece_bytes));
+        while self.running(meter)? {
+            let piece = mine[popularity.pick(&mut random) as usize];
+            let (offset, version) = (self.offset(piece), self.newest[piece].load(SeqCst) + 1);
+            self.pattern().version(version).fill(offset, &mut buffer);
+            meter.time(buffer.len(), || file.write_all_at(&buffer, offset).on("write", &path))?;
+            self.newest[piece].fetch_max(version, SeqCst);
+        }
+        file.sync_all().on("fsync", &path)
+    }
+
+    fn read(&self, worker: Worker, meter: &mut Meter) -> Result<()> {
+        let path = worker.directory.join(NAME);
+        let file = self.direct.options().read(true).open(&path).on("open", &path)?;
+        let popularity = Popularity::new(self.newest.len() as u64, self.job.plan.zipf)?;
+        let (mut random, mut buffer) = (rand::make_rng(), Buffer::new(self.piece_bytes));
+        while self.running(meter)? {
+            let piece = popularity.pick(&mut random) as usize;
+            let least = self.newest[piece].load(SeqCst);
+            meter.time(buffer.len(), || {
+                read_whole(&file, &mut buffer, self.offset(piece)).on("read", &path)
+            })?;
+            self.judge(piece, least, &buffer).on("trust", &path)?;
+        }
+        Ok(())
+    }
+
+    /// Judges a read that began when version `least` was known.
+    fn judge(&self, piece: usize, least: u32, bytes: &[u8]) -> Result<()> {
+        let (pattern, offset, strict) = (self.pattern(), self.offset(piece), self.job.plan.options.strict);
+        let first = pattern.versions(offset, bytes).next().flatten();
+        match first.filter(|&version| pattern.version(version).check(offset, bytes).is_ok()) {
+            Some(version) if version >= least => drop(self.newest[piece].fetch_max(version, SeqCst)),
+            Some(version) => {
+                ensure!(!strict, "stale read at offset {offset}: version {version}, after {least}");
+                self.stale.fetch_add(1, SeqCst);
+            }
+            None => {
+                if let Some(word) = pattern.versions(offset, bytes).position(|version| version.is_none()) {
+                    bail!("wrong byte in the 8 at offset {}: nobody wrote them", offset + 8 * word as u64);
+                }
+                ensure!(!strict, "torn read at offset {offset}: it mixes versions");
+                self.torn.fetch_add(1, SeqCst);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! One host's data loader: threads that read samples, at most a few batches ahead of the accelerator.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex};
+
+use crate::corpus::Sampler;
+use crate::job::{Job, POLL};
+use crate::tally::Meter;
+
+pub struct Feed<'job> {
+    job: &'job Job,
+    state: Mutex<State>,
+    room: Condvar,
+    filled: Condvar,
+}
+
+struct State {
+    samples_claimed: u64,
+    batches_taken: u64,
+    /// The batches after those taken, as far as the loaders may run ahead.
+    window: VecDeque<Batch>,
+    closed: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Batch {
+    samples: u64,
+    pub bytes: u64,
+    /// When its last sample arrived.
+    pub ready: Option<Instant>,
+}
+
+impl<'job> Feed<'job> {
+    pub fn new(job: &'job Job) -> Self {
+        let window = vec![Batch::default(); job.plan.options.prefetch as usize].into();
+        let state = Mutex::new(State { samples_claimed: 0, batches_taken: 0, window, closed: false });
+        Self { job, state, room: Condvar::new(), filled: Condvar::new() }
+    }
+
+    /// The life of one loader thread.
+    pub fn load(&self, mut sampler: Sampler, meter: &mut Meter) -> Result<()> {
+        while let Some(batch) = self.claim()? {
+            let bytes = sampler.read(meter)?;
+            self.deliver(batch, bytes);
+        }
+        Ok(())
+    }
+
+    /// Waits for room, and returns the batch that the next sample belongs to.
+    fn claim(&self) -> Result<Option<u64>> {
+        let mut state = self.state.lock();
+        while !state.closed {
+            self.job.check()?;
+            let batch = state.samples_claimed / self.job.plan.options.batch;
+            if batch < state.batches_taken + state.window.len() as u64 {
+                state.samples_claimed += 1;
+                return Ok(Some(batch));
+            }
+            self.room.wait_for(&mut state, POLL);
+        }
+        Ok(None)
+    }
+
+    fn deliver(&self, batch: u64, bytes: usize) {
+        let mut state = self.state.lock();
+        let position = (batch - state.batches_taken) as usize;
+        let batch = &mut state.window[position];
+        batch.samples += 1;
+        batch.bytes += bytes as u64;
+        if batch.samples == self.job.plan.options.batch {
+            batch.ready = Some(Instant::now());
+            self.filled.notify_one();
+        }
+    }
+
+    /// Waits for the next batch, which makes room for another.
+    pub fn take(&self) -> Result<Batch> {
+        let mut state = self.state.lock();
+        while state.window[0].ready.is_none() {
+            self.job.check()?;
+            self.filled.wait_for(&mut state, POLL);
+        }
+        let batch = std::mem::take(&mut state.window[0]);
+        state.window.rotate_left(1);
+        state.batches_taken += 1;
+        self.room.notify_all();
+        Ok(batch)
+    }
+
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.room.notify_all();
+    }
+}

@@ -1,0 +1,41 @@
+# A benchmark that measures the file system and not itself
+
+## Verifying every byte
+
+Reads through a mount cost about 1 CPU-s for each GiB at best, so a check at the speed of a general random
+generator would be a large part of what is measured. Stored checksums would need a table shared between
+machines, and could not check a read that starts in the middle of a block.
+
+Each 4 KiB block is one fixed random table XORed with a word hashed from the run, the file and the block's
+number: one load and two XORs a word, from any offset, with nothing newer than SSE2. One reader, on tmpfs, with
+other work on the machine (`catena bench read DIR --readers 1 --access mmap --shards 1 ...`, which does nothing but check):
+
+| Where the bytes are | Options | GiB/s |
+|---|---|---|
+| Second-level cache | `--data 256K --size 256K` | 31.9 |
+| Last-level cache, as after a `read` | `--data 8M` | 23.9 |
+| Memory, with page faults | `--data 1G --shards 16` | 6.3 |
+
+So the check costs about 0.04 CPU-s for each GiB.
+
+## The accelerators' clock
+
+On tmpfs a step of `train` lasts 1.3 ms (784 steps a second with two hosts), which is no longer than a late
+wake-up on a busy machine. Threads that sleep and meet at a barrier would book those wake-ups as waits for
+storage. So the accelerators have a clock of their own: a step starts when the last one ended and the last
+sample of the slowest host arrived. Ranks exchange only the stall, and need no common time. The cost is
+conservative: a late wake-up still delays the refill of the prefetch queue.
+
+## The search
+
+A flat-out run gives the first demand; quarter-length trials raise it by 12% until one fails, then bisect to 4%.
+Only a full-length run counts, and if it falls below 90% the demand drops to what it delivered and it runs again.
+The JSON keeps every run. Each starts with empty prefetch queues, or a short trial would live off its head start.
+On tmpfs (`train --seconds 2 --hosts 2 --data 1G`), demands of 26.2, 29.3, 32.8, 31.1 and 30.2 GiB/s gave 97, 97,
+77, 80 and 85% use, and 29.3 was confirmed at 94%.
+
+## Torn reads are counted
+
+`hot` on tmpfs saw 159 torn reads in 104,804 (`--seconds 1 --readers 4`): Linux's own file systems do not make reads
+atomic, and the benchmark must run on any. So each word of a hot piece encodes the version that wrote it. A mix of
+real versions is counted, or fails with `--strict`; a word that nobody wrote always fails.
