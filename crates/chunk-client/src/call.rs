@@ -1,0 +1,173 @@
+//! One request to one storage server, advanced without ever blocking, so that its owner can give it up at
+//! any moment or run several on one thread. A call that is dropped unfinished closes its lane.
+
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use catena_types::{Chain, Member};
+use catena_wire::storage::{Request, Response, Route};
+use catena_wire::{Lane, Opening};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::liveness::{QUIET, Standing};
+use crate::patience::TICK;
+use crate::{Error, Patience, Shared};
+
+/// After this long a lane to a server that is down is given up: should the network heal, a new lane will
+/// notice long before TCP's retransmissions do.
+const DEAD_LANE_AFTER: Duration = Duration::from_secs(1);
+/// Even if the server answers pings.
+const LOST_AFTER: Duration = Duration::from_secs(60);
+/// From then on the answer may well be in the manager's hands, not the server's.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+
+pub fn route(chain: &Chain, member: Member) -> Route {
+    Route { chain: chain.id, version: chain.version, target: member.target }
+}
+
+enum Link {
+    Opening(Opening),
+    Open(Lane),
+}
+
+pub struct Call<'a> {
+    shared: &'a Shared,
+    address: SocketAddr,
+    link: Link,
+    /// Until it is queued on the lane.
+    request: Option<Request>,
+    /// What is left to send after the request. Nothing once it has all gone.
+    unsent: Option<&'a [u8]>,
+    last_progress: Instant,
+}
+
+impl<'a> Call<'a> {
+    pub fn start(
+        shared: &'a Shared,
+        address: SocketAddr,
+        request: Request,
+        bytes: &'a [u8],
+    ) -> io::Result<Self> {
+        let link = match shared.lanes.take_idle(address) {
+            Some(lane) => Link::Open(lane),
+            None => Link::Opening(shared.lanes.open(address)?),
+        };
+        let (request, unsent) = (Some(request), Some(bytes));
+        Ok(Self { shared, address, link, request, unsent, last_progress: Instant::now() })
+    }
+
+    /// Whether the server can have seen any of the request.
+    pub fn has_begun(&self) -> bool {
+        self.request.is_none()
+    }
+
+    pub fn try_response(&mut self) -> io::Result<Option<Response>> {
+        if let Link::Opening(opening) = &self.link
+            && let Some(lane) = opening.try_finish()
+        {
+            self.link = Link::Open(lane?);
+            self.last_progress = Instant::now();
+        }
+        let Link::Open(lane) = &mut self.link else { return Ok(None) };
+        if let Some(request) = self.request.take() {
+            lane.queue(&request)?;
+        }
+        if let Some(unsent) = &mut self.unsent {
+            let before = unsent.len();
+            let done = lane.try_send(unsent)?;
+            if unsent.len() < before {
+                self.last_progress = Instant::now();
+            }
+            self.unsent.take_if(|_| done);
+            return Ok(None);
+        }
+        let response = lane.try_receive()?;
+        if response.is_some() {
+            self.last_progress = Instant::now();
+            self.shared.liveness.heard(self.address, self.last_progress);
+        }
+        Ok(response)
+    }
+
+    /// The bytes that follow the response.
+    pub fn try_receive_bytes(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
+        let Link::Open(lane) = &mut self.link else { return Ok(0) };
+        let received = lane.try_receive_bytes(buffers)?;
+        if received > 0 {
+            self.last_progress = Instant::now();
+        }
+        Ok(received)
+    }
+
+    /// What to poll after a `try_` method has made no progress.
+    pub fn interest(&self) -> PollFd<'_> {
+        match &self.link {
+            Link::Opening(opening) => PollFd::from_borrowed_fd(opening.as_fd(), PollFlags::IN),
+            Link::Open(lane) if self.unsent.is_some() => PollFd::new(lane, PollFlags::OUT),
+            Link::Open(lane) => PollFd::new(lane, PollFlags::IN),
+        }
+    }
+
+    /// Looks into a call that has gone quiet. An error means that it should be given up.
+    pub fn examine(&self, now: Instant) -> io::Result<Standing> {
+        let quiet = now - self.last_progress;
+        if quiet < QUIET {
+            return Ok(Standing::Answering);
+        }
+        self.shared.liveness.question(self.address, now - QUIET, now);
+        let standing = self.shared.liveness.standing(self.address, now);
+        if standing >= Standing::Silent || quiet >= STUCK_AFTER {
+            self.shared.table.hurry();
+        }
+        if quiet >= if standing == Standing::Down { DEAD_LANE_AFTER } else { LOST_AFTER } {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(standing)
+    }
+
+    /// Has the server probed, unless it has spoken since this call last moved.
+    pub fn cast_doubt(&self) {
+        self.shared.liveness.question(self.address, self.last_progress, Instant::now());
+    }
+
+    /// For a call whose whole answer has been received.
+    pub fn finish(self) {
+        if let Link::Open(lane) = self.link {
+            self.shared.lanes.put(lane);
+        }
+    }
+
+    /// Waits for the response alone, for as long as `is_wanted` holds.
+    pub fn complete(mut self, patience: Patience<'_>, is_wanted: impl Fn() -> bool) -> Result<Ending, Error> {
+        loop {
+            match self.try_response() {
+                Ok(Some(response)) => {
+                    if !matches!(&response, Response::Data(data) if data.length > 0) {
+                        self.finish();
+                    }
+                    return Ok(Ending::Answered(response));
+                }
+                Ok(None) if is_wanted() && self.examine(Instant::now()).is_ok() => {}
+                _ => {
+                    self.cast_doubt();
+                    return Ok(if self.has_begun() { Ending::Unanswered } else { Ending::Unsent });
+                }
+            }
+            patience.check(format_args!("the storage server at {}", self.address))?;
+            wait(&mut [self.interest()]);
+        }
+    }
+}
+
+pub enum Ending {
+    Answered(Response),
+    Unanswered,
+    Unsent,
+}
+
+/// Waits for any of the descriptors, but no longer than a tick.
+pub fn wait(interests: &mut [PollFd<'_>]) {
+    let _ = poll(interests, Some(&Timespec { tv_sec: 0, tv_nsec: TICK.as_nanos() as _ }));
+}

@@ -1,0 +1,17 @@
+//! What a client has done since it started.
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Pieces, not batches.
+    pub reads: u64,
+    pub read_bytes: u64,
+    /// Requests sent while another for the same piece was still out.
+    pub hedges: u64,
+    pub hedges_won: u64,
+    /// Requests for a piece that were refused or lost.
+    pub failed_read_attempts: u64,
+    pub checksum_mismatches: u64,
+    pub writes: u64,
+    pub written_bytes: u64,
+    pub write_retries: u64,
+}

@@ -1,0 +1,169 @@
+//! The client's chunk layer: it finds a chunk's replicas, and hides their failures behind a wait.
+//!
+//! Every call blocks, and does its I/O on the calling thread. Only handshakes, probes of quiet servers and
+//! updates of the chain table run in the background. No call may be made from an asynchronous task.
+
+mod call;
+mod counters;
+mod error;
+mod list;
+mod liveness;
+mod load;
+mod patience;
+mod placement;
+mod read;
+mod table;
+mod write;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::{Chain, ChainId, ChunkId, Epoch, InodeId, Operation, Payload, Version};
+use catena_wire::manager::{Manager, Space};
+use catena_wire::{Endpoint, LanePool, Leader};
+pub use counters::Counters;
+pub use error::Error;
+use parking_lot::Mutex;
+pub use patience::Patience;
+pub use read::{Outcome, Piece};
+
+use crate::liveness::Liveness;
+use crate::load::Load;
+use crate::table::Table;
+use crate::write::Turns;
+
+/// Clones share everything, including the identity under which they write.
+#[derive(Clone)]
+pub struct ChunkClient(Arc<Shared>);
+
+struct Shared {
+    table: Table,
+    lanes: LanePool,
+    liveness: Liveness,
+    load: Mutex<Load>,
+    turns: Turns,
+    repairs: read::Repairs,
+    counters: Mutex<Counters>,
+}
+
+impl ChunkClient {
+    /// Returns at once. The chain table is fetched in the background, and calls wait for it.
+    pub fn new(endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
+        let lanes = LanePool::new(endpoint);
+        Self(Arc::new(Shared {
+            table: Table::follow(Leader::new(endpoint, managers)),
+            liveness: Liveness::new(lanes.clone()),
+            lanes,
+            load: Mutex::default(),
+            turns: Turns::new(),
+            repairs: read::Repairs::default(),
+            counters: Mutex::default(),
+        }))
+    }
+
+    /// Waits until the cluster has formed and its whole table is here. Wrong credentials fail at once.
+    pub fn wait_for_table(&self, patience: Patience<'_>) -> Result<(), Error> {
+        self.0.table.wait_until_whole(patience)
+    }
+
+    /// Reads the pieces in parallel, and gives an outcome for each, in order. Each is linearizable, and
+    /// comes whole from one version. What an outcome does not report as filled may hold anything.
+    pub fn read(&self, pieces: &mut [Piece<'_>], patience: Patience<'_>) -> Result<Vec<Outcome>, Error> {
+        read::read(&self.0, pieces, patience)
+    }
+
+    /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,
+    /// sealed at the patch's offset.
+    ///
+    /// After an error the write may yet take effect, but never after a later write to the same chunk by
+    /// this client has been acknowledged.
+    pub fn write(
+        &self,
+        chain: ChainId,
+        chunk: ChunkId,
+        epoch: Epoch,
+        operation: Operation,
+        payload: &Payload,
+        patience: Patience<'_>,
+    ) -> Result<Version, Error> {
+        write::write(&self.0, write::Change { chain, chunk, epoch, operation, payload }, patience)
+    }
+
+    /// Succeeds whether or not the chunk exists. It obeys the file's fence, as any write does.
+    pub fn delete(
+        &self,
+        chain: ChainId,
+        chunk: ChunkId,
+        epoch: Epoch,
+        patience: Patience<'_>,
+    ) -> Result<Version, Error> {
+        self.write(chain, chunk, epoch, Operation::Delete, &Payload::default(), patience)
+    }
+
+    /// Once this returns, no write to the file from below `epoch` can take effect on the chain.
+    pub fn fence(
+        &self,
+        chain: ChainId,
+        inode: InodeId,
+        epoch: Epoch,
+        patience: Patience<'_>,
+    ) -> Result<Version, Error> {
+        self.write(chain, ChunkId::fence_of(inode), epoch, Operation::Fence, &Payload::default(), patience)
+    }
+
+    /// Up to `limit` of a chain's live chunks above `after`, in order, fences among them. Only the end
+    /// gives an empty page. For servers and admins.
+    pub fn list(
+        &self,
+        chain: ChainId,
+        after: Option<ChunkId>,
+        limit: u32,
+        patience: Patience<'_>,
+    ) -> Result<Vec<ChunkId>, Error> {
+        list::list(&self.0, chain, after, limit, patience)
+    }
+
+    /// Up to `count` different chains for new data, best first, sharing as few targets as they can.
+    ///
+    /// It gives only chains that [look healthy](Self::looks_healthy) if there are any, and otherwise the
+    /// least bad of those that take writes. It keeps off the targets of `shunned` chains where it can, and
+    /// never gives those chains themselves. It does not wait, so the answer may be empty.
+    pub fn choose_chains(&self, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
+        placement::choose(&self.0, count, shunned)
+    }
+
+    /// Whether the chain takes writes, and none of its targets is known to be silent, slow or full.
+    pub fn looks_healthy(&self, chain: ChainId) -> bool {
+        placement::looks_healthy(&self.0, chain)
+    }
+
+    /// How long a write of this size has lately taken, at the median. Nothing before the first write.
+    pub fn usual_write_time(&self, bytes: usize) -> Option<Duration> {
+        self.0.load.lock().usual_write_time(bytes)
+    }
+
+    /// The newest version that this client has heard of.
+    pub fn chain(&self, id: ChainId) -> Option<Arc<Chain>> {
+        self.0.table.chain(id)
+    }
+
+    /// Chains are numbered from zero up to this.
+    pub fn chain_count(&self) -> u32 {
+        self.0.table.view().chain_count
+    }
+
+    /// As the manager last reported it, about a second ago.
+    pub fn space(&self) -> Space {
+        self.0.table.view().space
+    }
+
+    /// The connection to the manager, for those with other questions to ask it.
+    pub fn manager(&self) -> &Leader<Manager> {
+        self.0.table.manager()
+    }
+
+    pub fn counters(&self) -> Counters {
+        *self.0.counters.lock()
+    }
+}

@@ -1,0 +1,272 @@
+//! What this client has seen of each target's load and speed, and what follows for reads and writes.
+//!
+//! Pure: time is an argument. Speeds are kept as a *pace*, the seconds waited for each unit of work, so
+//! that requests of different sizes can be compared. Bad news fades, because a target that is avoided
+//! has no way to show that it has recovered.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use catena_types::{ChainId, TargetId};
+
+/// Targets count as equally fast within this factor, after adding `SLACK_SECONDS` to both. Chasing smaller
+/// differences would only turn noise into an uneven spread.
+const SAME_SPEED_FACTOR: f64 = 2.0;
+const SLACK_SECONDS: f64 = 0.002;
+const SLOW_WRITE_FACTOR: f64 = 3.0;
+const SLOWEST_PACE: f64 = 2.0;
+const QUEUE_HALF_LIFE_SECONDS: f64 = 0.05;
+
+const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
+const HEDGES_FOR_EACH_READ: f64 = 0.02;
+const HEDGE_BURST: f64 = 16.0;
+const FULL_FOR: Duration = Duration::from_secs(5);
+
+/// A unit is a MiB, and a request costs a little even if it is empty.
+fn read_units(bytes: usize) -> f64 {
+    0.125 + bytes as f64 / f64::from(1 << 20)
+}
+
+/// A sync costs about as much as a MiB.
+fn write_units(bytes: usize) -> f64 {
+    1.0 + bytes as f64 / f64::from(1 << 20)
+}
+
+/// A measurement that halves with age.
+#[derive(Clone, Copy, Default)]
+struct Fading {
+    value: f64,
+    since: Option<Instant>,
+}
+
+impl Fading {
+    fn new(value: f64, now: Instant) -> Self {
+        Self { value, since: Some(now) }
+    }
+
+    fn after(self, half_life_seconds: f64, now: Instant) -> f64 {
+        self.since.map_or(0.0, |since| self.value * (-(now - since).as_secs_f64() / half_life_seconds).exp2())
+    }
+
+    /// The slower the target, the more it costs to try it again, and so the longer it is remembered.
+    fn pace(self, now: Instant) -> f64 {
+        self.after((self.value * 50.0).clamp(0.05, 4.0), now)
+    }
+
+    fn blend(&mut self, pace: f64, weight: f64, now: Instant) {
+        *self = Self::new((self.pace(now) * (1.0 - weight) + pace * weight).min(SLOWEST_PACE), now);
+    }
+}
+
+/// Follows one quantile of a stream, with a step up or down for each sample.
+#[derive(Default)]
+struct Quantile(Option<f64>);
+
+impl Quantile {
+    fn observe(&mut self, sample: f64, quantile: f64) {
+        let sample = sample.max(1e-5);
+        let estimate = self.0.get_or_insert(sample);
+        *estimate *= (0.2 * if sample > *estimate { quantile } else { quantile - 1.0 }).exp();
+    }
+}
+
+#[derive(Default)]
+struct Target {
+    /// This client's requests in progress, and the sum of the reads' units.
+    reads: u32,
+    read_units: f64,
+    writes: u32,
+    /// Other clients' requests, as of the last answer.
+    queue: Fading,
+    read_pace: Fading,
+    write_pace: Fading,
+    last_chosen: u64,
+}
+
+#[derive(Default)]
+pub struct Load {
+    targets: HashMap<TargetId, Target>,
+    full: HashMap<ChainId, Instant>,
+    choices: u64,
+    /// The 95th percentile of all reads, and the median of all writes.
+    slow_read_pace: Quantile,
+    usual_write_pace: Quantile,
+    hedge_debt: f64,
+}
+
+impl Load {
+    /// Chooses the target that should answer soonest, or among equals the one chosen longest ago.
+    pub fn begin_read(&mut self, candidates: &[TargetId], bytes: usize, now: Instant) -> Option<TargetId> {
+        let units = read_units(bytes);
+        let unknown = Target::default();
+        let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
+        let seconds = |id: &TargetId| known(id).read_pace.pace(now) * units + SLACK_SECONDS;
+        let fastest = candidates.iter().map(seconds).reduce(f64::min)?;
+        let rank = |id: &&TargetId| {
+            let target = known(id);
+            let slowness = (seconds(id) / fastest / SAME_SPEED_FACTOR).max(1.0).powi(2);
+            let queue = target.queue.after(QUEUE_HALF_LIFE_SECONDS + seconds(id), now);
+            let ahead = (target.read_units / units + queue).round();
+            (((1.0 + ahead) * slowness * 2.0) as u64, target.last_chosen)
+        };
+        let chosen = *candidates.iter().min_by_key(rank)?;
+        self.choices += 1;
+        let target = self.targets.entry(chosen).or_default();
+        target.last_chosen = self.choices;
+        target.reads += 1;
+        target.read_units += units;
+        Some(chosen)
+    }
+
+    /// Every `begin_read` is ended, whatever became of it.
+    pub fn end_read(&mut self, id: TargetId, bytes: usize) {
+        let target = self.targets.entry(id).or_default();
+        target.reads -= 1;
+        target.read_units = if target.reads == 0 { 0.0 } else { target.read_units - read_units(bytes) };
+    }
+
+    pub fn read_answered(&mut self, id: TargetId, bytes: usize, waited: Duration, queue: u32, now: Instant) {
+        let pace = waited.as_secs_f64() / read_units(bytes);
+        self.slow_read_pace.observe(pace, 0.95);
+        self.hedge_debt = (self.hedge_debt - HEDGES_FOR_EACH_READ).max(0.0);
+        let target = self.targets.entry(id).or_default();
+        target.read_pace.blend(pace, 0.25, now);
+        target.queue = Fading::new(queue.saturating_sub(target.reads.saturating_sub(1)).into(), now);
+    }
+
+    /// A later request beat this one, so its true pace is unknown. Each defeat in a row doubles the guess.
+    pub fn read_overtaken(&mut self, id: TargetId, bytes: usize, waited: Duration, now: Instant) {
+        let pace = &mut self.targets.entry(id).or_default().read_pace;
+        let guess = 2.0 * pace.value.max(waited.as_secs_f64() / read_units(bytes));
+        *pace = Fading::new(guess.min(SLOWEST_PACE), now);
+    }
+
+    /// How long a read may wait before it is unusually late.
+    pub fn hedge_delay(&self, bytes: usize) -> Duration {
+        let pace = self.slow_read_pace.0.unwrap_or(0.01);
+        Duration::from_secs_f64(1.5 * pace * read_units(bytes)).max(SHORTEST_HEDGE_DELAY)
+    }
+
+    /// Draws on a budget that answered reads refill, so that hedges stay rare when everything is late.
+    pub fn spend_hedge(&mut self) -> bool {
+        let affordable = self.hedge_debt + 1.0 <= HEDGE_BURST;
+        self.hedge_debt += f64::from(affordable);
+        affordable
+    }
+
+    pub fn begin_write(&mut self, path: &[TargetId]) {
+        path.iter().for_each(|&id| self.targets.entry(id).or_default().writes += 1);
+    }
+
+    pub fn end_write(&mut self, path: &[TargetId]) {
+        path.iter().for_each(|&id| self.targets.entry(id).or_default().writes -= 1);
+    }
+
+    /// A write is as slow as its slowest target. So a quick one clears every target on its path, while a
+    /// slow one only casts suspicion on each.
+    pub fn write_answered(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
+        let pace = took.as_secs_f64() / write_units(bytes);
+        self.usual_write_pace.observe(pace, 0.5);
+        for &id in path {
+            let known = &mut self.targets.entry(id).or_default().write_pace;
+            known.blend(pace, if pace < known.pace(now) { 1.0 } else { 0.5 }, now);
+        }
+    }
+
+    /// The writer stopped waiting. If the write was late by then, it would have been later still.
+    pub fn write_abandoned(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
+        if self.usual_write_time(bytes).is_some_and(|usual| took > usual * 2) {
+            let pace = 4.0 * took.as_secs_f64() / write_units(bytes);
+            path.iter().for_each(|&id| self.targets.entry(id).or_default().write_pace.blend(pace, 0.5, now));
+        }
+    }
+
+    pub fn usual_write_time(&self, bytes: usize) -> Option<Duration> {
+        self.usual_write_pace.0.map(|pace| Duration::from_secs_f64(pace * write_units(bytes)))
+    }
+
+    pub fn writes_slowly(&self, id: TargetId, now: Instant) -> bool {
+        let (Some(target), Some(usual)) = (self.targets.get(&id), self.usual_write_pace.0) else {
+            return false;
+        };
+        target.write_pace.pace(now) > SLOW_WRITE_FACTOR * (usual + SLACK_SECONDS)
+    }
+
+    pub fn writes_in_progress(&self, id: TargetId) -> u32 {
+        self.targets.get(&id).map_or(0, |target| target.writes)
+    }
+
+    pub fn found_full(&mut self, chain: ChainId, now: Instant) {
+        self.full.insert(chain, now);
+    }
+
+    pub fn is_full(&self, chain: ChainId, now: Instant) -> bool {
+        self.full.get(&chain).is_some_and(|&found| now - found < FULL_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TARGETS: [TargetId; 3] = [TargetId(0), TargetId(1), TargetId(2)];
+    const BYTES: usize = 1 << 20;
+
+    /// Reads one piece after another in simulated time, and counts the reads of each target.
+    fn spread(load: &mut Load, now: &mut Instant, wait_ms: impl Fn(usize) -> f64) -> [usize; 3] {
+        let mut counts = [0; 3];
+        for _ in 0..3000 {
+            let target = load.begin_read(&TARGETS, BYTES, *now).unwrap();
+            let waited = Duration::from_secs_f64(wait_ms(target.0 as usize) / 1e3);
+            *now += waited;
+            load.read_answered(target, BYTES, waited, 0, *now);
+            load.end_read(target, BYTES);
+            counts[target.0 as usize] += 1;
+        }
+        counts
+    }
+
+    #[test]
+    fn small_differences_in_speed_leave_the_spread_even() {
+        let counts = spread(&mut Load::default(), &mut Instant::now(), |target| [0.3, 0.5, 0.9][target]);
+        assert_eq!(counts, [1000; 3]);
+    }
+
+    #[test]
+    fn a_slow_target_is_avoided_and_returns_when_it_recovers() {
+        let (mut load, mut now) = (Load::default(), Instant::now());
+        let while_slow = spread(&mut load, &mut now, |target| [10.0, 100.0, 10.0][target]);
+        assert!(while_slow[1] < 60, "{while_slow:?}");
+        let after = spread(&mut load, &mut now, |_| 10.0);
+        assert!(after[1] > 800, "{after:?}");
+    }
+
+    #[test]
+    fn reads_go_round_own_requests_and_other_clients_queues() {
+        let (mut load, now) = (Load::default(), Instant::now());
+        load.read_answered(TARGETS[0], BYTES, Duration::ZERO, 3, now);
+        let chosen: Vec<_> = (0..7).map(|_| load.begin_read(&TARGETS, BYTES, now).unwrap().0).collect();
+        assert_eq!(chosen, [1, 2, 1, 2, 1, 2, 0]);
+    }
+
+    #[test]
+    fn hedges_are_rationed_and_their_delay_follows_the_cluster() {
+        let (mut load, now) = (Load::default(), Instant::now());
+        load.read_answered(TARGETS[0], BYTES, Duration::from_millis(1), 0, now);
+        let hedges = (0..1000).filter(|_| {
+            load.read_answered(TARGETS[0], BYTES, Duration::from_secs(1), 0, now);
+            load.spend_hedge()
+        });
+        assert!((20..=40).contains(&hedges.count()));
+        assert!(load.hedge_delay(BYTES) > Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_quick_write_clears_the_partners_of_a_slow_target() {
+        let (mut load, now) = (Load::default(), Instant::now());
+        load.write_answered(&TARGETS, BYTES, Duration::from_millis(20), now);
+        load.write_answered(&TARGETS, BYTES, Duration::from_millis(400), now);
+        load.write_answered(&TARGETS[1..], BYTES, Duration::from_millis(20), now);
+        assert_eq!(TARGETS.map(|target| load.writes_slowly(target, now)), [true, false, false]);
+    }
+}

@@ -1,0 +1,66 @@
+//! How long a call may stall.
+
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use crate::Error;
+
+/// How often a stalled call looks up from its sockets.
+pub(crate) const TICK: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub struct Patience<'a> {
+    deadline: Instant,
+    cancelled: &'a dyn Fn() -> bool,
+    pub(crate) waits_for_copies: bool,
+}
+
+impl Default for Patience<'_> {
+    /// Ten minutes: enough to restart a whole cluster.
+    fn default() -> Self {
+        Self::within(Duration::from_secs(600))
+    }
+}
+
+impl<'a> Patience<'a> {
+    pub fn until(deadline: Instant) -> Self {
+        Self { deadline, cancelled: &|| false, waits_for_copies: true }
+    }
+
+    pub fn within(limit: Duration) -> Self {
+        Self::until(Instant::now() + limit)
+    }
+
+    /// Ends the call with [`Error::Cancelled`] once `cancelled` is true. It is asked on the calling thread,
+    /// at least every 10 ms, and only when the call has to wait.
+    pub fn unless(self, cancelled: &'a dyn Fn() -> bool) -> Self {
+        Self { cancelled, ..self }
+    }
+
+    /// Lets a write fail with `TooFewCopies`, for a caller that can put the data on another chain.
+    pub fn without_waiting_for_copies(self) -> Self {
+        Self { waits_for_copies: false, ..self }
+    }
+
+    pub(crate) fn check(&self, awaited: impl Display) -> Result<(), Error> {
+        if (self.cancelled)() {
+            Err(Error::Cancelled)
+        } else if Instant::now() >= self.deadline {
+            Err(Error::TimedOut(awaited.to_string()))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Pauses between retries. They grow, but stay small beside a failover.
+#[derive(Default)]
+pub(crate) struct Backoff(Duration);
+
+impl Backoff {
+    pub fn next_pause(&mut self) -> Duration {
+        self.0 = (self.0 * 2).clamp(TICK / 2, LONGEST_PAUSE);
+        self.0.mul_f64(rand::random_range(0.5..=1.0))
+    }
+}

@@ -1,0 +1,98 @@
+//! Chooses chains for new data.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use catena_types::{Chain, ChainId, TargetId};
+
+use crate::Shared;
+use crate::liveness::Standing;
+
+/// A large table is sampled. Each client draws its own sample, which also keeps them from herding.
+const SAMPLE_FOR_EACH_CHAIN: usize = 8;
+const SMALLEST_SAMPLE: usize = 64;
+
+/// From best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    Healthy,
+    Doubtful,
+    Full,
+    Silent,
+}
+
+pub fn looks_healthy(shared: &Shared, id: ChainId) -> bool {
+    let fitness = shared.table.chain(id).and_then(|chain| fitness(shared, &chain, Instant::now()));
+    fitness == Some(Fitness::Healthy)
+}
+
+pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
+    let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(SMALLEST_SAMPLE);
+    let mut rated = rate_sample(shared, sample, shunned);
+    if rated.iter().all(|(fitness, _)| *fitness != Fitness::Healthy) {
+        rated = rate_sample(shared, usize::MAX, shunned);
+    }
+    let best = rated.iter().map(|(fitness, _)| *fitness).min();
+    let candidates: Vec<_> = rated.into_iter().filter(|it| Some(it.0) == best).map(|it| it.1).collect();
+
+    let shunned = shunned.iter().filter_map(|&id| shared.table.chain(id));
+    let shunned: HashSet<_> = shunned.flat_map(|chain| targets(&chain).collect::<Vec<_>>()).collect();
+    let load = shared.load.lock();
+    let burden =
+        |id| (id, u64::from(load.writes_in_progress(id)) + if shunned.contains(&id) { 1000 } else { 0 });
+    let burdens = candidates.iter().flat_map(|chain| targets(chain)).map(burden).collect();
+    drop(load);
+    spread(candidates, burdens, count)
+}
+
+fn targets(chain: &Chain) -> impl Iterator<Item = TargetId> {
+    chain.write_path().map(|member| member.target)
+}
+
+/// Chains that take writes, in random order.
+fn rate_sample(shared: &Shared, size: usize, shunned: &[ChainId]) -> Vec<(Fitness, Arc<Chain>)> {
+    let (total, now) = (shared.table.view().chain_count as usize, Instant::now());
+    let sample = rand::seq::index::sample(&mut rand::rng(), total, size.min(total));
+    let ids = sample.into_iter().map(|index| ChainId(index as u32)).filter(|id| !shunned.contains(id));
+    let chains = ids.filter_map(|id| shared.table.chain(id));
+    chains.filter_map(|chain| Some((fitness(shared, &chain, now)?, chain))).collect()
+}
+
+fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
+    // Heirs do not count against a chain here: it is a write that gets them dropped.
+    if chain.members.len() < usize::from(chain.min_copies.max(1)) {
+        return None;
+    }
+    if chain.write_path().any(|member| shared.liveness.standing(member.address, now) >= Standing::Silent) {
+        return Some(Fitness::Silent);
+    }
+    let avoided = targets(chain).any(|id| shared.table.view().avoid.contains(&id));
+    let load = shared.load.lock();
+    Some(if load.is_full(chain.id, now) {
+        Fitness::Full
+    } else if avoided || !chain.takes_writes() || targets(chain).any(|id| load.writes_slowly(id, now)) {
+        Fitness::Doubtful
+    } else {
+        Fitness::Healthy
+    })
+}
+
+/// Repeatedly takes the chain whose busiest target is least burdened.
+fn spread(
+    mut candidates: Vec<Arc<Chain>>,
+    mut burdens: HashMap<TargetId, u64>,
+    count: usize,
+) -> Vec<ChainId> {
+    let next = || {
+        let cost = |chain: &Chain| {
+            let burdens = || targets(chain).map(|id| burdens[&id]);
+            (burdens().max(), burdens().sum::<u64>())
+        };
+        let (index, _) = candidates.iter().enumerate().min_by_key(|(_, chain)| cost(chain))?;
+        let chain = candidates.swap_remove(index);
+        targets(&chain).for_each(|id| *burdens.entry(id).or_default() += 1);
+        Some(chain.id)
+    };
+    std::iter::from_fn(next).take(count).collect()
+}

@@ -1,0 +1,115 @@
+//! One request for one piece to one replica.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use catena_types::{Member, Refusal};
+use catena_wire::storage::{Read, Request, Response};
+
+use super::Outcome;
+use super::body::{Body, Progress};
+use crate::Shared;
+use crate::call::Call;
+
+pub enum Verdict {
+    Answered(Outcome),
+    Refused(Refusal),
+    Mismatch,
+    /// The lane failed, or the server made no sense.
+    Broken,
+}
+
+/// A read's share of a target's load, held for as long as the read lasts.
+pub struct Claim<'a> {
+    pub shared: &'a Shared,
+    pub member: Member,
+    pub bytes: usize,
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.shared.load.lock().end_read(self.member.target, self.bytes);
+    }
+}
+
+pub struct Attempt<'a> {
+    claim: Claim<'a>,
+    pub read: Read,
+    pub call: Call<'a>,
+    body: Option<Body>,
+    /// Time spent blocked on the replica, as opposed to copying bytes.
+    pub waited: Duration,
+    pub ready: bool,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn start(claim: Claim<'a>, read: Read) -> io::Result<Self> {
+        let mut call = Call::start(claim.shared, claim.member.address, Request::Read(read), &[])?;
+        // This only sends: it takes another turn to receive.
+        call.try_response().inspect_err(|_| call.cast_doubt())?;
+        Ok(Self { claim, read, call, body: None, waited: Duration::ZERO, ready: false })
+    }
+
+    pub fn member(&self) -> Member {
+        self.claim.member
+    }
+
+    pub fn uses_destination(&self) -> bool {
+        self.body.as_ref().is_some_and(Body::uses_destination)
+    }
+
+    pub fn advance(&mut self, destination: &mut [u8], destination_is_free: bool) -> Option<Verdict> {
+        self.try_advance(destination, destination_is_free).unwrap_or(Some(Verdict::Broken))
+    }
+
+    fn try_advance(&mut self, destination: &mut [u8], is_free: bool) -> io::Result<Option<Verdict>> {
+        if !self.call.has_begun() {
+            // A handshake says nothing about the drive.
+            self.waited = Duration::ZERO;
+        }
+        if self.body.is_none() {
+            match self.call.try_response()? {
+                None => return Ok(None),
+                Some(Response::Data(data)) => self.body = Body::new(&self.read, data, is_free),
+                Some(response) => return Ok(Some(self.without_bytes(response))),
+            }
+        }
+        let Some(body) = &mut self.body else { return Ok(Some(Verdict::Broken)) };
+        Ok(match body.receive(destination, |buffers| self.call.try_receive_bytes(buffers))? {
+            Progress::Blocked => None,
+            Progress::Complete => Some(Verdict::Answered(body.deliver(destination))),
+            Progress::Mismatch => Some(Verdict::Mismatch),
+        })
+    }
+
+    fn without_bytes(&self, response: Response) -> Verdict {
+        match response {
+            Response::Unchanged if self.read.known.is_some() => Verdict::Answered(Outcome::Unchanged),
+            Response::Refused(Refusal::Absent) => Verdict::Answered(Outcome::Absent),
+            Response::Refused(refusal) => Verdict::Refused(refusal),
+            _ => Verdict::Broken,
+        }
+    }
+
+    /// Records how the replica did, and keeps the lane if it is fit for another request.
+    pub fn end(self, verdict: &Verdict) {
+        let Claim { shared, member, bytes } = self.claim;
+        match (verdict, &self.body) {
+            (Verdict::Answered(_), Some(body)) => {
+                let (queue, now) = (body.queue_depth(), Instant::now());
+                shared.load.lock().read_answered(member.target, bytes, self.waited, queue, now);
+                self.call.finish();
+            }
+            (Verdict::Answered(_) | Verdict::Refused(_), _) => self.call.finish(),
+            (Verdict::Mismatch, _) => {}
+            (Verdict::Broken, _) => self.call.cast_doubt(),
+        }
+    }
+
+    /// Ends an attempt that a later one has beaten.
+    pub fn overtaken(self) {
+        let Claim { shared, member, bytes } = self.claim;
+        shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
+        self.call.cast_doubt();
+    }
+}

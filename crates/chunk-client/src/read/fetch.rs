@@ -1,0 +1,259 @@
+//! Gets one piece from some replica: chooses, hedges, retries, and waits out failovers.
+//!
+//! Attempts race, and the first whole, verified answer wins. A *round* gives each member one chance; when
+//! all have failed, or the chain changes, another begins. Only a round in which every member calls its
+//! copy corrupt is an error.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use catena_types::{CHUNK_BYTES, Chain, ChainId, Member, Refusal};
+use catena_wire::storage::Read;
+use rustix::event::PollFd;
+
+use super::attempt::{Attempt, Claim, Verdict};
+use super::{Outcome, Piece};
+use crate::call::route;
+use crate::liveness::Standing;
+use crate::patience::{Backoff, TICK};
+use crate::{Error, Shared};
+
+/// An attempt this many hedge delays late, and at least this late, is hedged whatever the budget says: its
+/// drive has stalled, though its server answers pings.
+const STALLED_DELAYS: u32 = 4;
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// A replica that vouches for its copy, yet keeps sending bad bytes, counts as corrupt in the end.
+const MISMATCHES_TO_GIVE_UP: usize = 12;
+
+pub struct Fetch<'a, 'p> {
+    shared: &'a Shared,
+    piece: &'a mut Piece<'p>,
+    chain: Arc<Chain>,
+    /// Oldest first.
+    attempts: Vec<Attempt<'a>>,
+    /// Members that have had their chance in this round, and those of them whose copies are corrupt.
+    failed: Vec<Member>,
+    corrupt: Vec<Member>,
+    /// Members that sent bad bytes, and have not yet been asked to check their copies.
+    accused: Vec<Member>,
+    mismatches: usize,
+    next_round: Option<Instant>,
+    backoff: Backoff,
+}
+
+impl<'a, 'p> Fetch<'a, 'p> {
+    /// Sends the first request.
+    pub fn new(shared: &'a Shared, chain: Arc<Chain>, piece: &'a mut Piece<'p>) -> Self {
+        let mut fetch = Self {
+            shared,
+            piece,
+            chain,
+            attempts: Vec::new(),
+            failed: Vec::new(),
+            corrupt: Vec::new(),
+            accused: Vec::new(),
+            mismatches: 0,
+            next_round: None,
+            backoff: Backoff::default(),
+        };
+        fetch.launch(&fetch.candidates(Instant::now()));
+        fetch
+    }
+
+    pub fn chain_id(&self) -> ChainId {
+        self.chain.id
+    }
+
+    pub fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.attempts.iter().map(|attempt| attempt.call.interest())
+    }
+
+    /// `ready` gives one answer for each of the [`Self::interests`].
+    pub fn polled(&mut self, waited: Duration, ready: &mut impl Iterator<Item = bool>) {
+        for attempt in &mut self.attempts {
+            attempt.waited += waited;
+            attempt.ready = ready.next().expect("one for each interest");
+        }
+    }
+
+    pub fn advance(&mut self) -> Result<Option<Outcome>, Error> {
+        while let Some(index) = self.attempts.iter().position(|attempt| attempt.ready) {
+            let destination_is_free = !self.attempts.iter().any(Attempt::uses_destination);
+            self.attempts[index].ready = false;
+            if let Some(verdict) = self.attempts[index].advance(self.piece.into, destination_is_free)
+                && let Some(outcome) = self.judge(index, verdict)?
+            {
+                return Ok(Some(outcome));
+            }
+        }
+        if self.attempts.first().is_none_or(|oldest| oldest.waited >= TICK) {
+            self.tend(Instant::now())?;
+        }
+        Ok(None)
+    }
+
+    fn judge(&mut self, index: usize, verdict: Verdict) -> Result<Option<Outcome>, Error> {
+        let attempt = self.attempts.remove(index);
+        let (member, read) = (attempt.member(), attempt.read);
+        attempt.end(&verdict);
+        match verdict {
+            Verdict::Answered(outcome) => {
+                self.conclude(index, outcome);
+                return Ok(Some(outcome));
+            }
+            Verdict::Mismatch => self.accuse(member, read.verify),
+            Verdict::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
+                return Err(Error::Refused { chain: self.chain.id, refusal });
+            }
+            Verdict::Refused(Refusal::Corrupt) => {
+                self.accused.retain(|accused| *accused != member);
+                self.corrupt.push(member);
+                self.failed.push(member);
+            }
+            Verdict::Refused(Refusal::NewerChain(newer)) => {
+                self.shared.table.learn(*newer);
+                self.failed.extend((read.route.version == self.chain.version).then_some(member));
+            }
+            Verdict::Refused(_) | Verdict::Broken => self.failed.push(member),
+        }
+        self.shared.counters.lock().failed_read_attempts += 1;
+        Ok(None)
+    }
+
+    /// Bad bytes do not prove a bad copy: they may have been damaged, or overwritten, on their way out.
+    fn accuse(&mut self, member: Member, had_checked: bool) {
+        tracing::warn!(chunk = %self.piece.chunk, address = %member.address, "bytes failed their checksums");
+        self.shared.counters.lock().checksum_mismatches += 1;
+        self.mismatches += 1;
+        if !had_checked {
+            self.accused.push(member);
+            return;
+        }
+        self.failed.push(member);
+        if self.mismatches >= MISMATCHES_TO_GIVE_UP {
+            self.corrupt.push(member);
+        }
+    }
+
+    fn conclude(&mut self, older_attempts: usize, outcome: Outcome) {
+        self.attempts.drain(..older_attempts).for_each(Attempt::overtaken);
+        for &member in &self.accused {
+            self.shared.repairs.request(&self.shared.lanes, member.address, self.request(member));
+        }
+        let mut counters = self.shared.counters.lock();
+        counters.reads += 1;
+        counters.hedges_won += u64::from(older_attempts > 0);
+        if let Outcome::Filled { bytes, .. } = outcome {
+            counters.read_bytes += bytes as u64;
+        }
+    }
+
+    /// Decides whether another request should go out.
+    fn tend(&mut self, now: Instant) -> Result<(), Error> {
+        self.follow_chain();
+        let least_waited = self.least_wait_of_hopeful_attempts(now);
+        if self.next_round.take_if(|due| *due <= now).is_some() {
+            self.begin_round();
+        }
+        let candidates = self.candidates(now);
+        match least_waited {
+            Some(waited) if !candidates.is_empty() && self.deserves_hedge(waited) => self.launch(&candidates),
+            Some(waited) if waited >= STALLED_AFTER && candidates.is_empty() => self.schedule_round(now),
+            Some(_) => {}
+            None if !candidates.is_empty() => self.launch(&candidates),
+            None if self.is_all_corrupt() => {
+                return Err(Error::Corrupt { chain: self.chain.id, chunk: self.piece.chunk });
+            }
+            None => {
+                self.shared.table.hurry();
+                self.schedule_round(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_chain(&mut self) {
+        if let Some(newer) =
+            self.shared.table.chain(self.chain.id).filter(|it| it.version > self.chain.version)
+        {
+            self.attempts.retain(|attempt| newer.members.contains(&attempt.member()));
+            self.chain = newer;
+            self.begin_round();
+        }
+    }
+
+    fn schedule_round(&mut self, now: Instant) {
+        self.next_round.get_or_insert_with(|| now + self.backoff.next_pause());
+    }
+
+    fn begin_round(&mut self) {
+        self.failed.clear();
+        self.corrupt.clear();
+    }
+
+    fn is_all_corrupt(&self) -> bool {
+        !self.corrupt.is_empty() && self.chain.members.iter().all(|member| self.corrupt.contains(member))
+    }
+
+    /// Drops dead attempts, and ignores those whose servers are silent.
+    fn least_wait_of_hopeful_attempts(&mut self, now: Instant) -> Option<Duration> {
+        let mut least = None;
+        self.attempts.retain(|attempt| {
+            let standing = attempt.call.examine(now);
+            match standing {
+                Ok(Standing::Answering | Standing::Questioned) => {
+                    least = Some(attempt.waited.min(least.unwrap_or(Duration::MAX)))
+                }
+                Ok(_) => {}
+                Err(_) => self.failed.push(attempt.member()),
+            }
+            standing.is_ok()
+        });
+        least
+    }
+
+    fn deserves_hedge(&self, waited: Duration) -> bool {
+        let mut load = self.shared.load.lock();
+        let delay = load.hedge_delay(self.piece.into.len());
+        waited >= STALLED_AFTER.max(delay * STALLED_DELAYS) || (waited >= delay && load.spend_hedge())
+    }
+
+    /// The most trustworthy of the members that may be asked now. Silent ones are a last resort.
+    fn candidates(&self, now: Instant) -> Vec<Member> {
+        let is_asked = |member: &Member| self.attempts.iter().any(|attempt| attempt.member() == *member);
+        let rated: Vec<_> = (self.chain.members.iter())
+            .filter(|member| !self.failed.contains(member) && !is_asked(member))
+            .map(|&member| (self.shared.liveness.standing(member.address, now), member))
+            .filter(|(standing, _)| *standing < Standing::Silent || self.attempts.is_empty())
+            .map(|(standing, member)| ((standing.max(self.trust_in(member)), standing), member))
+            .collect();
+        let best = rated.iter().map(|(rating, _)| *rating).min();
+        rated.into_iter().filter(|(rating, _)| Some(*rating) == best).map(|(_, member)| member).collect()
+    }
+
+    fn trust_in(&self, member: Member) -> Standing {
+        if self.accused.contains(&member) { Standing::Questioned } else { Standing::Answering }
+    }
+
+    fn launch(&mut self, candidates: &[Member]) {
+        let targets: Vec<_> = candidates.iter().map(|member| member.target).collect();
+        let bytes = self.piece.into.len();
+        let chosen = self.shared.load.lock().begin_read(&targets, bytes, Instant::now());
+        let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };
+        if !self.attempts.is_empty() {
+            self.shared.counters.lock().hedges += 1;
+        }
+        match Attempt::start(Claim { shared: self.shared, member, bytes }, self.request(member)) {
+            Ok(attempt) => self.attempts.push(attempt),
+            Err(_) => self.failed.push(member),
+        }
+    }
+
+    fn request(&self, member: Member) -> Read {
+        let Piece { chunk, offset, known, .. } = *self.piece;
+        let length = self.piece.into.len().min(CHUNK_BYTES.saturating_sub(offset) as usize) as u32;
+        let verify = self.accused.contains(&member);
+        let known = known.filter(|_| !verify);
+        Read { route: route(&self.chain, member), chunk, offset, length, known, verify }
+    }
+}

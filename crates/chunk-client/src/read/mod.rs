@@ -1,0 +1,85 @@
+//! Reads a batch of pieces in parallel, on the calling thread.
+//!
+//! Each piece is a [`Fetch`], which keeps one [`attempt`] going, or more when it hedges. One loop moves
+//! every attempt as far as it can without blocking, lets each fetch decide what to do next, and polls.
+
+mod attempt;
+mod body;
+mod fetch;
+mod repair;
+
+use std::time::Instant;
+
+use catena_types::{ChainId, ChunkId, Version};
+use fetch::Fetch;
+pub use repair::Repairs;
+
+use crate::{Error, Patience, Shared, call};
+
+/// One thread cannot copy from more lanes than this fast enough for more to help.
+const PARALLEL_PIECES: usize = 16;
+
+/// A range of one chunk, and where its bytes go.
+pub struct Piece<'a> {
+    pub chain: ChainId,
+    pub chunk: ChunkId,
+    pub offset: u32,
+    pub into: &'a mut [u8],
+    /// A version whose bytes the caller holds elsewhere. If it is current, the outcome is `Unchanged`.
+    pub known: Option<Version>,
+}
+
+impl<'a> Piece<'a> {
+    pub fn new(chain: ChainId, chunk: ChunkId, offset: u32, into: &'a mut [u8]) -> Self {
+        Self { chain, chunk, offset, into, known: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The first `bytes` of the destination are filled. They are too few only where the chunk ends.
+    Filled {
+        version: Version,
+        bytes: usize,
+        chunk_length: u32,
+    },
+    Unchanged,
+    Absent,
+}
+
+pub fn read(
+    shared: &Shared,
+    pieces: &mut [Piece<'_>],
+    patience: Patience<'_>,
+) -> Result<Vec<Outcome>, Error> {
+    let mut outcomes = vec![Outcome::Absent; pieces.len()];
+    let mut waiting = pieces.iter_mut().zip(&mut outcomes);
+    let mut active = Vec::new();
+    loop {
+        for (piece, outcome) in waiting.by_ref().take(PARALLEL_PIECES - active.len()) {
+            let chain = shared.table.wait_for_chain(piece.chain, patience)?;
+            active.push((Fetch::new(shared, chain, piece), outcome));
+        }
+        let before = active.len();
+        for index in (0..before).rev() {
+            if let Some(outcome) = active[index].0.advance()? {
+                *active.remove(index).1 = outcome;
+            }
+        }
+        if active.len() < before && waiting.len() > 0 {
+            continue;
+        }
+        let Some((stalled, _)) = active.first() else { break };
+        patience.check(format_args!("chain {}", stalled.chain_id()))?;
+
+        let mut interests: Vec<_> = active.iter().flat_map(|(fetch, _)| fetch.interests()).collect();
+        let began = Instant::now();
+        call::wait(&mut interests);
+        let waited = began.elapsed();
+        let ready: Vec<_> = interests.iter().map(|interest| !interest.revents().is_empty()).collect();
+        let mut ready = ready.into_iter();
+        active.iter_mut().for_each(|(fetch, _)| fetch.polled(waited, &mut ready));
+    }
+    drop(active);
+    Ok(outcomes)
+}

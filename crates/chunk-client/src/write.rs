@@ -1,0 +1,221 @@
+//! Writes, each applied exactly once.
+//!
+//! A chunk remembers each client's latest sequence number, and takes anything not above it for a retry.
+//! That is sound only if a client's writes to one chunk reach the chain in the order of their numbers, so
+//! they take turns here, and each is numbered once its turn has come.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Instant;
+
+use catena_types::{
+    BLOCK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal, RequestId,
+    Version, Write,
+};
+use catena_wire::storage::{Read, Request, Response};
+use parking_lot::{Condvar, Mutex};
+
+use crate::call::{Call, Ending, route};
+use crate::patience::{Backoff, TICK};
+use crate::{Error, Patience, Shared};
+
+/// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
+const RETRIES_WHEN_CORRUPT: u32 = 30;
+
+#[derive(Clone, Copy)]
+pub struct Change<'a> {
+    pub chain: ChainId,
+    pub chunk: ChunkId,
+    pub epoch: Epoch,
+    pub operation: Operation,
+    pub payload: &'a Payload,
+}
+
+pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Result<Version, Error> {
+    let turn = shared.turns.take(change.chain, change.chunk, patience)?;
+    let mut writing = Writing {
+        shared,
+        change,
+        patience,
+        request: turn.request,
+        floor: turn.newest_seen,
+        in_doubt: false,
+        head_was_unavailable: false,
+        corrupt_refusals: 0,
+    };
+    let mut backoff = Backoff::default();
+    loop {
+        let chain = shared.table.wait_for_chain(change.chain, patience)?;
+        if let Some(version) = writing.attempt(&chain)? {
+            shared.turns.saw(change.chain, version);
+            let mut counters = shared.counters.lock();
+            counters.writes += 1;
+            counters.written_bytes += change.payload.bytes().len() as u64;
+            return Ok(version);
+        }
+        shared.table.pause(&chain, backoff.next_pause(), patience)?;
+    }
+}
+
+struct Writing<'a> {
+    shared: &'a Shared,
+    change: Change<'a>,
+    patience: Patience<'a>,
+    request: RequestId,
+    /// Below any version that this write can have been given. It may rise only while nothing is in doubt.
+    floor: Version,
+    /// An earlier attempt may have taken effect, or may yet.
+    in_doubt: bool,
+    head_was_unavailable: bool,
+    corrupt_refusals: u32,
+}
+
+impl Writing<'_> {
+    /// Nothing means "try again".
+    fn attempt(&mut self, chain: &Chain) -> Result<Option<Version>, Error> {
+        let Some(head) = chain.head().filter(|_| chain.members.len() >= usize::from(chain.min_copies)) else {
+            return self.refused(Refusal::TooFewCopies).map(|()| None);
+        };
+        let large = self.change.payload.bytes().len() > BLOCK_BYTES as usize;
+        if self.head_was_unavailable && large && !self.head_serves(chain, head)? {
+            return Ok(None);
+        }
+        match self.send(chain, head)? {
+            Ending::Answered(Response::Written { version }) => return Ok(Some(version)),
+            Ending::Answered(Response::Refused(refusal)) => self.refused(refusal)?,
+            Ending::Answered(_) | Ending::Unanswered => self.in_doubt = true,
+            Ending::Unsent => {}
+        }
+        self.shared.counters.lock().write_retries += 1;
+        Ok(None)
+    }
+
+    fn send(&mut self, chain: &Chain, head: Member) -> Result<Ending, Error> {
+        let Change { chunk, epoch, operation, payload, .. } = self.change;
+        if !self.in_doubt {
+            // A head numbers a write above this, or refuses it for naming another chain version.
+            self.floor = self.floor.max(Version { chain: chain.version, sequence: 0 });
+        }
+        let write = Write { request: self.request, chunk, epoch, floor: self.floor, operation };
+        let request =
+            Request::Write { route: route(chain, head), write, checksums: payload.checksums().into() };
+
+        let path: Vec<_> = chain.write_path().map(|member| member.target).collect();
+        self.shared.load.lock().begin_write(&path);
+        let began = Instant::now();
+        let ending = self.ask_head(head, request, payload.bytes());
+        let (bytes, now) = (payload.bytes().len(), Instant::now());
+        let mut load = self.shared.load.lock();
+        load.end_write(&path);
+        match &ending {
+            Ok(Ending::Answered(Response::Written { .. })) => {
+                load.write_answered(&path, bytes, now - began, now)
+            }
+            Err(_) => load.write_abandoned(&path, bytes, now - began, now),
+            Ok(_) => {}
+        }
+        ending
+    }
+
+    /// Asks with an empty read, so that megabytes are not sent only to be refused.
+    fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
+        let (route, chunk) = (route(chain, head), self.change.chunk);
+        let read = Read { route, chunk, offset: 0, length: 0, known: None, verify: false };
+        Ok(match self.ask_head(head, Request::Read(read), &[])? {
+            Ending::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
+                self.shared.table.learn(*newer);
+                false
+            }
+            Ending::Answered(response) => response != Response::Refused(Refusal::Unavailable),
+            Ending::Unanswered | Ending::Unsent => false,
+        })
+    }
+
+    /// A head that keeps its place in a new version carries the write on, so only a new head ends the wait.
+    fn ask_head(&self, head: Member, request: Request, bytes: &[u8]) -> Result<Ending, Error> {
+        let Ok(call) = Call::start(self.shared, head.address, request, bytes) else {
+            return Ok(Ending::Unsent);
+        };
+        let is_head =
+            || self.shared.table.chain(self.change.chain).is_some_and(|now| now.head() == Some(head));
+        call.complete(self.patience, is_head)
+    }
+
+    /// An error if the refusal is final.
+    fn refused(&mut self, refusal: Refusal) -> Result<(), Error> {
+        let Change { chain, chunk, .. } = self.change;
+        self.head_was_unavailable = refusal == Refusal::Unavailable;
+        match refusal {
+            Refusal::NewerChain(newer) => {
+                self.in_doubt = true;
+                self.shared.table.learn(*newer);
+            }
+            Refusal::Unavailable => self.in_doubt = true,
+            Refusal::TooFewCopies if self.patience.waits_for_copies => {}
+            Refusal::Forgotten { .. } if self.in_doubt => return Err(Error::Indeterminate { chunk }),
+            Refusal::Forgotten { floor } => self.floor = floor,
+            Refusal::Corrupt if self.corrupt_refusals < RETRIES_WHEN_CORRUPT => self.corrupt_refusals += 1,
+            Refusal::Corrupt => return Err(Error::Corrupt { chain, chunk }),
+            refusal => {
+                if refusal == Refusal::NoSpace {
+                    self.shared.load.lock().found_full(chain, Instant::now());
+                }
+                return Err(Error::Refused { chain, refusal });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lets one write to each chunk proceed at a time.
+pub struct Turns {
+    client: ClientId,
+    state: Mutex<TurnState>,
+    released: Condvar,
+}
+
+#[derive(Default)]
+struct TurnState {
+    taken: HashSet<(ChainId, ChunkId)>,
+    last_sequence: u64,
+    newest_seen: HashMap<ChainId, Version>,
+}
+
+struct Turn<'a> {
+    turns: &'a Turns,
+    key: (ChainId, ChunkId),
+    request: RequestId,
+    newest_seen: Version,
+}
+
+impl Turns {
+    pub fn new() -> Self {
+        Self { client: ClientId(rand::random()), state: Mutex::default(), released: Condvar::new() }
+    }
+
+    fn take(&self, chain: ChainId, chunk: ChunkId, patience: Patience<'_>) -> Result<Turn<'_>, Error> {
+        let mut state = self.state.lock();
+        while !state.taken.insert((chain, chunk)) {
+            self.released.wait_for(&mut state, TICK);
+            parking_lot::MutexGuard::unlocked(&mut state, || {
+                patience.check(format_args!("an earlier write to chain {chain}"))
+            })?;
+        }
+        state.last_sequence += 1;
+        let request = RequestId { client: self.client, sequence: state.last_sequence };
+        let newest_seen = state.newest_seen.get(&chain).copied().unwrap_or_default();
+        Ok(Turn { turns: self, key: (chain, chunk), request, newest_seen })
+    }
+
+    fn saw(&self, chain: ChainId, version: Version) {
+        let mut state = self.state.lock();
+        let newest = state.newest_seen.entry(chain).or_default();
+        *newest = version.max(*newest);
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.turns.state.lock().taken.remove(&self.key);
+        self.turns.released.notify_all();
+    }
+}
