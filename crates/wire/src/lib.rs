@@ -17,6 +17,7 @@ mod handshake;
 mod lane;
 mod listener;
 pub mod manager;
+pub mod meta;
 pub mod storage;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,142 @@
+//! What a client may cache, and how it gives that up.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use catena_types::{Epoch, InodeId, Layout};
+use serde::{Deserialize, Serialize};
+
+use super::Attributes;
+
+/// A directory's `Cached` lease ends this long after the call that got it was *sent*, so that a dead client
+/// cannot hold up creates.
+pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
+/// A client releases a shared lease that it has not used for this long (`SharedWrite`: not written under).
+/// That is how a file drifts back to being cached or owned.
+pub const SHARED_IDLE: Duration = Duration::from_secs(1);
+
+/// Orders a volume's grants and notices, also across leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Serial(pub u64);
+
+/// A right to an inode's contents, size and times.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Mode {
+    #[default]
+    None,
+    /// Nobody writes: bytes, size, layout and modification time stay as they are. With names too, all the
+    /// attributes do. On a directory it covers the times, the link count, the listing and absent names.
+    Cached,
+    /// Others write. Bound chunks stay in their places and the size never falls, but nothing else holds:
+    /// cache no bytes. A read that touches a hole or ends past the known size first asks [`Want::Read`]
+    /// again, and is cut to the size in that answer.
+    SharedRead,
+    /// As `SharedRead`; and the client patches bound chunks under this epoch, never with `create`, before
+    /// its `write` returns. See `Reserve`, `Wrote` and `Append`. `Fenced` means: acquire again and redo.
+    SharedWrite(Epoch),
+    /// Nobody else reads or writes, so the client may buffer, append and grow the file by itself. It
+    /// patches bound chunks in place under this epoch. For holes it creates chunks of generation `epoch.0`
+    /// on any chains, which nobody sees until a `Commit`. No bound chunk has bytes past the size at the grant.
+    Owned(Epoch),
+}
+
+impl Mode {
+    /// The epoch to write under, if the mode allows writes.
+    pub fn epoch(self) -> Option<Epoch> {
+        match self {
+            Self::SharedWrite(epoch) | Self::Owned(epoch) => Some(epoch),
+            Self::None | Self::Cached | Self::SharedRead => None,
+        }
+    }
+}
+
+/// What a lookup needs. Meta adds names and `Cached` whenever they cost nobody anything, so one lookup
+/// usually serves the `stat`, the `open` and the reads that follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// Never waits. The size and times of a file that is owned may be behind.
+    Name,
+    /// Exact attributes. Another owner is asked, not recalled; if the caller is the owner, it knows better.
+    Status,
+    /// A regular file's mode: `Cached`, `SharedRead`, or a write mode that the caller has already.
+    Read,
+    /// `Owned`, or `SharedWrite` if the file is contended.
+    Write,
+    /// `Owned`, whoever else wants the file. Use it for the call that needed it before answering a recall.
+    Own,
+}
+
+/// An inode as it was at `serial`, with the rights that are granted now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub inode: InodeId,
+    pub serial: Serial,
+    pub attributes: Attributes,
+    /// A symbolic link's target. It never changes.
+    pub target: Option<Bytes>,
+    /// Grants names: the entry by which this call found or made the inode stays as it is, as do others
+    /// learnt under this right, and the permissions, owner, extended attributes and (but for a directory's)
+    /// link count. False leaves the right as it was.
+    pub names: bool,
+    /// `None` leaves the mode as it was. A client that is already `Owned` at this epoch keeps its own size,
+    /// times and layout, which are newer.
+    pub grant: Option<(Mode, Layout)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    Recall(Recall),
+    /// Someone wants an owned file's size. Answer with `Report`, without flushing.
+    Query {
+        inode: InodeId,
+        serial: Serial,
+    },
+}
+
+impl Notice {
+    pub fn serial(&self) -> Serial {
+        match self {
+            Self::Recall(recall) => recall.serial,
+            Self::Query { serial, .. } => *serial,
+        }
+    }
+}
+
+/// Always answered with a [`Release`], even for an inode that the client does not know. Before it gives up
+/// a mode, a client lets writes in flight finish (with their `Wrote`), and an owner flushes and commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    pub inode: InodeId,
+    pub serial: Serial,
+    pub names: bool,
+    pub mode: bool,
+    /// The last link is gone: forget the inode as soon as it is not in use, so that its space comes back.
+    /// So should a client that sees a link count of zero in a node.
+    pub unlinked: bool,
+}
+
+/// Gives up rights, which the client has stopped using *before* it sends this. Safe to repeat.
+///
+/// Ownership is given up this way only in answer to a recall; otherwise by a `Commit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub inode: InodeId,
+    /// The highest serial that the client has seen for the inode. Rights granted after it stand.
+    pub serial: Serial,
+    pub names: bool,
+    pub mode: bool,
+    /// Gives up both rights and the hold itself.
+    pub forget: bool,
+    /// A write under the mode failed, and may still land. Meta fences the file.
+    pub abandon: bool,
+}
+
+/// One hold, as a client reclaims it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub inode: InodeId,
+    pub names: bool,
+    pub mode: Mode,
+    /// The client has a lock on the inode, and no call in flight that would drop it.
+    pub locked: bool,
+}

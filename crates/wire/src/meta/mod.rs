@@ -1,0 +1,450 @@
+//! The conversation between a client and the leader of a volume.
+//!
+//! # Sessions
+//!
+//! A client has one durable session with each volume that it uses. It sends [`Join`], then keeps one
+//! [`Poll`] in flight for ever. Its leases may be relied on until [`SESSION_LEASE`] after it *sent* the
+//! last poll or join that succeeded; past that it stalls, and drops nothing. A read from chains checks
+//! its lease again *after* the bytes arrive.
+//!
+//! Any request may be answered with [`Error::Rejoin`]: there is a new leader, or the client was silent for
+//! too long. The client stops adopting nodes with a serial below that floor, drops its `Cached` leases on
+//! directories, *then* lists what it holds in a `Join`, and retries its calls. Others wait for that, so a
+//! client whose poll is overdue looks for a new leader at once, even when it is idle.
+//!
+//! # Leases
+//!
+//! Every [`Node`] that meta sends makes a *hold*, which keeps the inode alive, as an open file needs.
+//! A hold may carry two independent rights: *names* ([`Node::names`]) and a [`Mode`]. Meta changes nothing
+//! that a lease covers until its holder has answered a [`Recall`], **even for the holder's own call**. So
+//! a client never needs to patch its caches after a mutation, but it must answer recalls while its
+//! calls are waiting. It may save the recall's round trip by sending [`Call::releases`].
+//!
+//! Replies and recalls overtake each other, so each has a [`Serial`]. A client keeps the highest that it
+//! has seen for each inode (after forgetting the inode, for as long as a call sent earlier is in flight).
+//! A node with a lower serial answers the call that asked, but grants nothing: ask again if a lease was
+//! needed. A node only adds rights; only a [`Release`] or a [`Commit`] gives them up.
+//!
+//! # Retries
+//!
+//! A [`Call`] is retried unchanged (but for `joined` and `settled`) until it gets an answer other than
+//! `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
+//! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
+//!
+//! Meta sets owners and inherits groups. Checking permissions is the client's job.
+
+mod inode;
+mod lease;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout};
+pub use inode::*;
+pub use lease::*;
+use serde::{Deserialize, Serialize};
+
+use crate::Service;
+
+pub const SESSION_LEASE: Duration = Duration::from_secs(10);
+/// A poll with nothing to report is answered after this long.
+pub const POLL_WAIT: Duration = Duration::from_millis(400);
+/// The most that [`Operation::Append`] takes. A longer append needs [`Want::Own`].
+pub const APPEND_BYTES_MAX: usize = 1 << 20;
+/// The most that one [`Operation::Reserve`] covers.
+pub const RESERVE_BYTES_MAX: u64 = 1 << 30;
+/// The most claims or releases to put in one request.
+pub const PAGE_ITEMS_MAX: usize = 16_384;
+
+/// Marks the meta [`Service`].
+pub struct Meta;
+
+impl Service for Meta {
+    const NAME: &'static str = "meta";
+    const MAX_FRAME_BYTES: usize = 16 << 20;
+
+    type Request = Request;
+    type Response = Response;
+    type Message = ();
+
+    fn is_not_leader(response: &Response) -> bool {
+        matches!(response, Err(Error::NotLeader))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with [`Reply::Joined`].
+    Join(Join),
+    /// Answered with [`Reply::Notices`].
+    Poll(Poll),
+    Call(Call),
+    /// Answered with [`Reply::Usage`]. Needs no session.
+    Usage,
+    /// Names the files with a chunk on any of these chains. Answered with [`Reply::Survey`]. Needs no session.
+    Survey {
+        chains: Vec<ChainId>,
+        after: Option<SurveyCursor>,
+    },
+}
+
+pub type Response = Result<Reply, Error>;
+
+/// Opens or resumes a session. Safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub client: ClientId,
+    /// The floor from [`Error::Rejoin`], or `None` for a session that has never been joined.
+    pub floor: Option<Serial>,
+    /// Every inode that the client has open, locked, or holds a right on.
+    pub claims: Vec<Claim>,
+    /// False if another page of claims follows. Polls and calls are refused until the last.
+    pub last: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joined {
+    /// Goes into every poll and call.
+    pub joined: Serial,
+    /// The session was silent past its lease. Every right to names and every `Cached` or `SharedRead`
+    /// lease is void, with all that was cached under it. Holds, write leases and locks stand unless `lost`.
+    pub lapsed: bool,
+    /// Claimed inodes that are gone, or whose claimed write lease or locks the session no longer has. Every
+    /// right on them is void. Buffered writes are lost and descriptors give `EIO`, unless a `Commit` in flight
+    /// gave the lease up: its retry then succeeds.
+    pub lost: Vec<InodeId>,
+}
+
+/// Renews the session, and waits for notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    pub client: ClientId,
+    pub joined: Serial,
+    /// The serial of the last notice received, or zero. Later ones are sent, again if need be.
+    pub received: Serial,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub client: ClientId,
+    pub joined: Serial,
+    /// Counts the session's calls, from 1.
+    pub sequence: u64,
+    /// The lowest sequence number that is still in flight. Meta forgets and refuses those below it.
+    pub settled: u64,
+    /// Applied at once, before the operation.
+    pub releases: Vec<Release>,
+    pub operation: Operation,
+}
+
+/// Unless it says otherwise, an operation is answered with [`Reply::Done`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Only carries [`Call::releases`].
+    Release,
+    /// Answers a [`Notice::Query`] with the size and time that the owner's own `stat` would give now, or
+    /// with `None` if the client has nothing newer than meta has.
+    Report {
+        inode: InodeId,
+        query: Serial,
+        status: Option<(u64, Timestamp)>,
+    },
+    /// Ends the session, giving up everything. Write leases that are still held count as abandoned.
+    Leave,
+
+    /// Answered with [`Reply::Node`], or [`Reply::Volume`] where another volume is grafted. `..` is allowed.
+    Lookup {
+        parent: InodeId,
+        name: Name,
+        want: Want,
+    },
+    /// Answered with [`Reply::Node`]. An unlinked inode is found while anyone holds it and for a moment
+    /// after; then it is [`Error::Stale`], and an `open` should resolve its path again.
+    Acquire {
+        inode: InodeId,
+        want: Want,
+    },
+    /// Answered with [`Reply::Listing`], from the first cookie above `after`.
+    List {
+        directory: InodeId,
+        after: u64,
+        limit: u32,
+    },
+    /// Answered with [`Reply::Node`].
+    Create {
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+    },
+    /// Answered with [`Reply::Node`].
+    Link {
+        inode: InodeId,
+        parent: InodeId,
+        name: Name,
+    },
+    /// `rmdir` if `directory`, else `unlink`.
+    Remove {
+        parent: InodeId,
+        name: Name,
+        directory: bool,
+    },
+    Rename {
+        parent: InodeId,
+        name: Name,
+        new_parent: InodeId,
+        new_name: Name,
+        how: RenameMode,
+    },
+    /// Makes the root of another volume appear under this name, for good.
+    Graft {
+        parent: InodeId,
+        name: Name,
+        volume: VolumeId,
+    },
+    /// Answered with [`Reply::Node`], as for [`Want::Status`]. A change of size or of modification time
+    /// recalls every mode; any other recalls names.
+    SetAttributes {
+        inode: InodeId,
+        changes: AttributeChanges,
+    },
+    /// Answered with [`Reply::Bytes`].
+    GetXattr {
+        inode: InodeId,
+        name: Name,
+    },
+    /// Answered with [`Reply::Names`].
+    ListXattrs {
+        inode: InodeId,
+    },
+    SetXattr {
+        inode: InodeId,
+        name: Name,
+        value: Bytes,
+        how: XattrMode,
+    },
+    RemoveXattr {
+        inode: InodeId,
+        name: Name,
+    },
+
+    /// An owner publishes its writes.
+    Commit(Commit),
+    /// Under [`Mode::SharedWrite`], comes before a write that touches a hole or ends past the known size.
+    /// Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly with
+    /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
+    /// A write that starts inside the file and ends past it gets [`Error::NeedsOwnership`].
+    Reserve {
+        inode: InodeId,
+        epoch: Epoch,
+        bytes: Range<u64>,
+    },
+    /// Under [`Mode::SharedWrite`], sets the modification time. With `reserved`, the range of a reservation
+    /// whose bytes are now all on their chains, it also grows the file over them; the `write` returns only
+    /// after that. Without, it is sent after overwrites, by `fsync`, `close`, or the lease's release.
+    Wrote {
+        inode: InodeId,
+        reserved: Option<Range<u64>>,
+    },
+    /// Appends durably through meta's sequencer. Meant for a client that was granted `SharedWrite`, but it
+    /// needs no lease, and the client must not pin one while it waits. Answered with [`Reply::Appended`].
+    Append {
+        inode: InodeId,
+        bytes: Bytes,
+    },
+
+    /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`]: at once, or with `wait` after
+    /// about a second, when the client checks for signals and calls again.
+    Lock {
+        inode: InodeId,
+        lock: Lock,
+        wait: bool,
+    },
+    /// Answered with [`Reply::Conflict`].
+    TestLock {
+        inode: InodeId,
+        lock: Lock,
+    },
+}
+
+/// Publishes an owner's work in one durable step. An owner has one commit in flight for each file.
+///
+/// Every chunk in `bound` must have been acknowledged by its chain, and so must every byte below `size`
+/// that the owner wants kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub inode: InodeId,
+    /// [`Error::Revoked`] if this is not the current grant's.
+    pub epoch: Epoch,
+    /// Never lowers the size: only `SetAttributes` does.
+    pub size: u64,
+    /// The time of the last write, if there was one since the last commit.
+    pub modified: Option<Timestamp>,
+    /// The chunks created since the last commit, all of generation `epoch`. One may replace a chunk of an
+    /// older generation, which meta then collects; but an index is bound only once in an epoch.
+    pub bound: Layout,
+    /// Index and chain of copies that lost a hedge or failed, and will never be bound. Meta collects them.
+    pub discarded: Vec<(u64, ChainId)>,
+    pub then: Tenure,
+}
+
+/// What becomes of ownership after a commit. Once it has sent any but `Keep`, a client never adopts that
+/// epoch again. Giving ownership up this way also answers a recall of the mode alone, unless `Cache` is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tenure {
+    Keep,
+    /// Steps down to [`Mode::Cached`], as the last `close` should. Times stay exactly as committed:
+    /// `modified` is also the change time, unless that is already later.
+    Cache,
+    Release,
+    /// Releases, when a chunk write may still land or has left bytes past `size`. Meta fences and tidies.
+    Abandon,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Joined(Joined),
+    /// In the order of their serials.
+    Notices(Vec<Notice>),
+    Node(Box<Node>),
+    /// Continue at this volume's root. A graft never changes, so this may be cached without a lease.
+    Volume(VolumeId),
+    Listing(Listing),
+    Bytes(Bytes),
+    Names(Vec<Name>),
+    Reserved(Reserved),
+    /// Where the record starts.
+    Appended {
+        offset: u64,
+    },
+    Conflict(Option<Lock>),
+    Usage(Usage),
+    /// Paths from the volume's root. Ask again from `next`, if there is one.
+    Survey {
+        paths: Vec<Name>,
+        next: Option<SurveyCursor>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reserved {
+    /// Covers at least the write. Overlay it on the leased layout.
+    pub bound: Layout,
+    pub size: u64,
+    /// The write lies past the end, and its range is reserved: `Wrote` must follow, or if the write fails,
+    /// a release of the mode.
+    pub extends: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyCursor {
+    pub directory: InodeId,
+    pub cookie: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub inodes: u64,
+    /// Creates are refused at this many.
+    pub inodes_max: u64,
+    pub sessions: u64,
+    /// Chunks that wait to be deleted.
+    pub garbage_chunks: u64,
+    /// The size of the volume's log in the store.
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The call may yet take effect. Find the leader and retry it.
+    #[error("this meta server does not lead the volume")]
+    NotLeader,
+    #[error("the session must reclaim its leases")]
+    Rejoin { floor: Serial },
+    /// Retry shortly.
+    #[error("the meta server has too many calls waiting")]
+    Busy,
+    /// Everything is lost, and the outcome of calls in flight is unknown. Start over with a new identity.
+    #[error("the session was silent for so long that it was ended")]
+    Expired,
+    /// Acquire a lease again, and redo the write.
+    #[error("the lease is being recalled")]
+    Recalled,
+    /// Acquire with [`Want::Own`], and redo the write.
+    #[error("a write across the end of a shared file needs ownership")]
+    NeedsOwnership,
+    #[error("the file went to another host while this one was silent")]
+    Revoked,
+    #[error("the inode no longer exists")]
+    Stale,
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the name exists")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("the request is not valid")]
+    Invalid,
+    #[error("the operation is not permitted")]
+    NotPermitted,
+    #[error("links and renames cannot cross volumes")]
+    CrossVolume,
+    #[error("the root of a volume cannot be moved or removed")]
+    VolumeRoot,
+    #[error("too many links")]
+    TooManyLinks,
+    #[error("the file would be too large")]
+    FileTooLarge,
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("the drives are full, or the inode has no room for more extended attributes")]
+    NoSpace,
+    #[error("the volume holds as many files as it may; delete some, or add a volume")]
+    VolumeFull,
+    #[error("another holds a conflicting lock")]
+    WouldBlock,
+    #[error("the file has too many locks")]
+    TooManyLocks,
+    #[error("a chunk of the file is lost or damaged")]
+    Damaged,
+}
+
+impl Error {
+    /// What an application should see, for the errors that reach it.
+    pub fn errno(self) -> i32 {
+        match self {
+            Self::Stale => libc::ESTALE,
+            Self::NotFound => libc::ENOENT,
+            Self::Exists => libc::EEXIST,
+            Self::NotDirectory => libc::ENOTDIR,
+            Self::IsDirectory => libc::EISDIR,
+            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::Invalid => libc::EINVAL,
+            Self::NotPermitted => libc::EPERM,
+            Self::CrossVolume => libc::EXDEV,
+            Self::VolumeRoot => libc::EBUSY,
+            Self::TooManyLinks => libc::EMLINK,
+            Self::FileTooLarge => libc::EFBIG,
+            Self::NoXattr => libc::ENODATA,
+            Self::NoSpace | Self::VolumeFull => libc::ENOSPC,
+            Self::WouldBlock => libc::EAGAIN,
+            Self::TooManyLocks => libc::ENOLCK,
+            Self::NotLeader
+            | Self::Rejoin { .. }
+            | Self::Busy
+            | Self::Expired
+            | Self::Recalled
+            | Self::NeedsOwnership
+            | Self::Revoked
+            | Self::Damaged => libc::EIO,
+        }
+    }
+}
