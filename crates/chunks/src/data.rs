@@ -1,0 +1,157 @@
+//! The files that hold chunks' bytes, behind one space of addresses.
+//!
+//! All writes to a drive go the same way, direct or buffered. Mixing them is unsafe even on different
+//! pages: the kernel cannot invalidate a large folio that a neighbouring buffered write has dirtied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::sync::Arc;
+use std::{io, mem};
+
+use catena_types::{Buffer, Payload};
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{Advice, fadvise};
+
+use crate::directory::{DATA_PREFIX, Directory, data_file_number};
+use crate::disk::DiskFile;
+use crate::record::{Extent, Record};
+use crate::runs::{Run, length, whole_units};
+use crate::throttle::Throttle;
+use crate::{Error, Result};
+
+pub const FILE_BYTES: u64 = 1 << 40;
+/// Addresses leave a gap after each file, so that no run ever spans two.
+pub const FILE_STRIDE: u64 = 2 * FILE_BYTES;
+pub const FILE_COUNT: u64 = 1024;
+/// The kernel cuts each request to read ahead at a limit that is seldom below this.
+const PREFETCH_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Cache,
+    Device,
+}
+
+struct DataFile {
+    cached: DiskFile,
+    direct: DiskFile,
+}
+
+pub struct Data {
+    files: RwLock<BTreeMap<u64, Arc<DataFile>>>,
+    unsynced: Mutex<BTreeSet<u64>>,
+    cache_writes: bool,
+    pub throttle: Throttle,
+}
+
+impl Data {
+    pub fn open(directory: &Directory, cache_writes: bool) -> Result<Self> {
+        let throttle = Throttle::new(directory.path());
+        let data = Self { files: RwLock::default(), unsynced: Mutex::default(), cache_writes, throttle };
+        for name in directory.names()? {
+            if let Some(number) = data_file_number(&name) {
+                data.adopt(number, directory.open(&name)?)?;
+            }
+        }
+        Ok(data)
+    }
+
+    fn adopt(&self, number: u64, cached: DiskFile) -> io::Result<()> {
+        // What follows a chunk in the file is another chunk, so the kernel's own read-ahead is all waste.
+        let _ = fadvise(cached.handle(), 0, None, Advice::Random);
+        let file = DataFile { direct: cached.uncached()?, cached };
+        self.files.write().insert(number, Arc::new(file));
+        Ok(())
+    }
+
+    pub fn file_lengths(&self) -> io::Result<BTreeMap<u64, u64>> {
+        self.files.read().iter().map(|(&number, file)| Ok((number, file.cached.length()?))).collect()
+    }
+
+    /// Returns false if the host has no room. One caller at a time.
+    pub fn allocate(&self, directory: &Directory, run: &Run) -> Result<bool> {
+        let number = run.start / FILE_STRIDE;
+        if !self.files.read().contains_key(&number) {
+            self.adopt(number, directory.create(&format!("{DATA_PREFIX}{number}"))?)?;
+        }
+        let (file, offset) = self.locate(run.start);
+        match file.cached.allocate(offset..offset + length(run)) {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                Ok(false)
+            }
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    pub fn punch(&self, run: &Run) -> io::Result<()> {
+        let (file, offset) = self.locate(run.start);
+        file.cached.punch(offset..offset + length(run))
+    }
+
+    /// Spreads page-aligned `bytes` over `runs`. They are durable after the next `sync`.
+    pub fn write(&self, runs: &[Run], mut bytes: &[u8]) -> io::Result<()> {
+        let _transfer = self.throttle.admit(bytes.len() as u64);
+        for run in runs {
+            let (file, offset) = self.locate(run.start);
+            let piece;
+            (piece, bytes) = bytes.split_at(length(run) as usize);
+            if self.cache_writes { &file.cached } else { &file.direct }.write(offset, piece)?;
+            self.unsynced.lock().insert(run.start / FILE_STRIDE);
+        }
+        Ok(())
+    }
+
+    /// One caller at a time: the kernel reports a failed write-back to only one of those who sync.
+    pub fn sync(&self) -> io::Result<()> {
+        let unsynced = mem::take(&mut *self.unsynced.lock());
+        unsynced.into_iter().try_for_each(|number| self.locate(number * FILE_STRIDE).0.cached.sync())
+    }
+
+    /// Reads and verifies whole blocks of a chunk.
+    pub fn read(&self, record: &Record, range: Range<u32>, source: Source) -> Result<Payload> {
+        let _transfer = self.throttle.admit(stored_bytes(record, range.clone()));
+        let mut buffer = Buffer::new(whole_units(range.end - range.start) as usize);
+        let mut filled = 0;
+        for extent in record.extents_in(range.clone()) {
+            let start = (extent.offset - range.start) as usize;
+            buffer[filled..start].fill(0);
+            let (file, offset) = self.locate(extent.address);
+            let file = if source == Source::Cache { &file.cached } else { &file.direct };
+            file.read(offset, &mut buffer[start..][..whole_units(extent.length) as usize]).map_err(
+                |error| {
+                    tracing::warn!(%error, "a chunk cannot be read");
+                    Error::Corrupt
+                },
+            )?;
+            filled = start + extent.length as usize;
+        }
+        buffer.truncate(range.len());
+        buffer[filled..].fill(0);
+        Payload::verify(range.start, buffer.freeze(), &record.checksums_in(range)).map_err(|_| Error::Corrupt)
+    }
+
+    /// Starts to read whatever of `extent` is not cached, and says where it lies. Left to itself,
+    /// `sendfile` would fetch it one pipeful at a time.
+    pub fn prefetch(&self, extent: Extent) -> (Arc<File>, u64) {
+        let (file, offset) = self.locate(extent.address);
+        let end = offset + u64::from(extent.length);
+        for start in (offset..end).step_by(PREFETCH_BYTES as usize) {
+            let bytes = NonZeroU64::new(PREFETCH_BYTES.min(end - start));
+            let _ = fadvise(file.cached.handle(), start, bytes, Advice::WillNeed);
+        }
+        (file.cached.handle().clone(), offset)
+    }
+
+    fn locate(&self, address: u64) -> (Arc<DataFile>, u64) {
+        let file = self.files.read().get(&(address / FILE_STRIDE)).cloned();
+        (file.expect("used and spare addresses lie in open files"), address % FILE_STRIDE)
+    }
+}
+
+pub fn stored_bytes(record: &Record, range: Range<u32>) -> u64 {
+    record.extents_in(range).map(|extent| u64::from(extent.length)).sum()
+}

@@ -1,0 +1,164 @@
+//! A drive's directory: its lock, its identity, and formatting.
+//!
+//! The identity is written under a temporary name before anything else, and renamed after everything
+//! else. While that name exists the other files mean nothing, so a format can crash at any point.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use catena_types::{ClusterId, TargetId, checksum};
+use rustix::fs::{OFlags, fstatvfs};
+
+use crate::disk::{Disk, DiskFile, Mutation, at};
+use crate::{Error, Result, THROTTLE_FILE};
+
+pub const INDEX_FILE: &str = "index";
+pub const LOG_FILE: &str = "log";
+pub const DATA_PREFIX: &str = "data-";
+const IDENTITY_FILE: &str = "identity";
+const FORMATTING_FILE: &str = "identity.new";
+const FORMAT: u64 = 1;
+
+pub struct Directory {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    lock: File,
+}
+
+impl Directory {
+    pub fn lock(disk: Arc<dyn Disk>, path: &Path) -> Result<Self> {
+        let refuse = |reason: String| Error::Refused(format!("drive {}: {reason}", path.display()));
+        let lock = File::open(path)
+            .map_err(|error| refuse(format!("{error}; create the directory, or mount the drive there")))?;
+        if !lock.metadata()?.is_dir() {
+            return Err(refuse("not a directory; name an empty directory on the drive".into()));
+        }
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { disk, path: path.into(), lock }),
+            Err(TryLockError::WouldBlock) => {
+                Err(refuse("locked by a running storage server; stop it, or name another directory".into()))
+            }
+            Err(TryLockError::Error(error)) => Err(refuse(format!("cannot be locked: {error}"))),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The target that lives here, or `None` if the directory is ours to format.
+    pub fn identify(&self, cluster: ClusterId) -> Result<Option<TargetId>> {
+        let names = self.names()?;
+        let has = |wanted| names.iter().any(|name| name == wanted);
+        if has(FORMATTING_FILE) || names.is_empty() {
+            return Ok(None);
+        }
+        let stranger = names.iter().find(|name| !is_ours(name));
+        if !(has(IDENTITY_FILE) && (has(INDEX_FILE) || stranger.is_none())) {
+            if stranger.is_none() && has(INDEX_FILE) && has(LOG_FILE) {
+                return Err(Error::Damaged(format!("{} has lost its identity", self.path.display())));
+            }
+            let name = stranger.unwrap_or(&names[0]);
+            return Err(
+                self.refuse(format!("holds {name:?} but is no Catena drive; name an empty directory"))
+            );
+        }
+        let path = self.path.join(IDENTITY_FILE);
+        let [format, owner, target] = parse_identity(&fs::read(&path).map_err(at(&path))?)
+            .ok_or_else(|| Error::Damaged(format!("{} does not match its checksum", path.display())))?;
+        if format != FORMAT {
+            return Err(self.refuse(format!("has format {format}, not {FORMAT}; run a newer Catena")));
+        }
+        if owner != cluster.0 {
+            return Err(self.refuse(format!(
+                "belongs to cluster {}, not to this cluster, {cluster}; use that cluster's credentials, \
+                 or empty the directory to destroy its data",
+                ClusterId(owner)
+            )));
+        }
+        Ok(Some(TargetId(target)))
+    }
+
+    /// Removes the drive's files, lets `fill` make new ones, and only then gives them an identity.
+    pub fn format(&self, cluster: ClusterId, fill: impl FnOnce() -> Result<()>) -> Result<TargetId> {
+        let target = TargetId(rand::random());
+        let text = identity_text([FORMAT, cluster.0, target.0]);
+        let identity = self.create(FORMATTING_FILE)?;
+        for name in self.names()?.iter().filter(|name| is_ours(name) && *name != FORMATTING_FILE) {
+            self.apply(name, Mutation::Remove)?;
+        }
+        fill()?;
+        identity.write(0, text.as_bytes())?;
+        identity.sync()?;
+        self.apply(FORMATTING_FILE, Mutation::Rename { to: &self.path.join(IDENTITY_FILE) })?;
+        self.sync()?;
+        Ok(target)
+    }
+
+    /// Opens a file, first making it durably if it does not exist.
+    pub fn create(&self, name: &str) -> Result<DiskFile> {
+        self.apply(name, Mutation::Create)?;
+        self.sync()?;
+        self.open(name)
+    }
+
+    pub fn open(&self, name: &str) -> Result<DiskFile> {
+        DiskFile::open(self.disk.clone(), self.path.join(name), OFlags::empty()).map_err(|error| match error
+            .kind()
+        {
+            io::ErrorKind::NotFound => Error::Damaged(error.to_string()),
+            _ => error.into(),
+        })
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.apply("", Mutation::SyncDirectory)
+    }
+
+    /// The size of the host file system, and how much of it is left, in bytes.
+    pub fn host_space(&self) -> io::Result<(u64, u64)> {
+        let host = fstatvfs(&self.lock)?;
+        Ok((host.f_blocks.saturating_mul(host.f_frsize), host.f_bavail.saturating_mul(host.f_frsize)))
+    }
+
+    /// What the directory holds, apart from what an empty drive may hold too.
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
+            names.push(entry?.file_name().to_string_lossy().into_owned());
+        }
+        names.retain(|name| name != "lost+found" && !name.starts_with(THROTTLE_FILE));
+        Ok(names)
+    }
+
+    fn apply(&self, name: &str, mutation: Mutation<'_>) -> io::Result<()> {
+        let path = self.path.join(name);
+        self.disk.apply(&path, mutation).map_err(at(&path))
+    }
+
+    fn refuse(&self, reason: String) -> Error {
+        Error::Refused(format!("drive {}: {reason}", self.path.display()))
+    }
+}
+
+pub fn data_file_number(name: &str) -> Option<u64> {
+    name.strip_prefix(DATA_PREFIX)?.parse().ok()
+}
+
+fn is_ours(name: &str) -> bool {
+    [IDENTITY_FILE, FORMATTING_FILE, INDEX_FILE, LOG_FILE].contains(&name) || data_file_number(name).is_some()
+}
+
+fn identity_text([format, cluster, target]: [u64; 3]) -> String {
+    let text = format!("catena-drive {format:x}\ncluster {cluster:016x}\ntarget {target:016x}\n");
+    format!("{text}checksum {:08x}\n", checksum(text.as_bytes()))
+}
+
+fn parse_identity(bytes: &[u8]) -> Option<[u64; 3]> {
+    let mut values = str::from_utf8(bytes).ok()?.split_whitespace().skip(1).step_by(2);
+    let mut next = || u64::from_str_radix(values.next()?, 16).ok();
+    let fields = [next()?, next()?, next()?];
+    (identity_text(fields).as_bytes() == bytes).then_some(fields)
+}

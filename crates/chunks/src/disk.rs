@@ -1,0 +1,123 @@
+//! Every change to a drive's directory passes through one function, so that a test can record it, fail
+//! it, or lose it in a crash.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use rustix::io::{Errno, retry_on_intr};
+
+#[derive(Clone, Debug)]
+pub enum Mutation<'a> {
+    Create,
+    Remove,
+    Rename { to: &'a Path },
+    SyncDirectory,
+    Write { file: &'a File, offset: u64, bytes: &'a [u8] },
+    SetLength { file: &'a File, length: u64 },
+    Allocate { file: &'a File, range: Range<u64> },
+    Punch { file: &'a File, range: Range<u64> },
+    Sync { file: &'a File },
+}
+
+pub trait Disk: Send + Sync + std::fmt::Debug {
+    fn apply(&self, path: &Path, mutation: Mutation<'_>) -> io::Result<()>;
+}
+
+#[derive(Debug)]
+pub struct HostDisk;
+
+impl Disk for HostDisk {
+    fn apply(&self, path: &Path, mutation: Mutation<'_>) -> io::Result<()> {
+        match mutation {
+            Mutation::Create => File::options().append(true).create(true).mode(0o600).open(path).map(drop),
+            Mutation::Remove => fs::remove_file(path),
+            Mutation::Rename { to } => fs::rename(path, to),
+            Mutation::SyncDirectory => File::open(path)?.sync_all(),
+            Mutation::Write { file, offset, bytes } => file.write_all_at(bytes, offset),
+            Mutation::SetLength { file, length } => file.set_len(length),
+            Mutation::Allocate { file, range } => advise_space(file, FallocateFlags::empty(), range),
+            Mutation::Punch { file, range } => {
+                advise_space(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range)
+            }
+            Mutation::Sync { file } => file.sync_data(),
+        }
+    }
+}
+
+/// A file system that cannot preallocate or punch still stores data correctly.
+fn advise_space(file: &File, flags: FallocateFlags, range: Range<u64>) -> io::Result<()> {
+    match retry_on_intr(|| fallocate(file, flags, range.start, range.end - range.start)) {
+        Err(Errno::OPNOTSUPP) => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+/// Adds the path to an error, and keeps its kind.
+pub fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[derive(Clone, Debug)]
+pub struct DiskFile {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    file: Arc<File>,
+}
+
+impl DiskFile {
+    pub fn open(disk: Arc<dyn Disk>, path: PathBuf, flags: OFlags) -> io::Result<Self> {
+        let flags = flags.bits().cast_signed();
+        let file =
+            File::options().read(true).write(true).custom_flags(flags).open(&path).map_err(at(&path))?;
+        Ok(Self { disk, path, file: Arc::new(file) })
+    }
+
+    /// The same file without the page cache, where the file system allows that.
+    pub fn uncached(&self) -> io::Result<Self> {
+        match Self::open(self.disk.clone(), self.path.clone(), OFlags::DIRECT) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(self.clone()),
+            result => result,
+        }
+    }
+
+    pub fn handle(&self) -> &Arc<File> {
+        &self.file
+    }
+
+    pub fn length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(at(&self.path))?.len())
+    }
+
+    pub fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(bytes, offset).map_err(at(&self.path))
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.apply(Mutation::Write { file: &self.file, offset, bytes })
+    }
+
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.apply(Mutation::SetLength { file: &self.file, length })
+    }
+
+    pub fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        self.apply(Mutation::Allocate { file: &self.file, range })
+    }
+
+    pub fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        self.apply(Mutation::Punch { file: &self.file, range })
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.apply(Mutation::Sync { file: &self.file })
+    }
+
+    fn apply(&self, mutation: Mutation<'_>) -> io::Result<()> {
+        self.disk.apply(&self.path, mutation).map_err(at(&self.path))
+    }
+}

@@ -1,0 +1,332 @@
+//! The drive as the storage server sees it. Calls block, and any number of threads may make them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use catena_types::heartbeat::Holding;
+use catena_types::{ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version};
+
+use crate::data::Source;
+use crate::directory::Directory;
+use crate::disk::{Disk, HostDisk};
+use crate::engine::{Claim, Engine};
+use crate::patch::{Draft, most_bytes};
+use crate::record::{Change, Entry, Key, Record, encode};
+use crate::upkeep::Upkeep;
+use crate::{Error, Pinned, Result};
+
+/// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
+const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
+/// Bounds the lazy changes that wait for the log.
+const MOST_QUEUED: usize = 4096;
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// The most that chunks may take. By default, all that the host file system has.
+    pub capacity_bytes: Option<u64>,
+    /// Writes go through the page cache, so that new data is read from memory. It costs CPU, and pushes
+    /// older data out of the cache.
+    pub cache_writes: bool,
+}
+
+/// Tests shrink these, so that little work fills the log and misses the cache.
+#[derive(Clone, Copy)]
+pub(crate) struct Sizes {
+    /// A drive keeps the number that it was formatted with.
+    pub log_pages: u64,
+    pub index_cache_bytes: usize,
+}
+
+/// One target's chunks. Dropping it makes its lazy changes durable; the directory is unlocked once its
+/// pins and reservations are gone too.
+pub struct Drive {
+    _upkeep: Upkeep,
+    pub(crate) engine: Arc<Engine>,
+    id: TargetId,
+    mark_at_open: u64,
+}
+
+/// Space for one patch. Dropping it frees the space.
+pub struct Reservation {
+    engine: Arc<Engine>,
+    key: Key,
+    patch: Patch,
+    bytes: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.engine.space.lock().withdraw(self.bytes);
+    }
+}
+
+impl Drive {
+    /// Recovers the drive in `directory`, or formats the directory if it is empty.
+    pub fn open(directory: impl AsRef<Path>, cluster: ClusterId, options: Options) -> Result<Self> {
+        Self::open_on(Arc::new(HostDisk), directory.as_ref(), cluster, &options, SIZES)
+    }
+
+    /// Destroys this cluster's drive in `directory`, damaged or not, and opens it as a new, empty target.
+    /// It refuses the directories that [`Self::open`] refuses.
+    pub fn reformat(directory: impl AsRef<Path>, cluster: ClusterId, options: Options) -> Result<Self> {
+        let directory = Directory::lock(Arc::new(HostDisk), directory.as_ref())?;
+        match directory.identify(cluster) {
+            Ok(_) | Err(Error::Damaged(_)) => Self::start(directory, None, cluster, &options, SIZES),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn open_on(
+        disk: Arc<dyn Disk>,
+        path: &Path,
+        cluster: ClusterId,
+        options: &Options,
+        sizes: Sizes,
+    ) -> Result<Self> {
+        let directory = Directory::lock(disk, path)?;
+        let id = directory.identify(cluster)?;
+        Self::start(directory, id, cluster, options, sizes)
+    }
+
+    fn start(
+        directory: Directory,
+        id: Option<TargetId>,
+        cluster: ClusterId,
+        options: &Options,
+        sizes: Sizes,
+    ) -> Result<Self> {
+        let id = match id {
+            Some(id) => id,
+            None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
+        };
+        let engine = Arc::new(Engine::recover(directory, options, sizes.index_cache_bytes)?);
+        Ok(Self { mark_at_open: engine.mark(), _upkeep: Upkeep::start(engine.clone())?, engine, id })
+    }
+
+    pub fn id(&self) -> TargetId {
+        self.id
+    }
+
+    /// Counts durable commits. Only an old copy of the drive opens below a mark that it once had.
+    pub fn mark(&self) -> u64 {
+        self.engine.mark()
+    }
+
+    pub fn mark_at_open(&self) -> u64 {
+        self.mark_at_open
+    }
+
+    /// The capacity, and how much of it is free, in bytes.
+    pub fn space(&self) -> (u64, u64) {
+        let host_bytes = self.engine.host_bytes().unwrap_or(0);
+        self.engine.space.lock().report(host_bytes)
+    }
+
+    /// Why the drive has stopped for good, if it has.
+    pub fn failure(&self) -> Option<String> {
+        self.engine.health().err().map(|error| error.to_string())
+    }
+
+    /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is the cure.
+    pub fn is_damaged(&self) -> bool {
+        matches!(self.engine.health(), Err(Error::Damaged(_)))
+    }
+
+    /// Every chain that has been written and not discarded. Tombstones are not counted as chunks.
+    pub fn holdings(&self) -> Vec<Holding> {
+        self.engine.catalog.lock().holdings.to_vec()
+    }
+
+    /// Reads and writes of data that are in progress or waiting.
+    pub fn queue_depth(&self) -> usize {
+        self.engine.data.throttle.depth()
+    }
+
+    /// The committed state. It never waits for a write.
+    pub fn state(&self, chain: ChainId, chunk: ChunkId) -> Result<Option<ChunkState>> {
+        self.engine.health()?;
+        let recent = self.engine.catalog.lock().slot((chain, chunk)).map(|slot| slot.entry.committed.clone());
+        match recent {
+            Some(committed) => Ok(committed.map(|record| record.state.clone())),
+            None => self.engine.vital(self.engine.index.committed((chain, chunk))),
+        }
+    }
+
+    /// Every staged version that is complete and durable.
+    pub fn staged(&self) -> Vec<(ChainId, ChunkId, ChunkState)> {
+        self.engine
+            .catalog
+            .lock()
+            .staged()
+            .map(|((chain, chunk), state)| (chain, chunk, state.clone()))
+            .collect()
+    }
+
+    /// Committed states in order, tombstones too. Fewer than `limit` means that there are no more.
+    pub fn list(
+        &self,
+        chain: ChainId,
+        after: Option<ChunkId>,
+        limit: usize,
+    ) -> Result<Vec<(ChunkId, ChunkState)>> {
+        self.engine.health()?;
+        let overrides = self.engine.catalog.lock().overrides(chain, after, limit);
+        let absent = overrides.iter().filter(|(_, record)| record.is_none()).count();
+        let filed = self.engine.vital(self.engine.index.list(chain, after, limit.saturating_add(absent)))?;
+        let mut states = BTreeMap::from_iter(filed);
+        for (chunk, record) in overrides {
+            match record {
+                Some(record) => states.insert(chunk, record.state.clone()),
+                None => states.remove(&chunk),
+            };
+        }
+        Ok(states.into_iter().take(limit).collect())
+    }
+
+    /// Holds `version` for reading, if it is the committed one or the durably staged one.
+    pub fn pin(&self, chain: ChainId, chunk: ChunkId, version: Version) -> Result<Option<Pinned>> {
+        let key = (chain, chunk);
+        let (mut catalog, entry) = self.engine.entry(key)?;
+        Ok(entry.records().find(|record| record.state.version == version).map(|record| {
+            catalog.pin(key, record.clone());
+            Pinned { engine: self.engine.clone(), key, record: record.clone() }
+        }))
+    }
+
+    /// Sets aside the space for a patch. One without bytes needs none.
+    pub fn reserve(&self, chain: ChainId, chunk: ChunkId, patch: Patch) -> Result<Reservation> {
+        self.engine.health()?;
+        if !patch.fits_chunk() {
+            return Err(Error::Invalid("the patch reaches past the end of a chunk"));
+        }
+        let bytes = most_bytes(patch);
+        self.engine.promise(bytes)?;
+        Ok(Reservation { engine: self.engine.clone(), key: (chain, chunk), patch, bytes })
+    }
+
+    /// Durably stages the patch on top of the committed version, in place of any that is staged already.
+    /// `state.length` must be the length that the patch gives.
+    pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
+        let claim = self.claim(reservation.key)?;
+        let base = claim.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
+        claim.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
+    }
+
+    /// Commits `version` if it is staged, without waiting for I/O. After a crash it may be staged again.
+    /// A `stage`, `abort` or `install` that is already replacing it prevails.
+    pub fn commit(&self, chain: ChainId, chunk: ChunkId, version: Version) {
+        let key = (chain, chunk);
+        let mut catalog = self.engine.catalog.lock();
+        let entry = catalog.slot(key).filter(|slot| !slot.claimed).map(|slot| slot.entry.clone());
+        if let Some(entry) = entry.filter(|entry| has_version(&entry.staged, version)) {
+            catalog.change_lazily(key, entry, Change::Commit, Instant::now());
+            self.engine.log_alarm.ring();
+        }
+    }
+
+    /// Durably drops `version` if it is staged.
+    pub fn abort(&self, chain: ChainId, chunk: ChunkId, version: Version) -> Result<()> {
+        let claim = self.engine.claim((chain, chunk), |entry| has_version(&entry.staged, version))?;
+        claim.map_or(Ok(()), |claim| claim.change_durably(Change::Abort))
+    }
+
+    /// Atomically and durably replaces all that is held of a chunk with a whole copy, or with nothing.
+    pub fn install(
+        &self,
+        chain: ChainId,
+        chunk: ChunkId,
+        copy: Option<(ChunkState, &Payload)>,
+    ) -> Result<()> {
+        let claim = self.claim((chain, chunk))?;
+        let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload));
+        claim.change_durably(Change::Replace(record.transpose()?))
+    }
+
+    /// Rewrites the pinned version from a good, whole copy. It does nothing unless that version is the
+    /// committed one and nothing is staged; damage that a newer version inherits is found again there.
+    pub fn repair(&self, pinned: &Pinned, payload: &Payload) -> Result<()> {
+        let state = &pinned.record.state;
+        let current = |entry: &Entry| entry.staged.is_none() && has_version(&entry.committed, state.version);
+        let Some(claim) = self.engine.claim(pinned.key, current)? else { return Ok(()) };
+        claim.change_durably(Change::Replace(Some(self.write_whole(pinned.key, state.clone(), payload)?)))
+    }
+
+    /// Lazily removes the tombstone `version`, if it is still committed and nothing is being staged.
+    pub fn purge(&self, chain: ChainId, chunk: ChunkId, version: Version) {
+        let key = (chain, chunk);
+        // An error here has failed the drive, which is how it is reported.
+        let Ok((mut catalog, entry)) = self.engine.entry(key) else { return };
+        let idle = entry.staged.is_none() && catalog.slot(key).is_none_or(|slot| !slot.claimed);
+        let state = entry.committed.as_ref().map(|record| &record.state);
+        if idle && state.is_some_and(|state| state.deleted && state.version == version) {
+            catalog.change_lazily(key, entry, Change::Replace(None), Instant::now());
+            self.engine.log_alarm.ring();
+        }
+        if catalog.queue.len() >= MOST_QUEUED {
+            drop(catalog);
+            let _ = self.engine.flush();
+        }
+    }
+
+    /// Durably removes a chain that is no longer written. A crash may leave a part of it, still listed
+    /// in [`Self::holdings`].
+    pub fn discard(&self, chain: ChainId) -> Result<()> {
+        let staged = self.staged().into_iter().filter(|staged| staged.0 == chain);
+        self.remove_all(chain, staged.map(|staged| staged.1))?;
+        let mut after = None;
+        loop {
+            let page = self.list(chain, after, MOST_QUEUED)?;
+            let Some(&(last, _)) = page.last() else { break };
+            after = Some(last);
+            self.remove_all(chain, page.into_iter().map(|(chunk, _)| chunk))?;
+        }
+        let mut catalog = self.engine.catalog.lock();
+        catalog.submit((chain, ChunkId::default()), Change::ForgetChain);
+        catalog.holdings.forget(chain);
+        drop(catalog);
+        self.engine.flush()
+    }
+
+    fn remove_all(&self, chain: ChainId, chunks: impl Iterator<Item = ChunkId>) -> Result<()> {
+        for chunk in chunks {
+            self.claim((chain, chunk))?.change_lazily(Change::Replace(None));
+        }
+        self.engine.flush()
+    }
+
+    fn claim(&self, key: Key) -> Result<Claim<'_>> {
+        Ok(self.engine.claim(key, |_| true)?.expect("any entry is wanted"))
+    }
+
+    fn write_whole(&self, (chain, chunk): Key, state: ChunkState, payload: &Payload) -> Result<Arc<Record>> {
+        let reservation = self.reserve(chain, chunk, Patch::replace(state.length))?;
+        self.write(reservation, &Record::default(), state, payload)
+    }
+
+    /// Puts a new version's bytes in free space. The batch that logs its record syncs them first.
+    fn write(
+        &self,
+        mut reservation: Reservation,
+        base: &Record,
+        state: ChunkState,
+        payload: &Payload,
+    ) -> Result<Arc<Record>> {
+        let engine = &self.engine;
+        assert!(Arc::ptr_eq(engine, &reservation.engine), "the reservation is another drive's");
+        if encode(&state).len() > engine.log.change_limit_bytes() / 2 {
+            return Err(Error::Invalid("the chunk's state is too large"));
+        }
+        let read_block = |block| engine.data.read(base, block, Source::Cache).ok();
+        let draft = Draft::new(base, reservation.patch, state, payload, read_block)?;
+        reservation.bytes -= draft.bytes.len() as u64;
+        let runs = engine.space.lock().take(draft.bytes.len() as u64);
+        engine.vital(engine.data.write(&runs, &draft.bytes))?;
+        Ok(Arc::new(draft.place(&runs)))
+    }
+}
+
+fn has_version(record: &Option<Arc<Record>>, version: Version) -> bool {
+    record.as_ref().is_some_and(|record| record.state.version == version)
+}

@@ -1,0 +1,259 @@
+//! Recovery, group commit and checkpoints: the order in which things reach the disk.
+//!
+//! There is no thread for group commit. Whoever needs a change to be durable and finds the log idle
+//! writes everything that is queued; the others wait, and one of them writes the next batch.
+//!
+//! The catalog's lock is never held across I/O.
+
+use std::mem;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::catalog::{Catalog, Ticket};
+use crate::data::{Data, FILE_STRIDE};
+use crate::directory::{Directory, INDEX_FILE, LOG_FILE};
+use crate::index::Index;
+use crate::log::{Log, Position};
+use crate::record::{Change, Entry, Key};
+use crate::space::Space;
+use crate::upkeep::Alarm;
+use crate::{Error, Options, Result};
+
+/// The part of the log that the index lacks.
+struct Unfiled {
+    start: Position,
+    end: Position,
+    /// Those that no checkpoint has taken yet.
+    changes: Vec<(Key, Change)>,
+}
+
+pub struct Engine {
+    pub catalog: Mutex<Catalog>,
+    pub space: Mutex<Space>,
+    pub data: Data,
+    pub index: Index,
+    pub log: Log,
+    /// Held while space is allocated in the host.
+    pub growing: Mutex<()>,
+    pub log_alarm: Alarm,
+    pub space_alarm: Alarm,
+    batch_written: Condvar,
+    claim_ended: Condvar,
+    unfiled: Mutex<Unfiled>,
+    /// Held during a checkpoint. It counts the changes that have been filed.
+    filing: Mutex<Ticket>,
+    mark: AtomicU64,
+    failure: OnceLock<Error>,
+    /// Last, so that the lock outlasts the index's final writes.
+    pub directory: Directory,
+}
+
+impl Engine {
+    pub fn format(directory: &Directory, log_pages: u64) -> Result<()> {
+        Log::format(&directory.create(LOG_FILE)?, log_pages)?;
+        Index::format(directory.create(INDEX_FILE)?, log_pages)
+    }
+
+    pub fn recover(directory: Directory, options: &Options, index_cache_bytes: usize) -> Result<Self> {
+        // A killed process may have left names that are visible but not yet durable.
+        directory.sync()?;
+        let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes)?;
+        let summary = index.summary()?;
+        let log = Log::open(directory.open(LOG_FILE)?, summary.log_pages)?;
+        let (changes, end) = log.replay(summary.filed)?;
+        if !changes.is_empty() {
+            index.file(&changes, end)?;
+        }
+        let data = Data::open(&directory, options.cache_writes)?;
+        let capacity = options.capacity_bytes.unwrap_or(directory.host_space()?.0);
+        Ok(Self {
+            catalog: Catalog::new(index.summary()?.holdings, index.staged()?).into(),
+            space: load_space(&index, &data, capacity)?.into(),
+            data,
+            index,
+            log,
+            growing: Mutex::default(),
+            log_alarm: Alarm::default(),
+            space_alarm: Alarm::default(),
+            batch_written: Condvar::new(),
+            claim_ended: Condvar::new(),
+            unfiled: Unfiled { start: end, end, changes: Vec::new() }.into(),
+            filing: Mutex::default(),
+            mark: end.batches.into(),
+            failure: OnceLock::new(),
+            directory,
+        })
+    }
+
+    pub fn mark(&self) -> u64 {
+        self.mark.load(Ordering::Acquire)
+    }
+
+    pub fn health(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Any error that passes through here fails the drive for good.
+    pub fn vital<T>(&self, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
+        result.map_err(|error| {
+            let first = self.failure.get_or_init(|| {
+                let error = error.into();
+                tracing::error!(drive = %self.directory.path().display(), "{error}");
+                error
+            });
+            first.clone()
+        })
+    }
+
+    /// A chunk's entry, with the lock under which it is current.
+    pub fn entry(&self, key: Key) -> Result<(MutexGuard<'_, Catalog>, Entry)> {
+        self.health()?;
+        let mut catalog = self.catalog.lock();
+        loop {
+            if let Some(entry) = catalog.slot(key).map(|slot| slot.entry.clone()) {
+                return Ok((catalog, entry));
+            }
+            let filed = catalog.filed;
+            let committed = MutexGuard::unlocked(&mut catalog, || self.vital(self.index.committed(key)))?;
+            // A change made meanwhile has a slot, unless a checkpoint has taken it away again.
+            if catalog.filed == filed && catalog.slot(key).is_none() {
+                return Ok((catalog, Entry { committed, staged: None }));
+            }
+        }
+    }
+
+    /// Waits for the chunk's other changes to end, then claims it if its entry is `wanted`.
+    pub fn claim(&self, key: Key, wanted: impl FnOnce(&Entry) -> bool) -> Result<Option<Claim<'_>>> {
+        loop {
+            let (mut catalog, entry) = self.entry(key)?;
+            if catalog.slot(key).is_some_and(|slot| slot.claimed) {
+                self.claim_ended.wait(&mut catalog);
+                continue;
+            }
+            return Ok(wanted(&entry).then(|| {
+                catalog.claim(key, entry.clone());
+                Claim { engine: self, key, entry, done: None }
+            }));
+        }
+    }
+
+    /// Returns once every change made so far is durable.
+    pub fn flush(&self) -> Result<()> {
+        let mut catalog = self.catalog.lock();
+        let ticket = catalog.submitted;
+        while catalog.durable < ticket {
+            self.health()?;
+            if catalog.logging {
+                self.batch_written.wait(&mut catalog);
+                continue;
+            }
+            catalog.logging = true;
+            let (changes, last) = (mem::take(&mut catalog.queue), catalog.submitted);
+            if MutexGuard::unlocked(&mut catalog, || self.vital(self.write_batches(changes))).is_ok() {
+                catalog.durable = last;
+            }
+            catalog.logging = false;
+            self.batch_written.notify_all();
+        }
+        self.health()
+    }
+
+    fn write_batches(&self, mut changes: Vec<(Key, Change)>) -> Result<()> {
+        self.data.sync()?;
+        while !changes.is_empty() {
+            self.checkpoint_beyond(self.log.pages() / 2)?;
+            let end = self.unfiled.lock().end;
+            let (count, end) = self.log.append(end, &changes)?;
+            let mut unfiled = self.unfiled.lock();
+            unfiled.changes.extend(changes.drain(..count));
+            unfiled.end = end;
+            self.mark.store(end.batches, Ordering::Release);
+        }
+        if self.unfiled_pages() > self.checkpoint_pages() {
+            self.log_alarm.ring();
+        }
+        Ok(())
+    }
+
+    /// Checkpoints begin in the background at this many pages, well before writers must wait for one.
+    pub fn checkpoint_pages(&self) -> u64 {
+        self.log.pages() / 4
+    }
+
+    fn unfiled_pages(&self) -> u64 {
+        let unfiled = self.unfiled.lock();
+        unfiled.end.pages - unfiled.start.pages
+    }
+
+    /// Files the log into the index if more than `pages` of it are unfiled.
+    pub fn checkpoint_beyond(&self, pages: u64) -> Result<()> {
+        if self.unfiled_pages() <= pages {
+            return Ok(());
+        }
+        let mut filed = self.filing.lock();
+        self.health()?;
+        if self.unfiled_pages() > pages {
+            let mut unfiled = self.unfiled.lock();
+            let (changes, end) = (mem::take(&mut unfiled.changes), unfiled.end);
+            drop(unfiled);
+            self.vital(self.index.file(&changes, end))?;
+            self.unfiled.lock().start = end;
+            *filed += changes.len() as u64;
+            self.catalog.lock().mark_filed(*filed);
+        }
+        Ok(())
+    }
+}
+
+fn load_space(index: &Index, data: &Data, capacity: u64) -> Result<Space> {
+    let lengths = data.file_lengths()?;
+    let file_length = |file| lengths.get(&file).copied().unwrap_or(0);
+    let mut space = Space::new(capacity);
+    index.for_each_used(|run| {
+        let file = run.start / FILE_STRIDE;
+        if run.end % FILE_STRIDE > file_length(file) {
+            return Err(Error::Damaged(format!("data file {file} is missing or has been cut short")));
+        }
+        space.load(Some(run), file_length);
+        Ok(())
+    })?;
+    space.load(None, file_length);
+    Ok(space)
+}
+
+/// The sole right to change one chunk. Dropping it publishes the change, if one was made.
+pub struct Claim<'a> {
+    engine: &'a Engine,
+    key: Key,
+    pub entry: Entry,
+    done: Option<(Change, Ticket)>,
+}
+
+impl Claim<'_> {
+    pub fn change_durably(mut self, change: Change) -> Result<()> {
+        let ticket = self.engine.catalog.lock().submit(self.key, change.clone());
+        self.engine.flush()?;
+        self.done = Some((change, ticket));
+        Ok(())
+    }
+
+    /// The caller sees to the flush.
+    pub fn change_lazily(mut self, change: Change) {
+        let ticket = self.engine.catalog.lock().submit(self.key, change.clone());
+        self.done = Some((change, ticket));
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        let mut catalog = self.engine.catalog.lock();
+        match &self.done {
+            Some((change, ticket)) => catalog.publish(self.key, change, *ticket, Instant::now()),
+            None => catalog.release(self.key),
+        }
+        self.engine.claim_ended.notify_all();
+    }
+}

@@ -1,0 +1,219 @@
+//! The B-tree that holds everything up to the last checkpoint.
+//!
+//! Each checkpoint is one transaction that also saves the tree's own allocator, so that opening after a
+//! crash neither walks the tree nor has a choice of commits to fall back on.
+
+mod backend;
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use catena_types::{ChainId, ChunkId, ChunkState, InodeId};
+use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::DiskFile;
+use crate::log::Position;
+use crate::record::{Change, Entry, Holdings, Key, Record, encode};
+use crate::runs::Run;
+use crate::{Error, Result};
+
+type StoredKey = (u32, u64, u64, u64);
+type Records<'a> = Table<'a, StoredKey, &'static [u8]>;
+
+const COMMITTED: TableDefinition<StoredKey, &[u8]> = TableDefinition::new("committed");
+const STAGED: TableDefinition<StoredKey, &[u8]> = TableDefinition::new("staged");
+/// From the start of each used run to its end. Runs that touch are joined, so a full drive has few.
+const USED: TableDefinition<u64, u64> = TableDefinition::new("used");
+const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// The log's changes before this are in the index.
+    pub filed: Position,
+    pub log_pages: u64,
+    pub holdings: Holdings,
+}
+
+pub struct Index(Database);
+
+impl Index {
+    pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
+        Self::attach(file, 0)?.transact(Summary { log_pages, ..Summary::default() }, &[])
+    }
+
+    pub fn open(file: DiskFile, cache_bytes: usize) -> Result<Self> {
+        if file.length()? == 0 {
+            return Err(Error::Damaged("the index is empty".into()));
+        }
+        // A killed process may have left a commit that is visible but not yet durable.
+        file.sync()?;
+        Self::attach(file, cache_bytes)
+    }
+
+    fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
+        Ok(Self(
+            Database::builder()
+                .set_cache_size(cache_bytes)
+                .create_with_backend(backend::SealedFile::new(file))?,
+        ))
+    }
+
+    pub fn summary(&self) -> Result<Summary> {
+        let summary = self.0.begin_read()?.open_table(SUMMARY)?.get(())?.map(|row| decode(row.value()));
+        summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
+    }
+
+    /// A chunk's committed [`Record`], or just the [`ChunkState`] that it starts with.
+    pub fn committed<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
+        get(&self.0.begin_read()?.open_table(COMMITTED)?, key)
+    }
+
+    pub fn list(
+        &self,
+        chain: ChainId,
+        after: Option<ChunkId>,
+        limit: usize,
+    ) -> Result<Vec<(ChunkId, ChunkState)>> {
+        let table = self.0.begin_read()?.open_table(COMMITTED)?;
+        let (start, end) = chain_range(chain, after);
+        let rows = table.range((start.map(stored), end.map(stored)))?.take(limit);
+        rows.map(|row| {
+            let (key, record) = row?;
+            Ok((key_of(key.value()).1, decode(record.value())?))
+        })
+        .collect()
+    }
+
+    /// Every chunk that has a staged version.
+    pub fn staged(&self) -> Result<Vec<(Key, Entry)>> {
+        let table = self.0.begin_read()?.open_table(STAGED)?;
+        let entries = table.iter()?.map(|row| {
+            let (key, record) = row?;
+            let key = key_of(key.value());
+            Ok((key, Entry { committed: self.committed(key)?, staged: Some(decode(record.value())?) }))
+        });
+        entries.collect()
+    }
+
+    pub fn for_each_used(&self, mut visit: impl FnMut(Run) -> Result<()>) -> Result<()> {
+        let table = self.0.begin_read()?.open_table(USED)?;
+        table.iter()?.try_for_each(|row| {
+            let (start, end) = row?;
+            visit(start.value()..end.value())
+        })
+    }
+
+    /// Durably applies the log's changes from the last checkpoint up to `end`.
+    pub fn file(&self, changes: &[(Key, Change)], end: Position) -> Result<()> {
+        self.transact(Summary { filed: end, ..self.summary()? }, changes)
+    }
+
+    fn transact(&self, mut summary: Summary, changes: &[(Key, Change)]) -> Result<()> {
+        let mut transaction = self.0.begin_write()?;
+        transaction.set_quick_repair(true);
+        apply(&transaction, &mut summary.holdings, changes)?;
+        transaction.open_table(SUMMARY)?.insert((), &encode(&summary)[..])?;
+        Ok(transaction.commit()?)
+    }
+}
+
+/// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk.
+fn apply(transaction: &WriteTransaction, holdings: &mut Holdings, changes: &[(Key, Change)]) -> Result<()> {
+    let (mut committed, mut staged) = (transaction.open_table(COMMITTED)?, transaction.open_table(STAGED)?);
+    let mut outcomes = std::collections::BTreeMap::<Key, (Entry, Entry)>::new();
+    for &(key, ref change) in changes {
+        if matches!(change, Change::ForgetChain) {
+            holdings.forget(key.0);
+            continue;
+        }
+        let (first, before) = match outcomes.remove(&key) {
+            Some(outcome) => outcome,
+            None => {
+                let entry = Entry { committed: get(&committed, key)?, staged: get(&staged, key)? };
+                (entry.clone(), entry)
+            }
+        };
+        let after = before.after(change);
+        holdings.account(key.0, &before, &after);
+        outcomes.insert(key, (first, after));
+    }
+    let mut used = transaction.open_table(USED)?;
+    // What one chunk freed another may have taken, so all freeing comes first.
+    for (&key, (before, after)) in &outcomes {
+        put(&mut committed, key, &before.committed, &after.committed)?;
+        put(&mut staged, key, &before.staged, &after.staged)?;
+        before.runs_beyond(after).into_iter().try_for_each(|run| mark_free(&mut used, run))?;
+    }
+    let mut taken = outcomes.values().flat_map(|(before, after)| after.runs_beyond(before));
+    taken.try_for_each(|run| mark_used(&mut used, run))
+}
+
+fn get<T: DeserializeOwned>(
+    table: &impl ReadableTable<StoredKey, &'static [u8]>,
+    key: Key,
+) -> Result<Option<T>> {
+    table.get(stored(key))?.map(|row| decode(row.value())).transpose()
+}
+
+fn put(
+    table: &mut Records<'_>,
+    key: Key,
+    before: &Option<Arc<Record>>,
+    after: &Option<Arc<Record>>,
+) -> Result<()> {
+    match after {
+        _ if before == after => None,
+        Some(record) => table.insert(stored(key), &encode(record)[..])?,
+        None => table.remove(stored(key))?,
+    };
+    Ok(())
+}
+
+fn used_before(used: &Table<'_, u64, u64>, address: u64) -> Result<Option<Run>> {
+    Ok(used.range(..address)?.next_back().transpose()?.map(|(start, end)| start.value()..end.value()))
+}
+
+fn mark_used(used: &mut Table<'_, u64, u64>, run: Run) -> Result<()> {
+    let start = match used_before(used, run.end)? {
+        Some(before) if before.end > run.start => {
+            return Err(Error::Damaged(format!("{run:?} is used twice")));
+        }
+        Some(before) if before.end == run.start => before.start,
+        _ => run.start,
+    };
+    let end = used.remove(run.end)?.map_or(run.end, |end| end.value());
+    used.insert(start, end)?;
+    Ok(())
+}
+
+fn mark_free(used: &mut Table<'_, u64, u64>, run: Run) -> Result<()> {
+    let around =
+        used_before(used, run.end)?.filter(|around| around.start <= run.start && around.end >= run.end);
+    let around = around.ok_or_else(|| Error::Damaged(format!("{run:?} is freed twice")))?;
+    used.remove(around.start)?;
+    for rest in [around.start..run.start, run.end..around.end].into_iter().filter(|rest| !rest.is_empty()) {
+        used.insert(rest.start, rest.end)?;
+    }
+    Ok(())
+}
+
+/// The keys of a chain that follow `after`.
+pub fn chain_range(chain: ChainId, after: Option<ChunkId>) -> (Bound<Key>, Bound<Key>) {
+    let start =
+        after.map_or(Bound::Included((chain, ChunkId::default())), |after| Bound::Excluded((chain, after)));
+    (start, Bound::Included(key_of((chain.0, u64::MAX, u64::MAX, u64::MAX))))
+}
+
+fn stored((chain, chunk): Key) -> StoredKey {
+    (chain.0, chunk.inode.0, chunk.generation, chunk.index)
+}
+
+fn key_of((chain, inode, generation, index): StoredKey) -> Key {
+    (ChainId(chain), ChunkId { inode: InodeId(inode), generation, index })
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    Ok(postcard::take_from_bytes(bytes)?.0)
+}

@@ -1,0 +1,87 @@
+//! Puts a checksum under every byte that the B-tree reads.
+//!
+//! redb checks its pages only when it repairs itself. On an ordinary read, a flipped bit gives a wrong
+//! answer or a panic. Here each of its pages is spread over nine sealed sectors, so it gets an I/O error.
+
+use std::io;
+use std::sync::OnceLock;
+
+use redb::{BackendError, StorageBackend};
+
+use crate::disk::DiskFile;
+use crate::sector::{self, SECTOR_BYTES};
+
+const PAGE_BYTES: u64 = 4096;
+const PAGE_SECTORS: u64 = 9;
+const STORED_PAGE_BYTES: u64 = PAGE_SECTORS * SECTOR_BYTES as u64;
+/// What one sector holds of a page. The tree's header, which it overwrites in place, fits in one.
+const SHARE_BYTES: u64 = PAGE_BYTES.div_ceil(PAGE_SECTORS);
+
+#[derive(Debug)]
+pub struct SealedFile {
+    file: DiskFile,
+    /// redb ignores a write that fails while it trims its cache. Remembering it fails the commit.
+    failure: OnceLock<String>,
+}
+
+impl SealedFile {
+    pub fn new(file: DiskFile) -> Self {
+        Self { file, failure: OnceLock::new() }
+    }
+
+    fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
+        if let Some(failure) = self.failure.get() {
+            return Err(io::Error::other(failure.clone()).into());
+        }
+        Ok(mutation(&self.file).inspect_err(|error| drop(self.failure.set(error.to_string())))?)
+    }
+}
+
+fn sector_of(offset: u64) -> u64 {
+    offset / PAGE_BYTES * PAGE_SECTORS + offset % PAGE_BYTES / SHARE_BYTES
+}
+
+impl StorageBackend for SealedFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.file.length()? / STORED_PAGE_BYTES * PAGE_BYTES)
+    }
+
+    fn read(&self, mut offset: u64, mut out: &mut [u8]) -> Result<(), BackendError> {
+        let Some(last_byte) = (out.len() as u64).checked_sub(1) else { return Ok(()) };
+        let first = sector_of(offset);
+        let mut sectors = vec![0; (sector_of(offset + last_byte) + 1 - first) as usize * SECTOR_BYTES];
+        self.file.read(first * SECTOR_BYTES as u64, &mut sectors)?;
+        for (number, sector) in (first..).zip(sectors.chunks(SECTOR_BYTES)) {
+            let skip = offset % PAGE_BYTES % SHARE_BYTES;
+            let length = (SHARE_BYTES - skip).min(PAGE_BYTES - offset % PAGE_BYTES).min(out.len() as u64);
+            let piece;
+            (piece, out) = out.split_at_mut(length as usize);
+            piece.copy_from_slice(&sector::unseal("index", number, sector)?[skip as usize..][..piece.len()]);
+            offset += length;
+        }
+        Ok(())
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.mutate(|file| file.set_length(length.div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES))
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.mutate(DiskFile::sync)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
+        let whole_pages =
+            offset.is_multiple_of(PAGE_BYTES) && (bytes.len() as u64).is_multiple_of(PAGE_BYTES);
+        let header = offset == 0 && bytes.len() as u64 <= SHARE_BYTES;
+        if !whole_pages && !header {
+            return Err(io::Error::other("the index wrote part of a page").into());
+        }
+        let first = sector_of(offset);
+        let shares = bytes.chunks(PAGE_BYTES as usize).flat_map(|page| page.chunks(SHARE_BYTES as usize));
+        let mut sectors =
+            Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES as usize) * STORED_PAGE_BYTES as usize);
+        (first..).zip(shares).for_each(|(number, share)| sector::seal(number, share, &mut sectors));
+        self.mutate(|file| file.write(first * SECTOR_BYTES as u64, &sectors))
+    }
+}

@@ -1,0 +1,45 @@
+//! One drive's chunks: copy-on-write, committed in groups, and checksummed block by block.
+//!
+//! ```text
+//! identity   the cluster and the target that this directory belongs to
+//! data-N     chunks' bytes, in runs of 4 KiB units
+//! log        a ring of the latest changes, one batch for each group commit
+//! index      a B-tree of all older changes: records, used space and totals
+//! ```
+//!
+//! A write puts its bytes in free space, syncs them, and only then logs the record that names them. The
+//! catalog, in memory, answers for what the log holds; a checkpoint files the log into the index. Opening
+//! a drive therefore replays one ring at most, and never reads the records of its chunks.
+//!
+//! Invariants:
+//! - Bytes that a durable record or a pin names are never overwritten.
+//! - Changes become durable in the order in which they were made. Only commits and purges are visible
+//!   before they are durable.
+//! - Nothing from the disk is believed before its checksum is. The disk is trusted to write a 512-byte
+//!   sector wholly or not at all, which is what tells a torn write from damage.
+
+mod catalog;
+mod data;
+mod directory;
+mod disk;
+mod drive;
+mod engine;
+mod error;
+mod index;
+mod log;
+mod patch;
+mod pinned;
+mod record;
+mod runs;
+mod sector;
+mod space;
+mod throttle;
+mod upkeep;
+
+pub use drive::{Drive, Options, Reservation};
+pub use error::{Error, Result};
+pub use pinned::{Pinned, Plan, Span};
+pub use throttle::THROTTLE_FILE;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,159 @@
+//! Works out the next version of a chunk from the last one and a patch.
+//!
+//! Only the blocks that the patch's bytes touch are written anew. A block that is merely cut short or
+//! lengthened with zeros gets a new checksum and keeps its place, so it needs no space.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, ChunkState, Patch, Payload, checksum};
+
+use crate::record::{Checksum, Extent, Record};
+use crate::runs::{Run, UNIT_BYTES, length, whole_units};
+use crate::{Error, Result};
+
+static ZEROS: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
+static ZERO_BLOCK_CHECKSUM: LazyLock<u32> = LazyLock::new(|| checksum(&ZEROS));
+
+/// The most space that a patch can need, whatever it is applied to.
+pub fn most_bytes(patch: Patch) -> u64 {
+    let written = written_range(patch, patch.length_after(CHUNK_BYTES));
+    whole_units(written.end - written.start)
+}
+
+fn written_range(patch: Patch, chunk_length: u32) -> Range<u32> {
+    if patch.length == 0 {
+        return 0..0;
+    }
+    let end = (patch.offset + patch.length).next_multiple_of(BLOCK_BYTES);
+    patch.offset / BLOCK_BYTES * BLOCK_BYTES..end.min(chunk_length)
+}
+
+/// A new version that has no addresses yet.
+pub struct Draft {
+    record: Record,
+    written: Range<u32>,
+    /// To be written: page-aligned, and padded to whole units.
+    pub bytes: Bytes,
+}
+
+impl Draft {
+    /// `read_block` gives a block of `base`, or `None` if it is corrupt.
+    pub fn new(
+        base: &Record,
+        patch: Patch,
+        state: ChunkState,
+        payload: &Payload,
+        read_block: impl Fn(Range<u32>) -> Option<Payload>,
+    ) -> Result<Self> {
+        if payload.bytes().len() != patch.length as usize
+            || (patch.length > 0 && payload.offset() != patch.offset)
+        {
+            return Err(Error::Invalid("the bytes are not those that the patch describes"));
+        }
+        if state.length != patch.length_after(base.state.length) {
+            return Err(Error::Invalid("the patch does not give the chunk the stated length"));
+        }
+        let written = written_range(patch, state.length);
+        let kept = base.state.length.min(patch.keep);
+        let mut merge =
+            Merge { base, kept, payload, copy: padded_copy(payload, &written), written: &written };
+        let checksums = (0..state.length)
+            .step_by(BLOCK_BYTES as usize)
+            .map(|start| Checksum(merge.block(start..state.length.min(start + BLOCK_BYTES), &read_block)))
+            .collect();
+        let bytes = merge.copy.map_or_else(|| payload.bytes().clone(), Buffer::freeze);
+        let extents = base.extents_in(0..kept.min(written.start)).chain(base.extents_in(written.end..kept));
+        Ok(Self { record: Record { state, extents: extents.collect(), checksums }, written, bytes })
+    }
+
+    /// The record, given where the bytes went.
+    pub fn place(mut self, runs: &[Run]) -> Record {
+        let extents = &mut self.record.extents;
+        let mut offset = self.written.start;
+        for run in runs {
+            let length = (length(run) as u32).min(self.written.end - offset);
+            extents.push(Extent { offset, length, address: run.start });
+            offset += length;
+        }
+        extents.sort_unstable_by_key(|extent| extent.offset);
+        extents.dedup_by(|next, extent| {
+            let continues =
+                next.offset == extent.end() && next.address == extent.address + u64::from(extent.length);
+            extent.length += if continues { next.length } else { 0 };
+            continues
+        });
+        self.record
+    }
+}
+
+/// The payload with zeros around it, or `None` if it can be written as it is.
+fn padded_copy(payload: &Payload, written: &Range<u32>) -> Option<Buffer> {
+    let bytes = payload.bytes();
+    let padded = whole_units(written.end - written.start) as usize;
+    if padded == bytes.len() && (padded == 0 || bytes.as_ptr().addr().is_multiple_of(UNIT_BYTES as usize)) {
+        return None;
+    }
+    let mut copy = Buffer::new(padded);
+    let (before, rest) = copy.split_at_mut((payload.offset() - written.start) as usize);
+    let (middle, after) = rest.split_at_mut(bytes.len());
+    before.fill(0);
+    middle.copy_from_slice(bytes);
+    after.fill(0);
+    Some(copy)
+}
+
+struct Merge<'a> {
+    base: &'a Record,
+    kept: u32,
+    payload: &'a Payload,
+    written: &'a Range<u32>,
+    copy: Option<Buffer>,
+}
+
+impl Merge<'_> {
+    /// Completes one block of the new version, and returns its checksum.
+    fn block(&mut self, block: Range<u32>, read_block: impl Fn(Range<u32>) -> Option<Payload>) -> u32 {
+        let number = (block.start / BLOCK_BYTES) as usize;
+        let base_block = self.base.widen(block.clone());
+        let kept = (self.kept.clamp(block.start, block.end) - block.start) as usize;
+        let new = self.new_part(&block);
+        if new.len() == block.len() {
+            return self.payload.checksums()[number - (self.payload.offset() / BLOCK_BYTES) as usize];
+        }
+        if new.is_empty() && kept == 0 && block.len() == ZEROS.len() {
+            return *ZERO_BLOCK_CHECKSUM;
+        }
+        if new.is_empty() && kept == block.len() && base_block == block {
+            return self.base.checksums[number].0;
+        }
+        let mut scratch = Vec::new();
+        let bytes = match self.copy.as_mut().filter(|_| !new.is_empty()) {
+            Some(copy) => &mut copy[(block.start - self.written.start) as usize..][..block.len()],
+            None => {
+                scratch.resize(block.len(), 0);
+                &mut scratch[..]
+            }
+        };
+        let survivors = [0..new.start.min(kept), new.end.min(kept)..kept];
+        if survivors.iter().any(|range| !range.is_empty()) {
+            // Bytes that were lost must not come back as good ones, so the block gets a checksum that fails.
+            let Some(old) = read_block(base_block) else { return poison(bytes) };
+            survivors.into_iter().for_each(|range| bytes[range.clone()].copy_from_slice(&old.bytes()[range]));
+        }
+        checksum(bytes)
+    }
+
+    /// What the payload covers of `block`, counting from the block's start.
+    fn new_part(&self, block: &Range<u32>) -> Range<usize> {
+        let within = |offset: u32| (offset.clamp(block.start, block.end) - block.start) as usize;
+        within(self.payload.offset())
+            ..within(self.payload.offset().saturating_add(self.payload.bytes().len() as u32))
+    }
+}
+
+/// A checksum that fits neither `bytes` nor, but for one chance in 2^32, whatever else the block holds.
+fn poison(bytes: &[u8]) -> u32 {
+    !checksum(bytes)
+}

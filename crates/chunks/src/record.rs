@@ -1,0 +1,158 @@
+//! What the drive knows about a chunk, and the changes to it. The catalog and the index apply the same
+//! changes with the same functions, one at once and the other at the next checkpoint.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use catena_types::heartbeat::Holding;
+use catena_types::{BLOCK_BYTES, ChainId, ChunkId, ChunkState};
+use serde::{Deserialize, Serialize};
+
+use crate::runs::{Run, subtract, whole_units};
+
+pub type Key = (ChainId, ChunkId);
+
+/// Bytes of a chunk that lie together on the drive. `offset` and `address` are whole units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u32,
+    pub length: u32,
+    pub address: u64,
+}
+
+impl Extent {
+    pub fn end(self) -> u32 {
+        self.offset + self.length
+    }
+
+    /// The part that lies within `range` of the chunk.
+    pub fn clip(self, range: &Range<u32>) -> Option<Self> {
+        let (offset, end) = (self.offset.max(range.start), self.end().min(range.end));
+        let address = self.address + u64::from(offset - self.offset);
+        (offset < end).then(|| Self { offset, length: end - offset, address })
+    }
+
+    pub fn run(self) -> Run {
+        self.address..self.address + whole_units(self.length)
+    }
+}
+
+/// Stored in four bytes: as a variable-length integer it would take five.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u32);
+
+/// One version of a chunk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// First, so that it can be decoded without the rest.
+    pub state: ChunkState,
+    /// In the chunk's order. What they leave out reads as zeros.
+    pub extents: Vec<Extent>,
+    pub checksums: Vec<Checksum>,
+}
+
+impl Record {
+    /// `range`, widened to whole blocks and clipped to the chunk.
+    pub fn widen(&self, range: Range<u32>) -> Range<u32> {
+        let end = range.end.min(self.state.length);
+        if range.start >= end {
+            return 0..0;
+        }
+        range.start / BLOCK_BYTES * BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(self.state.length)
+    }
+
+    pub fn extents_in(&self, range: Range<u32>) -> impl Iterator<Item = Extent> {
+        self.extents.iter().filter_map(move |extent| extent.clip(&range))
+    }
+
+    pub fn checksums_in(&self, range: Range<u32>) -> Vec<u32> {
+        let blocks = (range.start / BLOCK_BYTES) as usize..range.end.div_ceil(BLOCK_BYTES) as usize;
+        self.checksums[blocks].iter().map(|checksum| checksum.0).collect()
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = Run> {
+        self.extents.iter().map(|extent| extent.run())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Stage(Arc<Record>),
+    Commit,
+    Abort,
+    Replace(Option<Arc<Record>>),
+    /// Drops the holding of a chain that has been emptied. The key's chunk is not affected.
+    ForgetChain,
+}
+
+/// All that is held of a chunk. The two versions share the extents that the staged write left alone.
+#[derive(Clone, Debug, Default)]
+pub struct Entry {
+    pub committed: Option<Arc<Record>>,
+    pub staged: Option<Arc<Record>>,
+}
+
+impl Entry {
+    pub fn after(&self, change: &Change) -> Self {
+        let (committed, staged) = match change {
+            Change::Stage(record) => (self.committed.clone(), Some(record.clone())),
+            Change::Commit => (self.staged.clone(), None),
+            Change::Abort => (self.committed.clone(), None),
+            Change::Replace(record) => (record.clone(), None),
+            Change::ForgetChain => return self.clone(),
+        };
+        Self { committed, staged }
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Arc<Record>> {
+        self.committed.iter().chain(&self.staged)
+    }
+
+    /// The space that this entry takes and `other` does not.
+    pub fn runs_beyond(&self, other: &Self) -> Vec<Run> {
+        let runs = |entry: &Self| entry.records().flat_map(|record| record.runs()).collect();
+        subtract(runs(self), runs(other))
+    }
+
+    fn live_bytes(&self) -> Option<u64> {
+        let state = &self.committed.as_ref()?.state;
+        (!state.deleted).then_some(state.length.into())
+    }
+}
+
+/// Totals for each chain. They count committed chunks, without tombstones.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Holdings(BTreeMap<ChainId, Holding>);
+
+impl Holdings {
+    pub fn account(&mut self, chain: ChainId, before: &Entry, after: &Entry) {
+        let highest = after.records().map(|record| record.state.version).max();
+        if highest.is_none() && !self.0.contains_key(&chain) {
+            return;
+        }
+        let holding = self.0.entry(chain).or_insert(Holding { chain, ..Holding::default() });
+        holding.highest = holding.highest.max(highest.unwrap_or_default());
+        if let Some(bytes) = after.live_bytes() {
+            holding.chunks += 1;
+            holding.bytes += bytes;
+        }
+        if let Some(bytes) = before.live_bytes() {
+            holding.chunks -= 1;
+            holding.bytes -= bytes;
+        }
+    }
+
+    /// A chain that was written while it was being emptied stays.
+    pub fn forget(&mut self, chain: ChainId) {
+        self.0.retain(|_, holding| holding.chain != chain || holding.chunks > 0);
+    }
+
+    pub fn to_vec(&self) -> Vec<Holding> {
+        self.0.values().copied().collect()
+    }
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}

@@ -1,0 +1,179 @@
+//! Bits flipped, sectors zeroed and files lost: the answer is right, or it is an error.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use catena_types::{BLOCK_BYTES, Patch};
+use rand::RngExt;
+
+use super::model::{Contents, Workload, follow};
+use super::power::{Image, Recorder};
+use super::*;
+use crate::sector::SECTOR_BYTES;
+use crate::{Error, Pinned, Span};
+
+fn flip(file: &File, offset: u64, bit: u8) {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1 << bit], offset).unwrap();
+}
+
+fn writable(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+fn flip_in_chunk(pinned: &Pinned, offset: u32) {
+    let plan = pinned.plan(offset..offset + 1);
+    let Span::File { file, offset: start, .. } = &plan.spans[0] else { panic!("a hole") };
+    flip(file, start + u64::from(offset - plan.offset), 3);
+}
+
+/// A drive that was killed, with changes in both its index and its log, and one that was closed.
+fn used_drives() -> ([Image; 2], Workload) {
+    let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+    let drive =
+        Drive::open_on(disk.clone(), directory.path(), CLUSTER, &Options::default(), sizes(32)).unwrap();
+    let mut workload = Workload::new(2, 12);
+    (0..100).for_each(|_| workload.step(&drive).unwrap());
+    drive.engine.checkpoint_beyond(0).unwrap();
+    (0..5).for_each(|_| workload.step(&drive).unwrap());
+    drive.engine.flush().unwrap();
+    let image = || {
+        let mut image = Image::default();
+        disk.events.lock().iter().for_each(|event| image.apply(event));
+        image
+    };
+    let killed = image();
+    drop(drive);
+    ([killed, image()], workload)
+}
+
+/// Whether the harm was noticed. If it was not, it must have changed nothing.
+fn notices(image: &Image, expected: &Contents, harm: impl FnOnce(&Path)) -> bool {
+    let directory = scratch();
+    image.write_to(directory.path());
+    harm(directory.path());
+    match open(directory.path()).and_then(|drive| Contents::of(&drive)) {
+        Ok(contents) => assert_eq!(&contents, expected),
+        Err(Error::Damaged(_)) => return true,
+        Err(error) => panic!("damage was reported as: {error}"),
+    }
+    false
+}
+
+#[test]
+fn a_bit_flipped_in_any_sector_of_the_index_or_log_is_harmless_or_reported() {
+    let (images, mut workload) = used_drives();
+    let expected = workload.now().clone();
+    for (image, name) in
+        images.iter().flat_map(|image| [(image, "index"), (image, "log"), (image, "identity")])
+    {
+        let directory = scratch();
+        image.write_to(directory.path());
+        let mut noticed = 0;
+        let bytes = fs::read(directory.path().join(name)).unwrap();
+        let sectors = (0..).step_by(SECTOR_BYTES).zip(bytes.chunks(SECTOR_BYTES));
+        for (start, sector) in sectors.filter(|(_, sector)| **sector != [0; SECTOR_BYTES]) {
+            let offset = start + workload.random.random_range(0..sector.len() as u64);
+            let bit = workload.random.random_range(0..8);
+            noticed +=
+                usize::from(notices(image, &expected, |path| flip(&writable(&path.join(name)), offset, bit)));
+        }
+        assert!(noticed > 0, "no flip in the {name} was noticed");
+    }
+}
+
+#[test]
+fn a_file_that_is_missing_or_cut_short_is_damage() {
+    let (images, workload) = used_drives();
+    for image in &images {
+        for name in ["index", "log", "identity", "data-0"] {
+            assert!(
+                notices(image, workload.now(), |path| fs::remove_file(path.join(name)).unwrap()),
+                "{name}"
+            );
+            for length in [0, 20, 4608, 20_000] {
+                let cut = |path: &Path| writable(&path.join(name)).set_len(length).unwrap();
+                assert!(notices(image, workload.now(), cut), "{name} cut to {length}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_batch_lost_from_the_middle_of_the_log_is_damage() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    (1..4).for_each(|index| write(&drive, index, index, Patch::replace(10)).unwrap());
+    drop(drive);
+    writable(&directory.path().join("log")).write_all_at(&[0; 4096], 4096).unwrap();
+    assert!(matches!(open(directory.path()), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn damage_found_while_running_fails_the_drive_and_it_can_start_over() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    (0..300).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    let id = drive.id();
+    drop(drive);
+    // With no cache, so that reads meet what is in the file.
+    let drive = open_on(Arc::new(HostDisk), directory.path()).unwrap();
+    let index = writable(&directory.path().join("index"));
+    (0..index.metadata().unwrap().len()).step_by(SECTOR_BYTES).for_each(|offset| flip(&index, offset, 0));
+    assert!(matches!(Contents::of(&drive), Err(Error::Damaged(_))));
+    assert!(drive.is_damaged() && drive.failure().is_some());
+    drop(drive);
+    assert!(matches!(
+        Drive::reformat(directory.path(), ClusterId(8), Options::default()),
+        Err(Error::Refused(_))
+    ));
+    let drive = Drive::reformat(directory.path(), CLUSTER, Options::default()).unwrap();
+    assert_ne!(drive.id(), id);
+    assert_eq!((drive.mark(), Contents::of(&drive)), (0, Ok(Contents::default())));
+}
+
+#[test]
+fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
+    let directory = tempfile::tempdir().unwrap();
+    let drive = open(directory.path()).unwrap();
+    let length = 3 * BLOCK_BYTES + 5;
+    write(&drive, 0, 1, Patch::replace(length)).unwrap();
+    for offset in [0, BLOCK_BYTES - 1, 2 * BLOCK_BYTES + 77, length - 1] {
+        let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
+        assert_eq!(pinned.scrub(), Ok(()));
+        flip_in_chunk(&pinned, offset);
+        assert_eq!(pinned.read(offset..offset + 1), Err(Error::Corrupt));
+        assert_eq!(follow(&pinned.plan(0..length)), None);
+        assert_eq!(pinned.scrub(), Err(Error::Corrupt));
+        assert!(pinned.read(BLOCK_BYTES..2 * BLOCK_BYTES).is_ok(), "other blocks are still served");
+        drive.repair(&pinned, &payload(1, 0, length)).unwrap();
+    }
+    let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
+    assert_eq!(pinned.read(0..length), Ok(payload(1, 0, length)));
+    write(&drive, 0, 2, Patch::replace(9)).unwrap();
+    drive.repair(&pinned, &payload(1, 0, length)).unwrap();
+    assert_eq!(drive.state(CHAIN, chunk(0)), Ok(Some(state(2, 9))), "a late repair must not undo a write");
+}
+
+#[test]
+fn a_patch_does_not_launder_a_corrupt_block() {
+    let cut = Patch { keep: 500, offset: 0, length: 0 };
+    let patches =
+        [Patch::overwrite(200, 10), Patch::overwrite(1000, 10), Patch::overwrite(2 * BLOCK_BYTES, 0), cut];
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    for (index, patch) in (0..).zip(patches) {
+        write(&drive, index, 1, Patch::replace(1000)).unwrap();
+        flip_in_chunk(&drive.pin(CHAIN, chunk(index), version(1)).unwrap().unwrap(), 100);
+        let read = |sequence| drive.pin(CHAIN, chunk(index), version(sequence)).unwrap().unwrap().read(0..1);
+        write(&drive, index, 2, patch).unwrap();
+        assert_eq!(read(2), Err(Error::Corrupt), "{patch:?}");
+        write(&drive, index, 3, Patch::overwrite(300, 1)).unwrap();
+        assert_eq!(read(3), Err(Error::Corrupt), "{patch:?}, patched again");
+        write(&drive, index, 4, Patch::overwrite(0, BLOCK_BYTES)).unwrap();
+        assert_eq!(read(4), Ok(payload(4, 0, BLOCK_BYTES)));
+    }
+}

@@ -1,0 +1,80 @@
+//! The drive against a reference model: in health, across crashes, and with bits flipped.
+
+mod behaviour;
+mod crashes;
+mod damage;
+mod model;
+mod power;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use catena_types::{ChainId, ChainVersion, ChunkId, ChunkState, ClusterId, InodeId, Patch, Payload, Version};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use crate::disk::{Disk, HostDisk};
+use crate::drive::Sizes;
+use crate::{Drive, Options, Result};
+
+const CLUSTER: ClusterId = ClusterId(7);
+const CHAIN: ChainId = ChainId(1);
+/// So short that the ring wraps, and fills, every few changes.
+const LOG_PAGES: u64 = 8;
+
+/// In memory where possible: the tests that use it simulate durability for themselves.
+fn scratch() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
+}
+
+fn sizes(log_pages: u64) -> Sizes {
+    Sizes { log_pages, index_cache_bytes: 0 }
+}
+
+fn open(path: &Path) -> Result<Drive> {
+    Drive::open(path, CLUSTER, Options::default())
+}
+
+fn open_on(disk: Arc<dyn Disk>, path: &Path) -> Result<Drive> {
+    Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(LOG_PAGES))
+}
+
+fn chunk(index: u64) -> ChunkId {
+    ChunkId { inode: InodeId(1), generation: 1, index }
+}
+
+fn version(sequence: u64) -> Version {
+    Version { chain: ChainVersion(1), sequence }
+}
+
+fn state(sequence: u64, length: u32) -> ChunkState {
+    ChunkState { version: version(sequence), length, ..ChunkState::default() }
+}
+
+/// Bytes that differ for each seed. Odd seeds are not aligned in memory.
+fn payload(seed: u64, offset: u32, length: u32) -> Payload {
+    let skip = seed as usize % 2;
+    let mut buffer = catena_types::Buffer::new(skip + length as usize);
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut buffer[skip..]);
+    Payload::seal(offset, buffer.freeze().slice(skip..))
+}
+
+/// Stages and commits a patch whose bytes come from its sequence number.
+fn write(drive: &Drive, index: u64, sequence: u64, patch: Patch) -> Result<()> {
+    let before = drive.state(CHAIN, chunk(index))?.map_or(0, |state| state.length);
+    let reservation = drive.reserve(CHAIN, chunk(index), patch)?;
+    let bytes = payload(sequence, patch.offset, patch.length);
+    drive.stage(reservation, state(sequence, patch.length_after(before)), &bytes)?;
+    drive.commit(CHAIN, chunk(index), version(sequence));
+    Ok(())
+}
+
+fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

@@ -1,0 +1,214 @@
+//! The drive's two background threads, and its dealings in space with the host file system.
+//!
+//! One thread makes lazy changes durable and takes checkpoints. The other frees retired space, allocates
+//! ahead of writers, and gives back what has lain unused. Both all but sleep on an idle drive.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::engine::Engine;
+use crate::runs::{Run, length};
+use crate::space::{GRAIN_BYTES, Shortage};
+use crate::{Error, Result};
+
+/// How long a lazy change waits for a batch that would carry it for nothing.
+const LAZY_DELAY: Duration = Duration::from_millis(50);
+/// Pages given to `sendfile` can wait in a socket after their pin has gone. Writing over them would cost
+/// the reader a retry, so retired space rests this long unless the drive is full.
+const REST: Duration = Duration::from_millis(500);
+/// Spare space goes back to the host once a whole period has had no use for it.
+const PERIOD: Duration = Duration::from_secs(2);
+/// Allocating and punching shut writers out of the file, so they go in steps.
+const STEP_BYTES: u64 = 64 << 20;
+/// Left in the host for the index and the log, so that a full drive can still delete.
+const MOST_SLACK_BYTES: u64 = 1 << 30;
+const LEAST_SLACK_BYTES: u64 = 16 << 20;
+
+#[derive(Default)]
+pub struct Alarm {
+    state: Mutex<AlarmState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct AlarmState {
+    rung: bool,
+    stopped: bool,
+}
+
+impl Alarm {
+    pub fn ring(&self) {
+        if !std::mem::replace(&mut self.state.lock().rung, true) {
+            self.changed.notify_one();
+        }
+    }
+
+    fn stop(&self) {
+        self.state.lock().stopped = true;
+        self.changed.notify_one();
+    }
+
+    /// Waits for a ring or the timeout. Returns false once stopped.
+    fn wait(&self, timeout: Duration) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.rung && !state.stopped, timeout);
+        state.rung = false;
+        !state.stopped
+    }
+
+    /// Waits out the timeout, whatever rings. Returns false once stopped.
+    fn sleep(&self, timeout: Duration) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.stopped, timeout);
+        !state.stopped
+    }
+}
+
+/// Stops the threads when it is dropped.
+pub struct Upkeep {
+    engine: Arc<Engine>,
+    threads: Vec<JoinHandle<Result<()>>>,
+}
+
+impl Upkeep {
+    pub fn start(engine: Arc<Engine>) -> Result<Self> {
+        let mut upkeep = Self { engine, threads: Vec::new() };
+        upkeep.spawn("drive-log", keep_log)?;
+        upkeep.spawn("drive-space", keep_space)?;
+        Ok(upkeep)
+    }
+
+    fn spawn(&mut self, name: &str, work: fn(&Engine) -> Result<()>) -> Result<()> {
+        let engine = self.engine.clone();
+        self.threads
+            .push(thread::Builder::new().name(name.into()).spawn(move || engine.vital(work(&engine)))?);
+        Ok(())
+    }
+}
+
+impl Drop for Upkeep {
+    fn drop(&mut self) {
+        self.engine.log_alarm.stop();
+        self.engine.space_alarm.stop();
+        // A thread's error is already the drive's failure.
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+fn keep_log(engine: &Engine) -> Result<()> {
+    while engine.log_alarm.wait(Duration::from_secs(3600)) {
+        engine.checkpoint_beyond(engine.checkpoint_pages())?;
+        let ticket = engine.catalog.lock().submitted;
+        if engine.log_alarm.sleep(LAZY_DELAY) && engine.catalog.lock().durable < ticket {
+            engine.flush()?;
+        }
+    }
+    engine.flush()
+}
+
+fn keep_space(engine: &Engine) -> Result<()> {
+    let mut period_end = Instant::now() + PERIOD;
+    let mut surplus = 0;
+    let mut pause = Duration::ZERO;
+    while engine.space_alarm.wait(pause) {
+        engine.health()?;
+        let now = Instant::now();
+        engine.reclaim(now.checked_sub(REST).unwrap_or(now));
+        if now >= period_end {
+            surplus = engine.space.lock().end_period();
+            period_end = now + PERIOD;
+        }
+        let wanted = engine.space.lock().wanted_ahead();
+        let busy = if wanted > 0 { engine.grow_ahead(wanted)? } else { engine.shrink(&mut surplus)? };
+        pause = match busy {
+            true => Duration::ZERO,
+            false if engine.catalog.lock().has_retired() => REST / 4,
+            false => PERIOD / 2,
+        };
+    }
+    Ok(())
+}
+
+impl Engine {
+    /// Sets `bytes` aside for a write.
+    pub fn promise(&self, bytes: u64) -> Result<()> {
+        if bytes == 0 {
+            return Ok(());
+        }
+        if self.try_promise(bytes).is_ok() {
+            return Ok(());
+        }
+        let _growing = self.growing.lock();
+        loop {
+            match self.try_promise(bytes) {
+                Ok(()) => return Ok(()),
+                Err(Shortage::Spare) if self.grow(bytes)? => {}
+                Err(_) => break,
+            }
+        }
+        self.reclaim(Instant::now());
+        self.space.lock().promise(bytes, true).map_err(|_| Error::NoSpace)
+    }
+
+    fn try_promise(&self, bytes: u64) -> std::result::Result<(), Shortage> {
+        let mut space = self.space.lock();
+        space.promise(bytes, false)?;
+        if space.wanted_ahead() > 0 {
+            self.space_alarm.ring();
+        }
+        Ok(())
+    }
+
+    /// What the drive may still take from the host.
+    pub fn host_bytes(&self) -> Result<u64> {
+        let (size, available) = self.vital(self.directory.host_space())?;
+        Ok(available.saturating_sub((size / 64).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES)))
+    }
+
+    pub fn reclaim(&self, retired_before: Instant) {
+        let runs = self.catalog.lock().reclaim(retired_before);
+        runs.into_iter().for_each(|run| self.space.lock().free(run));
+    }
+
+    fn grow_ahead(&self, bytes: u64) -> Result<bool> {
+        let growing = self.growing.lock();
+        let grown = self.grow(bytes);
+        parking_lot::MutexGuard::unlock_fair(growing);
+        grown
+    }
+
+    /// Allocates up to `bytes` in the host, and says whether it got any. The caller holds `growing`.
+    fn grow(&self, bytes: u64) -> Result<bool> {
+        let bytes = bytes.min(STEP_BYTES).min(self.host_bytes()? / GRAIN_BYTES * GRAIN_BYTES);
+        let Some(run) = (bytes > 0).then(|| self.space.lock().take_hole(bytes)).flatten() else {
+            return Ok(false);
+        };
+        let allocated = self.vital(self.data.allocate(&self.directory, &run))?;
+        if allocated {
+            self.space.lock().add_spare(run);
+        } else {
+            // The host may have given a part before it ran out.
+            self.give_back(run)?;
+        }
+        Ok(allocated)
+    }
+
+    /// Gives one run back to the host, and says whether there was one.
+    fn shrink(&self, surplus: &mut u64) -> Result<bool> {
+        let mut space = self.space.lock();
+        let run = space.take_unswept().or_else(|| space.take_surplus(STEP_BYTES.min(*surplus)));
+        drop(space);
+        let Some(run) = run else { return Ok(false) };
+        *surplus = surplus.saturating_sub(length(&run));
+        self.give_back(run).map(|()| true)
+    }
+
+    fn give_back(&self, run: Run) -> Result<()> {
+        self.vital(self.data.punch(&run))?;
+        self.space.lock().add_hole(run);
+        Ok(())
+    }
+}
