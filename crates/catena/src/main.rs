@@ -27,6 +27,8 @@ enum Command {
     Drain(drives::Drain),
     /// Declare a dead server or drive gone for good, and rebuild its chains at once
     Forget(drives::Selection),
+    /// Run a storage server, which keeps chunks on this machine's drives
+    Storage(catena_storage::Config),
     /// Run a manager, which places the chains and grants storage servers their leases
     Manager(catena_manager::Config),
     /// Run a whole cluster on this machine, and break it
@@ -66,6 +68,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(options) => status::run(&options),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),
+        Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => catena_manager::run(config),
         Command::Lab(command) => lab::run(command),
         Command::Credentials(CredentialsCommand::Create { directory }) => create_credentials(&directory),
@@ -73,7 +76,7 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn start_logging(command: &Command) {
-    let is_node = matches!(command, Command::Manager(_));
+    let is_node = matches!(command, Command::Storage(_) | Command::Manager(_));
     let filter = EnvFilter::try_from_env("CATENA_LOG");
     let filter = filter.unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "error" }));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);

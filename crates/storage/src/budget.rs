@@ -1,0 +1,74 @@
+//! Bounds the memory of writes in progress, by making their senders wait.
+//!
+//! A write holds its memory at each member until it is acknowledged. With one budget for all, two servers
+//! could fill theirs as heads and then each wait for room at the other. So each hop down a chain has a
+//! budget of its own, and a write only ever waits for a later one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use catena_types::{Buffer, CHUNK_BYTES};
+use catena_wire::{Lane, runtime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Head, middle, tail, then whoever comes after.
+const HOPS: usize = 8;
+/// A joiner's copies come after every hop.
+pub const COPY_HOP: u8 = HOPS as u8 - 1;
+
+/// Charged for even the smallest write, which bounds their number too.
+const LEAST_CHARGE_BYTES: u32 = 128 << 10;
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A sender that freezes halfway must not keep others out of the budget.
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+
+pub struct Budget(Arc<Semaphore>);
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        Self(Semaphore::new(bytes.max(CHUNK_BYTES as usize)).into())
+    }
+
+    /// Shares a drive's memory out. The first three hops carry every write; the rest are rarely used.
+    pub fn for_each_hop(bytes: usize) -> [Self; HOPS] {
+        std::array::from_fn(|hop| Self::new(if hop < 3 { bytes / 3 } else { bytes / 8 }))
+    }
+
+    /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
+    pub fn take(&self, bytes: u32) -> Option<Charge> {
+        let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
+        let permit = self.0.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
+            let turn = self.0.clone().acquire_many_owned(bytes);
+            runtime().block_on(async { tokio::time::timeout(LONGEST_WAIT, turn).await.ok()?.ok() })
+        });
+        Some(Charge { _permit: permit? })
+    }
+}
+
+pub struct Charge {
+    _permit: OwnedSemaphorePermit,
+}
+
+struct Charged<C> {
+    buffer: Buffer,
+    _charges: C,
+}
+
+impl<C> AsRef<[u8]> for Charged<C> {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+/// Receives bytes that hold their `charges` until the last reference to them is dropped.
+pub fn receive(lane: &mut Lane, length: u32, charges: impl Send + 'static) -> io::Result<Bytes> {
+    let mut buffer = Buffer::new(length as usize);
+    let mut received = 0;
+    while received < buffer.len() {
+        lane.set_deadline(Instant::now() + LONGEST_SILENCE);
+        received += lane.receive_some(&mut buffer[received..])?;
+    }
+    Ok(Bytes::from_owner(Charged { buffer, _charges: charges }))
+}

@@ -1,0 +1,93 @@
+//! The storage server: one process, with one target for each drive.
+//!
+//! The protocol is all in `catena-chain`. This crate feeds its replicas events and performs their actions.
+//!
+//! ```text
+//!  clients ── lanes ──▶ requests ─┐                      ┌─▶ drive (the target's disk workers)
+//!  peers ── lanes, control ──▶ peers ─┼─▶ slot: one replica ─┼─▶ peers
+//!  manager ◀──▶ heartbeat ────────┘      under one lock   └─▶ the thread that waits for the answer
+//! ```
+//!
+//! A read stays on its lane's thread from the request to the last byte. Nothing that one drive can block
+//! is shared with another drive or with the heartbeat, so a hung drive takes out only its own target.
+
+mod budget;
+mod heartbeat;
+mod meter;
+mod peers;
+mod repair;
+mod requests;
+mod server;
+mod slot;
+mod target;
+mod upkeep;
+mod workers;
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use catena_wire::{Credentials, Endpoint, Listener};
+
+use crate::server::Server;
+
+const LANE_THREADS: usize = 1024;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The server's name in the cluster; keep it across restarts
+    #[arg(long)]
+    pub name: String,
+    /// The failure domain, such as a rack; no two copies share one [default: the server's name]
+    #[arg(long)]
+    pub domain: Option<String>,
+    /// The address to listen on, at which other nodes must be able to reach this one
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// Every manager's address
+    #[arg(long, value_delimiter = ',', required = true, value_name = "IP:PORT,...")]
+    pub managers: Vec<SocketAddr>,
+    /// The server credentials, from `catena credentials create`
+    #[arg(long, value_name = "FILE")]
+    pub credentials: PathBuf,
+    /// A directory on a drive of its own; repeat for each drive, always in the same order
+    #[arg(long = "drive", required = true, value_name = "DIR")]
+    pub drives: Vec<PathBuf>,
+    /// Use at most this much of each drive [default: its whole file system]
+    #[arg(long, value_name = "GIB")]
+    pub drive_gib: Option<f64>,
+    /// Memory for writes in progress, for each drive
+    #[arg(long, default_value_t = 192, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
+    pub write_memory_mib: u32,
+    /// Encrypt chunks on the network too; everything else always is
+    #[arg(long)]
+    pub encrypt_bulk: bool,
+    /// The address that outgoing connections come from [default: the one it listens on]
+    #[arg(long, value_name = "IP")]
+    pub source_ip: Option<IpAddr>,
+}
+
+/// Serves until the process is killed, which is always safe.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let listen = config.listen;
+    ensure!(
+        !listen.ip().is_unspecified(),
+        "--listen {listen} is not an address that other nodes can reach; give one of this machine's own"
+    );
+    let endpoint = Endpoint::new(Credentials::load(&config.credentials)?)
+        .with_source_ip(config.source_ip.or(Some(listen.ip())))
+        .with_encrypt_bulk(config.encrypt_bulk);
+    let listener = Listener::bind(&endpoint, listen)?;
+    let server = Arc::new(Server::open(Config { listen: listener.address(), ..config }, endpoint)?);
+    let _serving = listener
+        .with_lanes(server.clone(), LANE_THREADS)?
+        .serve::<peers::ChainService>(server.clone())
+        .context("cannot start serving")?;
+    tracing::info!(%listen, "serving");
+    workers::spawn("caretaker", {
+        let server = server.clone();
+        move || server.replace_damaged_drives()
+    });
+    heartbeat::run(&server)
+}

@@ -1,0 +1,79 @@
+//! What a target has done, for the manager; and how busy it is, for work that should yield to clients.
+
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use catena_types::Moment;
+use catena_types::heartbeat::Counters;
+use parking_lot::Mutex;
+
+/// Clients count as active for this long after their last request.
+const ACTIVE_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Meter {
+    totals: Mutex<Totals>,
+    requests: AtomicU32,
+    last_request_ms: AtomicU64,
+}
+
+#[derive(Default)]
+struct Totals {
+    counters: Counters,
+    writing: u32,
+    /// The sum of the moments at which the writes in progress began.
+    writing_since: Duration,
+}
+
+impl Meter {
+    pub fn count(&self, change: impl FnOnce(&mut Counters)) {
+        change(&mut self.totals.lock().counters);
+    }
+
+    /// The time of writes still in progress is included, so that a stalled drive shows.
+    pub fn counters(&self) -> Counters {
+        let totals = self.totals.lock();
+        let in_progress = Moment::now().0 * totals.writing - totals.writing_since;
+        Counters { write_us: totals.counters.write_us + in_progress.as_micros() as u64, ..totals.counters }
+    }
+
+    pub fn time_write<T>(&self, bytes: u32, write: impl FnOnce() -> T) -> T {
+        let _request = self.request();
+        let began = Moment::now();
+        let mut totals = self.totals.lock();
+        totals.writing += 1;
+        totals.writing_since += began.0;
+        drop(totals);
+        let outcome = write();
+        let mut totals = self.totals.lock();
+        totals.writing -= 1;
+        totals.writing_since -= began.0;
+        totals.counters.writes += 1;
+        totals.counters.written_bytes += u64::from(bytes);
+        totals.counters.write_us += (Moment::now() - began).as_micros() as u64;
+        outcome
+    }
+
+    /// Counts a client's read or write as in progress until the result is dropped.
+    pub fn request(&self) -> Request<'_> {
+        self.last_request_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
+        Request { others: self.requests.fetch_add(1, Relaxed), meter: self }
+    }
+
+    pub fn has_active_clients(&self) -> bool {
+        let last = Moment(Duration::from_millis(self.last_request_ms.load(Relaxed)));
+        self.requests.load(Relaxed) > 0 || Moment::now() - last < ACTIVE_FOR
+    }
+}
+
+pub struct Request<'a> {
+    /// How many others were in progress when it began.
+    pub others: u32,
+    meter: &'a Meter,
+}
+
+impl Drop for Request<'_> {
+    fn drop(&mut self) {
+        self.meter.requests.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,201 @@
+//! Clients' reads, writes and listings, each served on its lane's own thread.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use catena_chain::Event;
+use catena_chunks::{Error, Pinned, Span};
+use catena_types::{BLOCK_BYTES, ChunkId, Operation, Payload, Refusal, Write};
+use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
+use catena_wire::{Lane, LaneHandler, Role};
+
+use crate::budget;
+use crate::server::Server;
+use crate::slot::{Answer, Slot};
+
+/// How often a waiting request looks whether its client has hung up.
+const PATIENCE: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+static ZEROS: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
+
+impl LaneHandler for Server {
+    fn serve(&self, lane: &mut Lane) -> io::Result<()> {
+        let role = lane.peer().role;
+        match lane.receive()? {
+            Request::Read(read) => self.read(lane, &read),
+            Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
+            Request::Ping => lane.send(&Response::Pong),
+            Request::Peer if role == Role::Server => self.receive_parcel(lane),
+            Request::List { route, after, limit } if role != Role::Client => {
+                lane.send(&self.list(route, after, limit).map_or_else(Response::Refused, Response::Listed))
+            }
+            Request::List { .. } => refuse(lane, Refusal::Forbidden),
+            Request::Peer => refuse_and_close(lane, Refusal::Forbidden),
+        }
+    }
+}
+
+impl Server {
+    fn route(&self, route: Route) -> Option<Arc<Slot>> {
+        self.find(route.target, route.chain, route.version)
+    }
+
+    fn read(&self, lane: &mut Lane, read: &Read) -> io::Result<()> {
+        let Some(slot) = self.route(read.route) else { return refuse(lane, Refusal::Unavailable) };
+        let meter = &slot.target.meter;
+        let request = meter.request();
+        let answers =
+            slot.ask(|ticket| Event::Read { ticket, chain_version: read.route.version, chunk: read.chunk });
+        let answer = answers.try_recv().or_else(|_| {
+            meter.count(|counters| counters.dirty_reads += 1);
+            wait(lane, &answers)
+        })?;
+        let (version, pinned, as_tail) = match answer {
+            Answer::Serve { version, pinned, as_tail } => (version, pinned, as_tail),
+            Answer::Refused(refusal) => return refuse(lane, refusal),
+            Answer::Written(_) => unreachable!("a read is not answered like a write"),
+        };
+        let is_known = read.known == Some(version) && !read.verify;
+        let (offset, length) = read.span(pinned.length());
+        meter.count(|counters| {
+            let bytes = if is_known { 0 } else { u64::from(length) };
+            counters.reads += 1;
+            counters.read_bytes += bytes;
+            counters.read_bytes_as_tail += if as_tail { bytes } else { 0 };
+        });
+        let chunk_length = pinned.length();
+        let data = Data {
+            version,
+            chunk_length,
+            offset,
+            length,
+            checksums: Vec::new(),
+            queue_depth: request.others,
+        };
+        if is_known {
+            lane.send(&Response::Unchanged)
+        } else if length == 0 {
+            lane.send(&Response::Data(data))
+        } else if read.verify {
+            send_verified(lane, &slot, read.chunk, &pinned, data)
+        } else {
+            send_unread(lane, &pinned, data)
+        }
+    }
+
+    fn write(&self, lane: &mut Lane, route: Route, write: Write, checksums: &[u32]) -> io::Result<()> {
+        let (offset, length) = match write.operation {
+            Operation::Patch { patch, .. } if patch.fits_chunk() => (patch.offset, patch.length),
+            Operation::Patch { .. } => return refuse_and_close(lane, Refusal::Invalid),
+            Operation::Delete | Operation::Fence => (0, 0),
+        };
+        let admitted = self.route(route).ok_or(Refusal::Unavailable).and_then(|slot| {
+            slot.may_serve(route.version)?;
+            let charges =
+                slot.budget.take(length).and_then(|own| Some((own, slot.target.budget(0).take(length)?)));
+            Ok((slot, charges.ok_or(Refusal::Unavailable)?))
+        });
+        let (slot, charges) = match admitted {
+            Ok(admitted) => admitted,
+            Err(refusal) => return skip(lane, length).and_then(|()| refuse(lane, refusal)),
+        };
+        let Ok(payload) = Payload::verify(offset, budget::receive(lane, length, charges)?, checksums) else {
+            return refuse(lane, Refusal::Corrupt);
+        };
+        let answers =
+            slot.ask(|ticket| Event::Write { ticket, chain_version: route.version, write, payload });
+        match wait(lane, &answers)? {
+            Answer::Written(version) => lane.send(&Response::Written { version }),
+            Answer::Refused(refusal) => refuse(lane, refusal),
+            Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
+        }
+    }
+
+    fn list(&self, route: Route, mut after: Option<ChunkId>, limit: u32) -> Result<Vec<ChunkId>, Refusal> {
+        let slot = self.route(route).ok_or(Refusal::Unavailable)?;
+        loop {
+            slot.may_serve(route.version)?;
+            let page = slot.target.drive.list(route.chain, after, limit.clamp(1, MAX_LISTED) as usize);
+            let page = slot.target.check(page).ok_or(Refusal::Unavailable)?;
+            after = page.last().map(|(chunk, _)| *chunk);
+            let live: Vec<_> =
+                page.into_iter().filter(|(_, state)| !state.deleted).map(|(chunk, _)| chunk).collect();
+            if !live.is_empty() || after.is_none() {
+                return Ok(live);
+            }
+        }
+    }
+}
+
+/// The bytes go from the page cache to the socket untouched. The reader checks them.
+fn send_unread(lane: &mut Lane, pinned: &Pinned, data: Data) -> io::Result<()> {
+    let plan = pinned.plan(data.offset..data.offset + data.length);
+    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.queue(&Response::Data(Data { checksums: plan.checksums, ..data }))?;
+    plan.spans.iter().try_for_each(|span| match span {
+        Span::File { file, offset, length } => lane.send_file(file, *offset, *length as usize),
+        Span::Zeros(length) => pieces(*length).try_for_each(|piece| lane.send_bytes(&ZEROS[..piece])),
+    })
+}
+
+fn send_verified(
+    lane: &mut Lane,
+    slot: &Arc<Slot>,
+    chunk: ChunkId,
+    pinned: &Pinned,
+    data: Data,
+) -> io::Result<()> {
+    match pinned.read(data.offset..data.offset + data.length) {
+        Ok(payload) => {
+            lane.queue(&Response::Data(Data { checksums: payload.checksums().to_vec(), ..data }))?;
+            lane.send_bytes(payload.bytes())
+        }
+        Err(Error::Corrupt) => {
+            slot.repair_soon(chunk, data.version);
+            refuse(lane, Refusal::Corrupt)
+        }
+        Err(error) => {
+            slot.target.check::<()>(Err(error));
+            refuse(lane, Refusal::Unavailable)
+        }
+    }
+}
+
+/// Gives up if the client hangs up, so that abandoned requests do not hold threads.
+fn wait(lane: &mut Lane, answers: &Receiver<Answer>) -> io::Result<Answer> {
+    let began = Instant::now();
+    let answer = loop {
+        match answers.recv_timeout(PATIENCE) {
+            Ok(answer) => break answer,
+            Err(_) if lane.readable_within(Duration::ZERO) => {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            Err(RecvTimeoutError::Timeout) if began.elapsed() < LONGEST_WAIT => {}
+            Err(_) => break Answer::Refused(Refusal::Unavailable),
+        }
+    };
+    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    Ok(answer)
+}
+
+fn refuse(lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
+    lane.send(&Response::Refused(refusal))
+}
+
+/// For a request whose end cannot be found.
+fn refuse_and_close(lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
+    refuse(lane, refusal.clone())?;
+    Err(io::Error::other(refusal))
+}
+
+fn skip(lane: &mut Lane, length: u32) -> io::Result<()> {
+    let mut scratch = ZEROS;
+    pieces(length).try_for_each(|piece| lane.receive_bytes(&mut scratch[..piece]))
+}
+
+/// The lengths of the blocks that make up `length` bytes.
+fn pieces(length: u32) -> impl Iterator<Item = usize> {
+    catena_types::block_pieces(0, length as usize).map(|piece| piece.len())
+}

@@ -1,0 +1,120 @@
+//! The process: its drives, and finding the replica that a message is for.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use catena_chunks::{Drive, Error, Options};
+use catena_types::{ChainId, ChainVersion, TargetId};
+use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::{Endpoint, Leader};
+use parking_lot::RwLock;
+
+use crate::Config;
+use crate::heartbeat::Nudge;
+use crate::peers::Peers;
+use crate::slot::Slot;
+use crate::target::Target;
+
+/// Long enough for the manager to have taken a failed target out of its chains.
+const REFORMAT_AFTER: Duration = Duration::from_secs(5);
+
+pub struct Server {
+    pub config: Config,
+    pub endpoint: Endpoint,
+    pub nudge: Nudge,
+    peers: Arc<Peers>,
+    /// One for each drive. It is empty while a damaged drive waits to be started over.
+    bays: Vec<RwLock<Option<Arc<Target>>>>,
+}
+
+impl Server {
+    pub fn open(config: Config, endpoint: Endpoint) -> anyhow::Result<Self> {
+        let bays = config.drives.iter().map(|_| RwLock::new(None)).collect();
+        let server =
+            Self { peers: Peers::new(&endpoint).into(), nudge: Nudge::default(), bays, config, endpoint };
+        let opened: Vec<_> = std::thread::scope(|scope| {
+            let open = |directory: &Path| {
+                Drive::open(directory, server.endpoint.credentials.cluster(), server.options())
+            };
+            let opening: Vec<_> =
+                server.config.drives.iter().map(|directory| scope.spawn(move || open(directory))).collect();
+            opening.into_iter().map(|thread| thread.join().expect("opening a drive does not panic")).collect()
+        });
+        for (bay, drive) in opened.into_iter().enumerate() {
+            let directory = server.config.drives[bay].display();
+            match drive {
+                Err(error @ Error::Damaged(..)) => {
+                    tracing::error!(%directory, %error, "serving without this drive")
+                }
+                drive => {
+                    server.insert(bay, drive.with_context(|| format!("cannot use the drive {directory}"))?)
+                }
+            }
+        }
+        Ok(server)
+    }
+
+    /// With the position of each one's drive.
+    pub fn targets(&self) -> impl Iterator<Item = (u16, Arc<Target>)> + '_ {
+        (0..).zip(&self.bays).filter_map(|(position, bay)| Some((position, bay.read().clone()?)))
+    }
+
+    pub fn target(&self, id: TargetId) -> Option<Arc<Target>> {
+        self.bays.iter().find_map(|bay| bay.read().as_ref().filter(|target| target.id == id).cloned())
+    }
+
+    /// A sender that knows a newer chain version than the replica does brings the next heartbeat forward.
+    pub fn find(&self, target: TargetId, chain: ChainId, version: ChainVersion) -> Option<Arc<Slot>> {
+        let slot = self.target(target)?.slot(chain);
+        if slot.as_ref().is_none_or(|slot| slot.chain().version < version) {
+            self.nudge.send();
+        }
+        slot
+    }
+
+    /// A drive whose index is damaged cannot say what it holds, so it starts over as a new, empty target
+    /// and is filled again. That destroys its data, and so waits until no chain is short of a holder.
+    pub fn replace_damaged_drives(&self) -> ! {
+        let manager = Leader::<Manager>::new(&self.endpoint, &self.config.managers);
+        loop {
+            let damaged =
+                |bay: &usize| self.bays[*bay].read().as_ref().is_none_or(|target| target.is_damaged());
+            let damaged: Vec<_> = (0..self.bays.len()).filter(damaged).collect();
+            std::thread::sleep(REFORMAT_AFTER);
+            if !damaged.is_empty() && every_chain_is_served(&manager) {
+                damaged.into_iter().for_each(|bay| self.reformat(bay));
+            }
+        }
+    }
+
+    fn reformat(&self, bay: usize) {
+        self.bays[bay].write().take();
+        let directory = &self.config.drives[bay];
+        // This fails, and is tried again, until the old target's last thread has let go of the drive.
+        match Drive::reformat(directory, self.endpoint.credentials.cluster(), self.options()) {
+            Ok(drive) => self.insert(bay, drive),
+            Err(error) => {
+                tracing::warn!(directory = %directory.display(), %error, "cannot start the drive over yet")
+            }
+        }
+    }
+
+    fn insert(&self, bay: usize, drive: Drive) {
+        tracing::info!(directory = %self.config.drives[bay].display(), target = %drive.id(), "opened a drive");
+        let write_memory_bytes = (self.config.write_memory_mib as usize) << 20;
+        *self.bays[bay].write() = Some(Target::start(drive, self.peers.clone(), write_memory_bytes));
+    }
+
+    fn options(&self) -> Options {
+        let capacity_bytes = self.config.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64);
+        Options { capacity_bytes, ..Options::default() }
+    }
+}
+
+fn every_chain_is_served(manager: &Leader<Manager>) -> bool {
+    let limit = Duration::from_secs(2);
+    let status = manager.call_blocking(&Request::Status, limit, Instant::now() + limit);
+    matches!(status, Ok(Response::Status(status)) if status.unavailable.is_empty())
+}

@@ -1,0 +1,297 @@
+//! One replica behind its lock: events go in, and its actions are set in motion.
+//!
+//! Grants are left at the door rather than delivered, because the lock may be held by a thread that waits
+//! for the drive. Every step collects them first, so a lease is handed back once it has been left there.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+use catena_chain::{Action, Event, Index, Message, Replica, Ticket};
+use catena_chunks::{Error, Pinned, Reservation};
+use catena_types::heartbeat::ReplicaNote;
+use catena_types::{
+    Chain, ChainId, ChainVersion, ChunkId, ChunkState, Moment, Patch, Payload, Refusal, Version,
+};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::budget::Budget;
+use crate::target::{Target, names};
+
+pub enum Answer {
+    Serve { version: Version, pinned: Pinned, as_tail: bool },
+    Written(Version),
+    Refused(Refusal),
+}
+
+pub struct Slot {
+    pub target: Arc<Target>,
+    pub id: ChainId,
+    /// This chain's share of the head's budget, so that a stuck chain leaves room for the others.
+    pub budget: Budget,
+    /// Corrupt chunks that readers have reported, and that wait for their repair.
+    pub repairing: Mutex<HashSet<ChunkId>>,
+    door: Mutex<Door>,
+    room: Mutex<Room>,
+    is_busy: AtomicBool,
+    is_discarding: AtomicBool,
+}
+
+/// Never locked for long.
+#[derive(Default)]
+struct Door {
+    chain: Arc<Chain>,
+    lease_until: Moment,
+    notes: Vec<ReplicaNote>,
+}
+
+#[derive(Default)]
+struct Room {
+    /// Absent while its data is being discarded.
+    replica: Option<Replica>,
+    last_ticket: u64,
+    waiting: HashMap<Ticket, SyncSender<Answer>>,
+}
+
+impl Slot {
+    pub fn new(target: Arc<Target>, id: ChainId, budget_bytes: usize) -> Arc<Self> {
+        let room = Room { replica: Some(recover(&target, id)), ..Room::default() };
+        Arc::new(Self {
+            target,
+            id,
+            budget: Budget::new(budget_bytes),
+            repairing: Mutex::default(),
+            door: Mutex::default(),
+            room: room.into(),
+            is_busy: AtomicBool::new(false),
+            is_discarding: AtomicBool::new(false),
+        })
+    }
+
+    /// The newest version that the manager has sent.
+    pub fn chain(&self) -> Arc<Chain> {
+        self.door.lock().chain.clone()
+    }
+
+    /// Whether it was news.
+    pub fn offer_chain(&self, chain: &Chain) -> bool {
+        let mut door = self.door.lock();
+        let is_newer = chain.version > door.chain.version;
+        if is_newer {
+            door.chain = chain.clone().into();
+            self.is_busy.store(true, Relaxed);
+        }
+        is_newer
+    }
+
+    pub fn offer_lease(&self, until: Moment) {
+        self.door.lock().lease_until = until;
+    }
+
+    pub fn notes(&self) -> Vec<ReplicaNote> {
+        self.door.lock().notes.clone()
+    }
+
+    /// Whether it needs ticks.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.load(Relaxed)
+    }
+
+    pub fn step(self: &Arc<Self>, event: Event) {
+        self.step_in(&mut self.enter(), event);
+    }
+
+    /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
+    pub fn ask(self: &Arc<Self>, request: impl FnOnce(Ticket) -> Event) -> Receiver<Answer> {
+        let (answer, answered) = sync_channel(1);
+        let mut room = self.enter();
+        room.last_ticket += 1;
+        let ticket = Ticket(room.last_ticket);
+        room.waiting.insert(ticket, answer);
+        self.step_in(&mut room, request(ticket));
+        answered
+    }
+
+    pub fn may_serve(self: &Arc<Self>, version: ChainVersion) -> Result<(), Refusal> {
+        let room = self.enter();
+        let replica = room.replica.as_ref().filter(|_| !self.target.has_failed());
+        replica.ok_or(Refusal::Unavailable)?.may_serve(Moment::now(), version)
+    }
+
+    pub fn discard_soon(self: &Arc<Self>) {
+        if !self.is_discarding.swap(true, Relaxed) {
+            let slot = self.clone();
+            self.target.background_workers.run(move || {
+                slot.discard();
+                slot.is_discarding.store(false, Relaxed);
+            });
+        }
+    }
+
+    /// The manager repeats its order until the data is gone, so a replica that is busy is simply left.
+    fn discard(self: &Arc<Self>) {
+        let is_unwanted =
+            |replica: &mut Replica| replica.is_idle() && !names(replica.chain(), self.target.id);
+        if self.enter().replica.take_if(is_unwanted).is_some() {
+            self.target.check(self.target.drive.discard(self.id));
+            self.room.lock().replica = Some(recover(&self.target, self.id));
+            self.step(Event::Tick);
+        }
+    }
+
+    /// Takes the lock, and brings in what was left at the door.
+    fn enter(self: &Arc<Self>) -> MutexGuard<'_, Room> {
+        let mut room = self.room.lock();
+        let (chain, until) = {
+            let door = self.door.lock();
+            (door.chain.clone(), door.lease_until)
+        };
+        // The lease and the chain were read together, so the lease is for this version of the chain.
+        if room.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
+            self.step_in(&mut room, Event::Chain(Chain::clone(&chain)));
+        }
+        self.step_in(&mut room, Event::Lease { until });
+        room
+    }
+
+    fn step_in(self: &Arc<Self>, room: &mut Room, event: Event) {
+        let Some(replica) = room.replica.as_mut().filter(|_| !self.target.has_failed()) else {
+            return room.waiting.clear();
+        };
+        let only_the_lease = matches!(event, Event::Lease { .. });
+        let mut index = DriveIndex { target: &self.target, chain: self.id, reserved: Vec::new() };
+        let actions = replica.step(Moment::now(), &mut index, event);
+        if self.target.has_failed() {
+            return room.waiting.clear();
+        }
+        if !only_the_lease {
+            let mut door = self.door.lock();
+            door.notes = replica.notes();
+            self.is_busy.store(!replica.is_idle() || replica.chain().version < door.chain.version, Relaxed);
+        }
+        for action in actions {
+            if let Some((ticket, answer)) = self.perform(replica.chain(), &mut index.reserved, action)
+                && let Some(waiting) = room.waiting.remove(&ticket)
+            {
+                let _ = waiting.try_send(answer);
+            }
+        }
+    }
+
+    /// Never waits, other than for the index.
+    fn perform(
+        self: &Arc<Self>,
+        chain: &Chain,
+        reserved: &mut Vec<Reservation>,
+        action: Action,
+    ) -> Option<(Ticket, Answer)> {
+        let target = &self.target;
+        match action {
+            Action::Serve { ticket, chunk, version } => {
+                let as_tail = chain.tail().is_some_and(|tail| tail.target == target.id);
+                let serve = self.pin(chunk, version).map(|pinned| Answer::Serve { version, pinned, as_tail });
+                return Some((ticket, serve.unwrap_or(Answer::Refused(Refusal::Unavailable))));
+            }
+            Action::Written { ticket, version } => return Some((ticket, Answer::Written(version))),
+            Action::Refuse { ticket, refusal } => return Some((ticket, Answer::Refused(refusal))),
+            Action::Send { to, envelope, payload } if payload.bytes().is_empty() => {
+                if matches!(envelope.message, Message::Query { .. }) {
+                    target.meter.count(|counters| counters.version_queries += 1);
+                }
+                target.peers.send_small(to.address, &envelope);
+            }
+            Action::Send { to, envelope, payload } => {
+                let hop = chain.write_path().take_while(|member| *member != to).count();
+                self.forward(to.address, hop as u8, envelope, payload);
+            }
+            Action::SendCopy { to, envelope, chunk, version, urgent } => {
+                self.send_copy(to.address, envelope, chunk, version, self.pin(chunk, version)?, urgent);
+            }
+            Action::Stage { chunk, state, patch, payload } => {
+                let reservation = reserved.remove(0);
+                self.on_disk(move |slot| slot.stage(reservation, chunk, state, patch, &payload));
+            }
+            Action::Abort { chunk, version } => self.on_disk(move |slot| {
+                slot.target.drive.abort(slot.id, chunk, version).map(|()| Event::Aborted { chunk })
+            }),
+            Action::Install { chunk, state, payload } => {
+                self.on_disk(move |slot| slot.install(chunk, state, &payload))
+            }
+        }
+        None
+    }
+
+    pub fn pin(&self, chunk: ChunkId, version: Version) -> Option<Pinned> {
+        self.target.check(self.target.drive.pin(self.id, chunk, version))?
+    }
+
+    fn on_disk(self: &Arc<Self>, work: impl FnOnce(&Self) -> Result<Event, Error> + Send + 'static) {
+        let slot = self.clone();
+        self.target.disk_workers.run(move || {
+            // After a failure, any step sends the waiting clients away.
+            slot.step(slot.target.check(work(&slot)).unwrap_or(Event::Tick));
+        });
+    }
+
+    fn stage(
+        &self,
+        reservation: Reservation,
+        chunk: ChunkId,
+        state: ChunkState,
+        patch: Patch,
+        payload: &Payload,
+    ) -> Result<Event, Error> {
+        let Target { meter, drive, tombstones, .. } = &*self.target;
+        tombstones.note(self.id, chunk, &state);
+        meter.time_write(patch.length, || drive.stage(reservation, state, payload))?;
+        Ok(Event::Staged { chunk })
+    }
+
+    fn install(&self, chunk: ChunkId, state: Option<ChunkState>, payload: &Payload) -> Result<Event, Error> {
+        let Target { meter, drive, tombstones, .. } = &*self.target;
+        state.iter().for_each(|state| tombstones.note(self.id, chunk, state));
+        meter.count(|counters| counters.copied_bytes += payload.bytes().len() as u64);
+        match drive.install(self.id, chunk, state.map(|state| (state, payload))) {
+            Err(Error::NoSpace) => Ok(Event::Installed { chunk, fitted: false }),
+            outcome => outcome.map(|()| Event::Installed { chunk, fitted: true }),
+        }
+    }
+}
+
+fn recover(target: &Target, id: ChainId) -> Replica {
+    let staged = target.drive.staged().into_iter().filter(|(chain, ..)| *chain == id);
+    Replica::new(target.id, staged.map(|(_, chunk, state)| (chunk, state)))
+}
+
+/// An error fails the target, and with it the step that was misled by it.
+struct DriveIndex<'a> {
+    target: &'a Target,
+    chain: ChainId,
+    /// In the order of the step's `Stage` actions.
+    reserved: Vec<Reservation>,
+}
+
+impl Index for DriveIndex<'_> {
+    fn state(&mut self, chunk: ChunkId) -> Option<ChunkState> {
+        self.target.check(self.target.drive.state(self.chain, chunk))?
+    }
+
+    fn list(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Version)> {
+        let states = self.target.check(self.target.drive.list(self.chain, after, limit)).unwrap_or_default();
+        states.into_iter().map(|(chunk, state)| (chunk, state.version)).collect()
+    }
+
+    fn reserve(&mut self, chunk: ChunkId, patch: Patch) -> bool {
+        match self.target.drive.reserve(self.chain, chunk, patch) {
+            Err(Error::NoSpace) => false,
+            outcome => {
+                self.target.check(outcome).map(|reservation| self.reserved.push(reservation)).is_some()
+            }
+        }
+    }
+
+    fn commit(&mut self, chunk: ChunkId, version: Version) {
+        self.target.drive.commit(self.chain, chunk, version);
+    }
+}

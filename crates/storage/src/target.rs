@@ -1,0 +1,191 @@
+//! One drive, and the replicas on it.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use catena_chain::{Envelope, Event, TICK};
+use catena_chunks::{Drive, Error};
+use catena_types::heartbeat::{Grant, TargetReport};
+use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+use crate::budget::Budget;
+use crate::meter::Meter;
+use crate::peers::Peers;
+use crate::slot::Slot;
+use crate::upkeep::{self, Tombstones};
+use crate::workers::{self, Workers};
+
+const MAIL: usize = 16_384;
+const DISK_THREADS: usize = 64;
+const COPY_THREADS: usize = 4;
+/// Background work that has waited this long for an idle drive goes ahead anyway, so that it finishes.
+const LONGEST_YIELD: Duration = Duration::from_millis(200);
+
+/// For the target's own thread, which may wait for the drive where the network's threads must not.
+enum Mail {
+    Message(Arc<Slot>, Envelope),
+    NewChain(Arc<Slot>),
+}
+
+pub struct Target {
+    pub id: TargetId,
+    pub drive: Drive,
+    pub peers: Arc<Peers>,
+    pub meter: Meter,
+    pub tombstones: Tombstones,
+    /// For whatever a client is waiting on.
+    pub disk_workers: Workers,
+    /// For copies, repairs and discards.
+    pub background_workers: Workers,
+    budgets: Vec<Budget>,
+    write_memory_bytes: usize,
+    slots: RwLock<HashMap<ChainId, Arc<Slot>>>,
+    mail: SyncSender<Mail>,
+    background_turn: Mutex<()>,
+    failure: OnceLock<String>,
+    is_damaged: AtomicBool,
+}
+
+impl Target {
+    pub fn start(drive: Drive, peers: Arc<Peers>, write_memory_bytes: usize) -> Arc<Self> {
+        let (mail, mailbox) = sync_channel(MAIL);
+        let target = Arc::new(Self {
+            id: drive.id(),
+            drive,
+            peers,
+            meter: Meter::default(),
+            tombstones: Tombstones::default(),
+            disk_workers: Workers::new("disk", DISK_THREADS),
+            background_workers: Workers::new("background", COPY_THREADS),
+            budgets: Budget::for_each_hop(write_memory_bytes).into(),
+            write_memory_bytes,
+            slots: RwLock::default(),
+            mail,
+            background_turn: Mutex::default(),
+            failure: OnceLock::new(),
+            is_damaged: AtomicBool::new(false),
+        });
+        let (for_mail, for_upkeep) = (target.clone(), target.clone());
+        workers::spawn("target", move || for_mail.read_mail(&mailbox));
+        workers::spawn("upkeep", move || upkeep::run(&for_upkeep));
+        target
+    }
+
+    pub fn slot(&self, chain: ChainId) -> Option<Arc<Slot>> {
+        self.slots.read().get(&chain).cloned()
+    }
+
+    pub fn slots(&self) -> Vec<Arc<Slot>> {
+        self.slots.read().values().cloned().collect()
+    }
+
+    pub fn budget(&self, hop: u8) -> &Budget {
+        &self.budgets[usize::from(hop).min(self.budgets.len() - 1)]
+    }
+
+    /// Drops the message if too many are waiting. The protocol repeats what matters.
+    pub fn post(&self, slot: Arc<Slot>, envelope: Envelope) {
+        let _ = self.mail.try_send(Mail::Message(slot, envelope));
+    }
+
+    pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
+        for chain in &grant.chains {
+            let slot = if names(chain, self.id) { self.slot_or_new(chain.id) } else { self.slot(chain.id) };
+            if let Some(slot) = slot.filter(|slot| slot.offer_chain(chain)) {
+                let _ = self.mail.try_send(Mail::NewChain(slot));
+            }
+        }
+        for (&chain, slot) in self.slots.read().iter() {
+            let is_withheld = grant.withheld.contains(&(self.id, chain));
+            slot.offer_lease(if is_withheld { Moment::ZERO } else { lease_until });
+        }
+        for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == self.id) {
+            self.slot_or_new(chain).inspect(Slot::discard_soon);
+        }
+    }
+
+    pub fn report(&self, slot: u16, with_holdings: bool) -> TargetReport {
+        let (capacity_bytes, free_bytes) = self.drive.space();
+        TargetReport {
+            id: self.id,
+            slot,
+            mark: self.drive.mark(),
+            mark_at_open: self.drive.mark_at_open(),
+            capacity_bytes,
+            free_bytes,
+            failure: self.failure.get().cloned(),
+            counters: self.meter.counters(),
+            holdings: with_holdings.then(|| self.drive.holdings()),
+            notes: self.slots.read().values().flat_map(|slot| slot.notes()).collect(),
+        }
+    }
+
+    /// Stops the target for good if the drive reported an error. Call it only where no error is expected.
+    pub fn check<T>(&self, outcome: Result<T, Error>) -> Option<T> {
+        outcome.map_err(|error| self.fail(error.to_string())).ok()
+    }
+
+    fn fail(&self, reason: String) {
+        self.is_damaged.fetch_or(self.drive.is_damaged(), Relaxed);
+        if self.failure.set(reason.clone()).is_ok() {
+            tracing::error!(target = %self.id, %reason, "the drive has failed");
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.get().is_some()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
+    /// While clients are active, background I/O goes one at a time, in the gaps between their requests.
+    /// Hold the result until that I/O has been issued.
+    pub fn yield_to_clients(&self) -> Option<MutexGuard<'_, ()>> {
+        let turn = self.meter.has_active_clients().then(|| self.background_turn.lock())?;
+        let began = Instant::now();
+        loop {
+            std::thread::sleep(Duration::from_millis(1));
+            if self.drive.queue_depth() == 0 || began.elapsed() >= LONGEST_YIELD {
+                return Some(turn);
+            }
+        }
+    }
+
+    fn slot_or_new(self: &Arc<Self>, chain: ChainId) -> Option<Arc<Slot>> {
+        let mut slots = self.slots.write();
+        let new = || Slot::new(self.clone(), chain, self.write_memory_bytes / 8);
+        (!self.has_failed()).then(|| slots.entry(chain).or_insert_with(new).clone())
+    }
+
+    fn read_mail(&self, mailbox: &Receiver<Mail>) {
+        let mut tick_at = Instant::now();
+        while !self.has_failed() {
+            match mailbox.recv_timeout(tick_at.saturating_duration_since(Instant::now())) {
+                Ok(Mail::Message(slot, envelope)) => {
+                    slot.step(Event::Peer { envelope, payload: Payload::default() })
+                }
+                Ok(Mail::NewChain(slot)) => slot.step(Event::Tick),
+                Err(_) => {}
+            }
+            if Instant::now() >= tick_at {
+                self.slots().iter().filter(|slot| slot.is_busy()).for_each(|slot| slot.step(Event::Tick));
+                self.drive.failure().into_iter().for_each(|reason| self.fail(reason));
+                tick_at = Instant::now() + TICK;
+            }
+        }
+        // Slots and their target own each other.
+        self.slots.write().clear();
+    }
+}
+
+pub fn names(chain: &Chain, target: TargetId) -> bool {
+    chain.has_member(target)
+        || chain.heirs.contains(&target)
+        || chain.joiner.is_some_and(|joiner| joiner.member.target == target)
+}

@@ -1,0 +1,111 @@
+//! A target's slow chores: scrubbing for corruption that nobody has read yet, and dropping old tombstones.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use catena_chunks::Error;
+use catena_types::{ChainId, ChunkId, ChunkState, Version};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+
+use crate::slot::Slot;
+use crate::target::Target;
+
+/// How long a retry of a write to a deleted chunk is still recognised. After that it could leave an orphan
+/// that no file names, which the meta service collects.
+const TOMBSTONE_LIFE: Duration = Duration::from_secs(600);
+/// Those that do not fit, or were noted before a restart, are found again by the scrubber.
+const NOTED_TOMBSTONES: usize = 200_000;
+
+const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(15);
+/// The rest between scrubs, or ten times as long as the last one took if that is longer, up to a limit.
+const SHORTEST_REST: Duration = Duration::from_secs(60);
+const LONGEST_REST: Duration = Duration::from_secs(24 * 3600);
+const IDLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+/// However busy the drive is, a scrub is paced to end within this time.
+const LONGEST_SCRUB: Duration = Duration::from_secs(14 * 24 * 3600);
+const LEAST_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+const PAGE_CHUNKS: usize = 256;
+
+#[derive(Default)]
+pub struct Tombstones(Mutex<VecDeque<(Instant, ChainId, ChunkId, Version)>>);
+
+impl Tombstones {
+    pub fn note(&self, chain: ChainId, chunk: ChunkId, state: &ChunkState) {
+        if state.deleted {
+            let mut noted = self.0.lock();
+            if noted.len() < NOTED_TOMBSTONES {
+                noted.push_back((Instant::now(), chain, chunk, state.version));
+            }
+        }
+    }
+
+    fn next_expired(&self) -> Option<(Instant, ChainId, ChunkId, Version)> {
+        self.0.lock().pop_front_if(|(noted, ..)| noted.elapsed() >= TOMBSTONE_LIFE)
+    }
+}
+
+/// Returns when the target has failed.
+pub fn run(target: &Target) {
+    let mut pause = FIRST_SCRUB_AFTER;
+    while rest(target, pause).is_some() {
+        let began = Instant::now();
+        let mut slots = target.slots();
+        // So that a server that is restarted often does not scrub the same few chains each time.
+        slots.shuffle(&mut rand::rng());
+        for slot in slots {
+            scrub_chain(&slot);
+        }
+        pause = (began.elapsed() * 10).clamp(SHORTEST_REST, LONGEST_REST);
+    }
+}
+
+fn scrub_chain(slot: &Slot) -> Option<()> {
+    let target = &slot.target;
+    let mut after = None;
+    while slot.chain().has_member(target.id) {
+        let page = target.check(target.drive.list(slot.id, after, PAGE_CHUNKS))?;
+        after = Some(page.last()?.0);
+        for (chunk, state) in page {
+            target.tombstones.note(slot.id, chunk, &state);
+            if state.length > 0 {
+                scrub_chunk(slot, chunk, &state)?;
+            }
+        }
+    }
+    Some(())
+}
+
+fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
+    let target = &slot.target;
+    let turn = target.yield_to_clients();
+    let Some(pinned) = slot.pin(chunk, state.version) else { return Some(()) };
+    let outcome = pinned.scrub();
+    drop(turn);
+    match outcome {
+        Err(Error::Corrupt) => drop(slot.repair(chunk, state.version, &pinned)),
+        outcome => target.check(outcome)?,
+    }
+    drop(pinned);
+    target.meter.count(|counters| counters.scrubbed_bytes += u64::from(state.length));
+    rest(target, Duration::from_secs_f64(f64::from(state.length) / bytes_per_second(target)))
+}
+
+fn bytes_per_second(target: &Target) -> f64 {
+    let (capacity, free) = target.drive.space();
+    let needed = capacity.saturating_sub(free) as f64 / LONGEST_SCRUB.as_secs_f64();
+    needed.max(if target.meter.has_active_clients() { LEAST_BYTES_PER_SECOND } else { IDLE_BYTES_PER_SECOND })
+}
+
+/// Drops tombstones meanwhile. Nothing, if the target has failed.
+fn rest(target: &Target, span: Duration) -> Option<()> {
+    let until = Instant::now() + span;
+    while !target.has_failed() {
+        while let Some((_, chain, chunk, version)) = target.tombstones.next_expired() {
+            target.drive.purge(chain, chunk, version);
+        }
+        let Some(left) = until.checked_duration_since(Instant::now()) else { return Some(()) };
+        std::thread::sleep(left.min(Duration::from_secs(1)));
+    }
+    None
+}

@@ -1,0 +1,31 @@
+//! Threads for work that blocks.
+
+use tokio::runtime::{Builder, Runtime};
+
+/// A pool that grows on demand and shrinks when idle. Jobs beyond its size wait in order; each holds
+/// part of a budget or of a window, which is what bounds them.
+pub struct Workers(Option<Runtime>);
+
+impl Workers {
+    pub fn new(name: &str, most: usize) -> Self {
+        let runtime = Builder::new_current_thread().thread_name(name).max_blocking_threads(most).build();
+        Self(Some(runtime.expect("a runtime with no drivers needs nothing from the system")))
+    }
+
+    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
+        if let Some(runtime) = &self.0 {
+            runtime.spawn_blocking(job);
+        }
+    }
+}
+
+impl Drop for Workers {
+    /// Does not wait: the last owner may be one of the pool's own threads.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name.into()).spawn(work).expect("the process can start threads");
+}
