@@ -1,6 +1,7 @@
 //! The one binary: every kind of node, and the tools for those who run them.
 
 mod cluster;
+mod demo;
 mod drives;
 mod lab;
 mod status;
@@ -34,6 +35,10 @@ enum Command {
     /// Run a whole cluster on this machine, and break it
     #[command(subcommand)]
     Lab(lab::Command),
+    /// Measure any file system through POSIX calls, verifying every byte
+    Bench(Box<catena_bench::Config>),
+    /// Run the main job on a throwaway cluster, and kill a server under it
+    Demo,
     /// Manage the files that prove membership of a cluster
     #[command(subcommand)]
     Credentials(CredentialsCommand),
@@ -71,6 +76,8 @@ fn run(command: Command) -> Result<()> {
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => catena_manager::run(config),
         Command::Lab(command) => lab::run(command),
+        Command::Bench(config) => catena_bench::run(*config),
+        Command::Demo => demo::run(),
         Command::Credentials(CredentialsCommand::Create { directory }) => create_credentials(&directory),
     }
 }

@@ -1,0 +1,106 @@
+//! `catena demo`: the main job on a throwaway cluster, first healthy and then losing a server.
+
+use std::ffi::OsString;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use catena_bench::Report;
+use catena_lab::{Goal, Kind, Lab, Node, Options, ScratchLab, poll};
+use clap::Parser;
+use serde_json::Value;
+
+use crate::lab;
+use crate::terminal::{Step, say};
+
+const VICTIM: Node = Kind::Storage.node(3);
+/// How far into the second run the server dies.
+const LIFETIME: Duration = Duration::from_secs(3);
+/// The share of the healthy peak that the second run asks for.
+const LOAD: f64 = 0.7;
+const PATIENCE: Duration = Duration::from_secs(600);
+
+#[derive(Parser)]
+struct Bench {
+    #[command(flatten)]
+    config: catena_bench::Config,
+}
+
+pub fn run() -> Result<()> {
+    let binary = std::env::current_exe()?;
+    let step = Step::begin("Starting a cluster");
+    let lab = ScratchLab::up(&binary, &Options::default())?;
+    step.end();
+    say(format!("It has {}, in {}.", lab::describe(&lab), lab.directory().root().display()))?;
+
+    say("\n1. A lock-step training run, with checkpoints and appends: how fast can it be fed?\n")?;
+    let healthy = train(&lab, &["--seconds=6"])?;
+    let rate = figure(&healthy.json(), "gib_per_second")? * LOAD;
+
+    say(format!("\n2. The same at {rate:.2} GiB/s, and {VICTIM} is killed in the middle.\n"))?;
+    let wounded = train_through_a_kill(&lab, rate)?;
+
+    say(format!("\n3. {VICTIM} returns, and catches up on what it missed.\n"))?;
+    lab.start(VICTIM)?;
+    lab::wait(&lab, Goal::Whole, PATIENCE)?;
+    drop(lab);
+
+    say(format!(
+        "\n{:<18}{:>8}{:>19}{:>13}{:>15}",
+        "Result", "GiB/s", "accelerators busy", "read p99.9", "longest read"
+    ))?;
+    say(row("healthy", &healthy.json())?)?;
+    say(row("a server killed", &wounded.json())?)?;
+    say("Every byte was verified, and no call failed. The cluster has been removed.")?;
+    say(format!(
+        "\nTo keep one up:\n  {0} lab up /tmp/lab     # files go in /tmp/lab/mnt/0 and /tmp/lab/mnt/1\n  \
+         {0} status /tmp/lab\n  {0} lab down /tmp/lab",
+        binary.strip_prefix(std::env::current_dir()?).unwrap_or(&binary).display()
+    ))
+}
+
+fn train(lab: &Lab, flags: &[&str]) -> Result<Report> {
+    let words = ["bench", "train"].iter().chain(flags).map(OsString::from);
+    let bench = Bench::try_parse_from(words.chain(lab.mounts().into_iter().map(OsString::from)))?;
+    let report = catena_bench::measure(&bench.config, Arc::default())?;
+    say(format!("\n{}", report.text(false)))?;
+    Ok(report)
+}
+
+fn train_through_a_kill(lab: &Lab, gibps: f64) -> Result<Report> {
+    let ended = AtomicBool::new(false);
+    let bytes_read = || {
+        let targets = lab.status()?.servers.into_iter().flat_map(|server| server.targets);
+        anyhow::Ok(targets.map(|target| target.counters.read_bytes).sum::<u64>())
+    };
+    let before = bytes_read()?;
+    std::thread::scope(|scope| {
+        let killer = scope.spawn(|| {
+            // The run begins by writing its data set, so wait for half a second's worth of reads.
+            let under_way = before + (gibps * f64::from(1 << 29)) as u64;
+            let is_under_way = || bytes_read().is_ok_and(|bytes| bytes > under_way);
+            poll(PATIENCE, || Ok(ended.load(Ordering::Relaxed) || is_under_way()))?;
+            std::thread::sleep(LIFETIME);
+            lab.kill(VICTIM)
+        });
+        let report = train(lab, &["--seconds=10", &format!("--gibps={gibps}")]);
+        ended.store(true, Ordering::Relaxed);
+        killer.join().map_err(|_| anyhow!("could not kill {VICTIM}"))??;
+        report
+    })
+}
+
+fn row(name: &str, result: &Value) -> Result<String> {
+    Ok(format!(
+        "  {name:<16}{:>8.2}{:>18.1}%{:>10.0} ms{:>12.0} ms",
+        figure(result, "gib_per_second")?,
+        figure(result, "accelerator_use_percent")?,
+        figure(result, "p999_ms")?,
+        figure(result, "longest_ms")?
+    ))
+}
+
+fn figure(result: &Value, name: &str) -> Result<f64> {
+    result[name].as_f64().with_context(|| format!("the benchmark reported no {name}"))
+}
