@@ -14,8 +14,6 @@ use catena_types::{ChainId, TargetId};
 const SAME_SPEED_FACTOR: f64 = 2.0;
 const SLACK_SECONDS: f64 = 0.002;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
-const SLOWEST_PACE: f64 = 2.0;
-const QUEUE_HALF_LIFE_SECONDS: f64 = 0.05;
 
 const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const HEDGES_FOR_EACH_READ: f64 = 0.02;
@@ -36,25 +34,32 @@ fn write_units(bytes: usize) -> f64 {
 #[derive(Clone, Copy, Default)]
 struct Fading {
     value: f64,
+    half_life_seconds: f64,
     since: Option<Instant>,
 }
 
 impl Fading {
-    fn new(value: f64, now: Instant) -> Self {
-        Self { value, since: Some(now) }
+    /// The more time it would cost to try the target again, the longer its pace is remembered.
+    fn pace(pace: f64, units: f64, now: Instant) -> Self {
+        Self { value: pace, half_life_seconds: (pace * units * 25.0).clamp(0.02, 2.0), since: Some(now) }
     }
 
-    fn after(self, half_life_seconds: f64, now: Instant) -> f64 {
-        self.since.map_or(0.0, |since| self.value * (-(now - since).as_secs_f64() / half_life_seconds).exp2())
+    /// A queue is remembered for about as long as it took to get through it.
+    fn queue(depth: u32, waited: Duration, now: Instant) -> Self {
+        Self {
+            value: depth.into(),
+            half_life_seconds: SLACK_SECONDS + waited.as_secs_f64(),
+            since: Some(now),
+        }
     }
 
-    /// The slower the target, the more it costs to try it again, and so the longer it is remembered.
-    fn pace(self, now: Instant) -> f64 {
-        self.after((self.value * 50.0).clamp(0.05, 4.0), now)
+    fn at(self, now: Instant) -> f64 {
+        let half_lives = |since: Instant| (now - since).as_secs_f64() / self.half_life_seconds;
+        self.since.map_or(0.0, |since| self.value / half_lives(since).exp2())
     }
 
-    fn blend(&mut self, pace: f64, weight: f64, now: Instant) {
-        *self = Self::new((self.pace(now) * (1.0 - weight) + pace * weight).min(SLOWEST_PACE), now);
+    fn blend(&mut self, pace: f64, weight: f64, units: f64, now: Instant) {
+        *self = Self::pace(self.at(now) * (1.0 - weight) + pace * weight, units, now);
     }
 }
 
@@ -100,12 +105,12 @@ impl Load {
         let units = read_units(bytes);
         let unknown = Target::default();
         let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
-        let seconds = |id: &TargetId| known(id).read_pace.pace(now) * units + SLACK_SECONDS;
+        let seconds = |id: &TargetId| known(id).read_pace.at(now) * units + SLACK_SECONDS;
         let fastest = candidates.iter().map(seconds).reduce(f64::min)?;
         let rank = |id: &&TargetId| {
             let target = known(id);
             let slowness = (seconds(id) / fastest / SAME_SPEED_FACTOR).max(1.0).powi(2);
-            let queue = target.queue.after(QUEUE_HALF_LIFE_SECONDS + seconds(id), now);
+            let queue = target.queue.at(now);
             let ahead = (target.read_units / units + queue).round();
             (((1.0 + ahead) * slowness * 2.0) as u64, target.last_chosen)
         };
@@ -130,15 +135,15 @@ impl Load {
         self.slow_read_pace.observe(pace, 0.95);
         self.hedge_debt = (self.hedge_debt - HEDGES_FOR_EACH_READ).max(0.0);
         let target = self.targets.entry(id).or_default();
-        target.read_pace.blend(pace, 0.25, now);
-        target.queue = Fading::new(queue.saturating_sub(target.reads.saturating_sub(1)).into(), now);
+        target.read_pace.blend(pace, 0.25, read_units(bytes), now);
+        target.queue = Fading::queue(queue.saturating_sub(target.reads.saturating_sub(1)), waited, now);
     }
 
-    /// A later request beat this one, so its true pace is unknown. Each defeat in a row doubles the guess.
+    /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.
     pub fn read_overtaken(&mut self, id: TargetId, bytes: usize, waited: Duration, now: Instant) {
         let pace = &mut self.targets.entry(id).or_default().read_pace;
-        let guess = 2.0 * pace.value.max(waited.as_secs_f64() / read_units(bytes));
-        *pace = Fading::new(guess.min(SLOWEST_PACE), now);
+        let at_least = waited.as_secs_f64() / read_units(bytes);
+        *pace = Fading::pace(2.0 * pace.value.clamp(at_least, 4.0 * at_least), read_units(bytes), now);
     }
 
     /// How long a read may wait before it is unusually late.
@@ -169,7 +174,7 @@ impl Load {
         self.usual_write_pace.observe(pace, 0.5);
         for &id in path {
             let known = &mut self.targets.entry(id).or_default().write_pace;
-            known.blend(pace, if pace < known.pace(now) { 1.0 } else { 0.5 }, now);
+            known.blend(pace, if pace < known.at(now) { 1.0 } else { 0.5 }, write_units(bytes), now);
         }
     }
 
@@ -177,7 +182,9 @@ impl Load {
     pub fn write_abandoned(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
         if self.usual_write_time(bytes).is_some_and(|usual| took > usual * 2) {
             let pace = 4.0 * took.as_secs_f64() / write_units(bytes);
-            path.iter().for_each(|&id| self.targets.entry(id).or_default().write_pace.blend(pace, 0.5, now));
+            path.iter().for_each(|&id| {
+                self.targets.entry(id).or_default().write_pace.blend(pace, 0.5, write_units(bytes), now)
+            });
         }
     }
 
@@ -189,7 +196,7 @@ impl Load {
         let (Some(target), Some(usual)) = (self.targets.get(&id), self.usual_write_pace.0) else {
             return false;
         };
-        target.write_pace.pace(now) > SLOW_WRITE_FACTOR * (usual + SLACK_SECONDS)
+        target.write_pace.at(now) > SLOW_WRITE_FACTOR * (usual + SLACK_SECONDS)
     }
 
     pub fn writes_in_progress(&self, id: TargetId) -> u32 {
