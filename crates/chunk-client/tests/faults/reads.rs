@@ -1,0 +1,130 @@
+use std::net::TcpListener;
+
+use super::*;
+
+#[test]
+fn a_batch_gives_each_piece_its_own_outcome() {
+    let cluster = Cluster::new();
+    let versions: Vec<_> = (0..40).map(|index| cluster.write(index, patient()).unwrap()).collect();
+    let mut buffers = vec![vec![0; 100_000]; 41];
+    let offset = |index: usize| index * 8000;
+    let mut pieces: Vec<_> = (buffers.iter_mut().enumerate())
+        .map(|(index, into)| Piece::new(CHAIN, chunk(index as u64), offset(index) as u32, into))
+        .collect();
+    pieces[0].known = Some(versions[0]);
+    pieces[1].known = Some(versions[0]);
+    let outcomes = cluster.client.read(&mut pieces, patient()).unwrap();
+
+    assert_eq!((outcomes[0], outcomes[40]), (Outcome::Unchanged, Outcome::Absent));
+    for index in 1..40 {
+        let expected: Vec<_> = contents(index as u64).into_iter().skip(offset(index)).take(100_000).collect();
+        let (version, bytes, chunk_length) = (versions[index], expected.len(), BYTES as u32);
+        assert_eq!(outcomes[index], Outcome::Filled { version, bytes, chunk_length });
+        assert!(buffers[index][..bytes] == expected);
+    }
+}
+
+#[test]
+fn reads_of_one_chunk_use_every_copy() {
+    let cluster = Cluster::with_a_chunk();
+    eventually(|| {
+        let before = cluster.reads();
+        cluster.read_many(300);
+        cluster.reads().iter().zip(before).all(|(after, before)| (90..=110).contains(&(after - before)))
+    });
+}
+
+#[test]
+fn a_server_that_stops_is_left_out_until_it_returns() {
+    for mood in [Mood::Frozen, Mood::Stalled, Mood::FreezesMidStream] {
+        let cluster = Cluster::with_a_chunk();
+        cluster.set(&[1], mood.clone());
+        cluster.read_many(300);
+        let counters = cluster.client.counters();
+        assert!(counters.hedges_won >= 1 && counters.hedges <= 40, "{mood:?}: {counters:?}");
+
+        cluster.set(&[1], Mood::Well);
+        let before = cluster.reads()[1];
+        eventually(|| cluster.read(patient()).is_ok() && cluster.reads()[1] > before + 50);
+    }
+}
+
+#[test]
+fn a_handshake_that_never_ends_holds_up_no_read() {
+    let cluster = Cluster::with_a_chunk();
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let stranger = Member { target: TargetId(9), address: frozen.local_addr().unwrap() };
+    cluster.change_to(CHAIN, vec![stranger, cluster.members[1]]);
+    cluster.read_many(100);
+    assert!(cluster.client.counters().hedges_won >= 1);
+    eventually(|| !cluster.client.looks_healthy(CHAIN));
+}
+
+#[test]
+fn hedges_stay_rare_when_every_drive_is_slow() {
+    let cluster = Cluster::with_a_chunk();
+    cluster.read_many(100);
+    let before = cluster.client.counters().hedges;
+    cluster.set(&[0, 1, 2], Mood::Slow(Duration::from_millis(200)));
+    std::thread::scope(|scope| (0..30).for_each(|_| drop(scope.spawn(|| cluster.read_many(10)))));
+    let hedges = cluster.client.counters().hedges - before;
+    assert!(hedges <= 60, "{hedges} hedges for 300 reads");
+}
+
+#[test]
+fn a_rotten_copy_is_bypassed_and_reported() {
+    let cluster = Cluster::with_a_chunk();
+    cluster.set(&[0, 1], Mood::Rotten);
+    eventually(|| {
+        cluster.read(patient()).unwrap();
+        cluster.world().drives[..2].iter().all(|drive| drive.verifying_reads > 0)
+    });
+}
+
+#[test]
+fn a_chunk_is_corrupt_only_if_every_copy_says_so() {
+    let cluster = Cluster::with_a_chunk();
+    cluster.set(&[0, 1, 2], Mood::Garbles);
+    cluster.read(patient()).unwrap();
+    cluster.set(&[0, 1], Mood::Rotten);
+    cluster.set(&[2], Mood::Refuses(Refusal::Unavailable));
+    assert!(matches!(cluster.read(briefly()), Err(Error::TimedOut(_))));
+    cluster.set(&[2], Mood::Rotten);
+    assert_eq!(cluster.read(patient()), Err(Error::Corrupt { chain: CHAIN, chunk: chunk(0) }));
+}
+
+#[test]
+fn refusals_teach_new_versions_when_there_is_no_manager() {
+    let mut cluster = Cluster::with_a_chunk();
+    cluster.manager = None;
+    cluster.change(CHAIN, &[1, 2]);
+    cluster.read_many(3);
+    cluster.change(CHAIN, &[1, 2, 0]);
+    cluster.write(1, patient()).unwrap();
+    assert_eq!(cluster.client.chain(CHAIN).unwrap().version, ChainVersion(3));
+}
+
+#[test]
+fn a_read_waits_for_a_chain_to_come_back_on_other_servers() {
+    let mut cluster = Cluster::with_chains(4, &[[0, 1, 2]]);
+    cluster.write(0, patient()).unwrap();
+    cluster.servers.drain(..3);
+    cluster.change(CHAIN, &[]);
+    eventually(|| cluster.client.chain(CHAIN).unwrap().members.is_empty());
+    assert!(matches!(cluster.read(briefly()), Err(Error::TimedOut(_))));
+    assert_eq!(cluster.read(patient().unless(&|| true)), Err(Error::Cancelled));
+    cluster.change(CHAIN, &[3]);
+    cluster.read(patient()).unwrap();
+}
+
+#[test]
+fn a_listing_pages_past_a_member_that_refuses() {
+    let cluster = Cluster::new();
+    (0..5).for_each(|index| _ = cluster.write(index, patient()).unwrap());
+    cluster.client.delete(CHAIN, chunk(1), Epoch(1), patient()).unwrap();
+    cluster.set(&[0, 2], Mood::Refuses(Refusal::Unavailable));
+    let page = |after| cluster.client.list(CHAIN, after, 3, patient()).unwrap();
+    assert_eq!(page(None), [0, 2, 3].map(chunk));
+    assert_eq!(page(Some(chunk(3))), [chunk(4)]);
+    assert_eq!(page(Some(chunk(4))), []);
+}
