@@ -1,9 +1,9 @@
 //! Two servers that both reach the manager, but not each other.
 //!
 //! A complaint counts only if it lasts while both ends are sending heartbeats: a neighbour that is dead or
-//! paused is a matter for its lease. The two are then kept apart in every chain, for twice as long each time
-//! that it happens again. The end that leaves is the one at odds with more servers, so a server that is deaf
-//! to all, or accuses all, removes only itself.
+//! paused is a matter for its lease. The two are then kept apart in every chain, for three times as long each
+//! time that it happens again. The end that leaves is the one at odds with more servers, so a server that is
+//! deaf to all, or accuses all, removes only itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -74,7 +74,7 @@ impl Cuts {
 
     fn open(&mut self, ends: (ServerId, ServerId), suspect: ServerId, now: Moment) {
         let (culprit, separation) = match self.cuts.get(&ends) {
-            Some(earlier) => (earlier.culprit, LONGEST_SEPARATION.min(earlier.separation * 2)),
+            Some(earlier) => (earlier.culprit, LONGEST_SEPARATION.min(earlier.separation * 3)),
             None => (suspect, FIRST_SEPARATION),
         };
         self.cuts.insert(ends, Cut { culprit, separation, until: now + separation, is_active: true });

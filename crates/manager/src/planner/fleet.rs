@@ -223,6 +223,10 @@ impl Fleet {
         std::mem::take(&mut server.dead)
     }
 
+    pub fn is_silent(&self, server: &Server) -> bool {
+        self.listened - server.heard_listened > self.lease / 2
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.listened < self.doubt_until
     }
@@ -232,8 +236,7 @@ impl Fleet {
         let (now, listened, lease) = (self.now, self.listened, self.lease);
         let silence = |server: &Server| listened - server.heard_listened;
         let living = || self.servers.values().filter(|server| !server.dead);
-        let (count, silent) =
-            (living().count(), living().filter(|&server| silence(server) > lease / 2).count());
+        let (count, silent) = (living().count(), living().filter(|&server| self.is_silent(server)).count());
         if silent > (count / 2).min((count / 4).max(3)) {
             self.doubt_until = listened + lease / 2;
         }

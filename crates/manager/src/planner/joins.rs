@@ -59,17 +59,19 @@ impl Planner {
             }
             if self.must_drop(chain, seat) {
                 chain.joiner = None;
-                chain.outgoing = None;
             } else if is_steady && !outcome.changed && self.fleet.has_noted(seat, chain, Note::CaughtUp) {
                 self.advance_joiner(chain, seat, stage);
             } else if stage == JoinStage::Copying && !chain.has_enough_to_write() {
                 chain.joiner = Some((seat, JoinStage::Live));
             }
         }
+        let copies = usize::from(self.settings.copies);
+        if chain.joiner.is_none() && chain.members.len() <= copies {
+            chain.outgoing = None;
+        }
         if !is_steady {
             return;
         }
-        let copies = usize::from(self.settings.copies);
         if chain.members.len() < copies {
             self.repair(chain);
         } else if chain.members.len() == copies && chain.joiner.is_none() {
@@ -94,7 +96,7 @@ impl Planner {
             || joiner.life != target.record.life
             || !self.fleet.is_present(target)
             || target.report.failure.is_some()
-            || self.fleet.host(joiner.target).dead
+            || self.fleet.is_silent(self.fleet.host(joiner.target))
             || !self.is_welcome(chain, target)
     }
 
@@ -125,9 +127,6 @@ impl Planner {
         chain.heirs.clear();
         let is_whole = chain.members.len() >= usize::from(self.settings.copies);
         chain.former.retain(|&target| target != seat.target && !is_whole);
-        if chain.members.len() <= usize::from(self.settings.copies) {
-            chain.outgoing = None;
-        }
     }
 
     fn repair(&self, chain: &mut ChainRecord) {
@@ -145,7 +144,9 @@ impl Planner {
         };
         if let Some(target) = choice {
             let pass = self.pass(chain, Some(target.record.id), REPAIR_LIMIT);
-            if pass.fits(target.usage.inbound) && pass.fits(self.source_joins(chain)) {
+            let takes_a_spares_turn = chain.joiner.is_some();
+            if pass.fits(target.usage.inbound) && (takes_a_spares_turn || pass.fits(self.source_joins(chain)))
+            {
                 chain.joiner = Some((self.fleet.seat(target.record.id), pass.stage));
             }
         }

@@ -18,6 +18,8 @@ use super::Planner;
 const SLOWNESS: u64 = 4;
 /// Nobody minds a drive that takes less than this over a write, whatever its peers do.
 const HARMLESS_WRITE_US: u64 = 10_000;
+/// Nor one that keeps writers waiting for less of each second than this. A few unlucky writes are noise.
+const HARMLESS_WAIT_US: u64 = 500_000;
 /// What a write costs beyond its bytes, so that small and large ones can be compared.
 const WRITE_OVERHEAD_BYTES: u64 = 256 << 10;
 /// The surveys in a row that must find it slow.
@@ -42,10 +44,6 @@ impl Pace {
         self.reason.is_some()
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.is_demoted() || self.strikes > 1
-    }
-
     fn demote(&mut self, reason: String, now: Moment) {
         let recent = self.last.filter(|&(_, end)| now - end < LONGEST_DEMOTION);
         let length = recent.map_or(FIRST_DEMOTION, |(length, _)| LONGEST_DEMOTION.min(length * 2));
@@ -59,6 +57,7 @@ struct Sample {
     target: TargetId,
     us_per_mib: u64,
     us_per_write: u64,
+    wait_us: u64,
     work_bytes: u64,
 }
 
@@ -69,6 +68,7 @@ impl Sample {
             target,
             us_per_mib: rates.write_us.saturating_mul(1 << 20) / written.max(WRITE_OVERHEAD_BYTES),
             us_per_write: rates.write_us / rates.writes.max(1),
+            wait_us: rates.write_us,
             work_bytes: written.saturating_add(rates.read_bytes).saturating_add(rates.copied_bytes),
         }
     }
@@ -102,6 +102,7 @@ impl Planner {
         for sample in samples {
             let is_slow = sample.us_per_mib / usual_us >= SLOWNESS
                 && sample.us_per_write >= HARMLESS_WRITE_US
+                && sample.wait_us >= HARMLESS_WAIT_US
                 && sample.work_bytes / 2 <= usual_work;
             let target = self.fleet.target_mut(sample.target);
             target.pace.strikes = if is_slow { STRIKES.min(target.pace.strikes + 1) } else { 0 };

@@ -180,7 +180,6 @@ impl Planner {
             record_departures(chain, members);
             if chain.members.len() >= usize::from(self.settings.copies) {
                 chain.former.clear();
-                chain.outgoing = None;
             }
         }
         leases_out > 0

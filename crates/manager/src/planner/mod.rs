@@ -28,6 +28,8 @@ mod placement;
 mod record;
 mod status;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -103,6 +105,7 @@ pub struct Planner {
     /// The number of chains to reach, while they are being made.
     growing_to: usize,
     last_arrival: Moment,
+    last_chain_change: Moment,
     in_flight: Option<Batch>,
 }
 
@@ -159,6 +162,7 @@ impl Planner {
             round: 0,
             growing_to: 0,
             last_arrival: now,
+            last_chain_change: now,
             in_flight: None,
         };
         let mut records: Vec<Record> = records.into_iter().collect();
@@ -250,6 +254,7 @@ impl Planner {
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
                 self.watched.insert(record.id);
+                self.last_chain_change = self.now;
                 self.table.adopt(record, self.settings.copies, self.now);
             }
         }

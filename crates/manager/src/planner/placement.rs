@@ -39,7 +39,10 @@ impl Planner {
         };
         let count = self.table.len();
         if count >= self.growing_to {
-            if count * 2 > wanted(self.fleet.targets.len()) || self.obstacle_to_growth().is_some() {
+            if count * 2 > wanted(self.fleet.targets.len())
+                || count > 0 && !self.is_at_rest()
+                || self.obstacle_to_growth().is_some()
+            {
                 return;
             }
             let wanted = wanted(self.usable_targets().count());
@@ -52,6 +55,12 @@ impl Planner {
             };
             self.propose(chain, batch);
         }
+    }
+
+    /// New chains wait for this, or they would fill new servers with nothing and leave the data where it is.
+    fn is_at_rest(&self) -> bool {
+        self.now - self.last_chain_change.max(self.last_arrival) >= self.settings.lease * 5
+            && self.fleet.targets.values().all(|target| target.usage.inbound.all == 0)
     }
 
     /// Why no chains can be made now, as the operator should read it.

@@ -76,7 +76,7 @@ impl Planner {
         let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
         let avoid = targets.filter(|target| {
             let is_down = !self.fleet.is_up(target) && self.fleet.host(target.record.id).greeted;
-            is_down || self.fleet.is_up(target) && (target.is_nearly_full() || target.pace.is_suspect())
+            is_down || self.fleet.is_up(target) && (target.is_nearly_full() || target.pace.is_demoted())
         });
         self.outlook.avoid = avoid.map(|target| target.record.id).collect();
         self.outlook.space = self.space();
@@ -180,7 +180,9 @@ impl Planner {
 
     fn server_status(&self, server: &Server) -> ServerStatus {
         let targets = server.targets.iter().map(|id| &self.fleet.targets[id]);
-        let shown = targets.filter(|target| target.usage.memberships > 0 || !self.fleet.is_retired(target));
+        let shown = targets.filter(|target| {
+            target.usage.memberships > 0 || self.fleet.is_up(target) || !self.fleet.is_retired(target)
+        });
         let mut targets: Vec<TargetStatus> = shown.map(|target| self.target_status(target)).collect();
         targets.sort_by_key(|target| target.slot);
         ServerStatus {
@@ -210,7 +212,7 @@ impl Planner {
     }
 
     fn state_of(&self, target: &Target) -> (TargetState, Option<String>) {
-        let is_draining = target.record.intent == Intent::Drain;
+        let is_draining = target.record.intent != Intent::Serve;
         let is_in_use = || {
             let mut committed =
                 self.fleet.host(target.record.id).chains.iter().map(|&id| &self.table[id].record);

@@ -1,0 +1,18 @@
+//! Scenarios, played against stand-in servers. All along, `cluster` checks that no replica holds a lease
+//! for a chain that has gone on without it.
+
+mod cluster;
+mod failures;
+mod placement;
+mod repair;
+mod restarts;
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

@@ -1,0 +1,228 @@
+//! Joins: repair, draining, rebalancing, and laggards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::heartbeat::{Note, ReplicaNote};
+use catena_types::{Chain, ChainId, ChainVersion, JoinStage};
+use catena_wire::manager::{ActivityKind, Admin, Response, TargetState};
+
+use super::cluster::{Cluster, State};
+use super::{ms, seconds};
+
+const CHAIN: ChainId = ChainId(0);
+
+fn with_large_chains(servers: usize) -> Cluster {
+    let mut cluster = Cluster::of(servers);
+    cluster.chain_bytes = 1 << 30;
+    cluster.run(seconds(2));
+    cluster
+}
+
+fn stage(cluster: &Cluster) -> Option<JoinStage> {
+    cluster.chain(CHAIN).joiner.map(|joiner| joiner.stage)
+}
+
+fn never_short(cluster: &Cluster) {
+    assert!(cluster.chains().iter().all(|chain| chain.members.len() >= 3));
+}
+
+#[test]
+fn a_dead_server_is_waited_for_and_then_rebuilt_across_the_fleet() {
+    let mut cluster = with_large_chains(12);
+    cluster.set([2], State::Killed);
+    cluster.run(seconds(21));
+    assert!(cluster.chains().iter().all(|chain| chain.joiner.is_none()));
+    assert_eq!(cluster.status().activities[0].kind, ActivityKind::Repair);
+
+    cluster.run(ms(1500));
+    let joiners = cluster.chains().into_iter().filter_map(|chain| chain.joiner);
+    let spares: BTreeSet<usize> = joiners.map(|joiner| cluster.owner(joiner.member.target)).collect();
+    assert_eq!(spares.len(), 11);
+    cluster.until_whole(seconds(5));
+}
+
+#[test]
+fn a_chain_that_cannot_take_writes_gets_a_spare_at_once() {
+    let mut cluster = with_large_chains(6);
+    cluster.set(0..2, State::Killed);
+    cluster.until(seconds(3), |cluster| cluster.all_take_writes());
+}
+
+#[test]
+fn empty_drives_are_filled_at_once_a_few_chains_at_a_time() {
+    let mut cluster = with_large_chains(6);
+    let before = cluster.memberships(2);
+    cluster.restart_with_empty_drives(2);
+    cluster.until(seconds(15), |cluster| {
+        let mut copying = BTreeMap::new();
+        for joiner in cluster.chains().iter().filter_map(|chain| chain.joiner) {
+            *copying.entry(joiner.member.target).or_insert(0) +=
+                u32::from(joiner.stage == JoinStage::Copying);
+        }
+        assert!(copying.values().all(|&count| count <= 4));
+        cluster.status().is_whole()
+            && cluster.drives(2).iter().map(|drive| drive.id).eq(cluster.nodes[2]
+                .heartbeat
+                .targets
+                .iter()
+                .map(|drive| drive.id))
+    });
+    assert_eq!(cluster.memberships(2), before);
+}
+
+#[test]
+fn a_joiner_is_promoted_only_by_a_live_pass_at_the_current_version() {
+    let mut cluster = with_large_chains(3);
+    cluster.copy_time = seconds(1000);
+    let joiner = cluster.members(CHAIN)[0];
+    cluster.set([joiner], State::Paused);
+    cluster.run(seconds(10));
+    cluster.set([joiner], State::Running);
+    cluster.until(seconds(1), |cluster| stage(cluster) == Some(JoinStage::Copying));
+
+    let Chain { version, joiner: Some(seat), .. } = *cluster.chain(CHAIN) else { unreachable!() };
+    let late = ReplicaNote { chain: CHAIN, version: ChainVersion(version.0 - 1), note: Note::CaughtUp };
+    cluster.nodes[joiner].notes.push((seat.member.target, late));
+    cluster.note(cluster.members(CHAIN)[0], CHAIN, Note::CaughtUp);
+    cluster.run(seconds(2));
+    assert_eq!(cluster.chain(CHAIN).version, version);
+
+    cluster.note(joiner, CHAIN, Note::CaughtUp);
+    cluster.until(seconds(1), |cluster| stage(cluster) == Some(JoinStage::Live));
+    cluster.set([joiner], State::Paused);
+    cluster.until(ms(1200), |cluster| stage(cluster).is_none());
+    assert_eq!(cluster.members(CHAIN).len(), 2);
+}
+
+#[test]
+fn a_spare_makes_way_for_the_member_that_returns() {
+    let mut cluster = with_large_chains(6);
+    let before = cluster.memberships(2);
+    cluster.copy_time = seconds(1000);
+    cluster.set([2], State::Killed);
+    cluster.run(seconds(30));
+    cluster.restart(2);
+    cluster.run(seconds(2));
+    let to_returner =
+        |chain: &&Chain| chain.joiner.is_some_and(|joiner| cluster.owner(joiner.member.target) == 2);
+    assert_eq!(cluster.chains().iter().filter(to_returner).count(), 8);
+    cluster.copy_time = ms(200);
+    cluster.until_whole(seconds(10));
+    assert!(cluster.memberships(2) >= before - 6);
+}
+
+#[test]
+fn a_copy_is_discarded_only_while_its_chain_has_all_the_others() {
+    let mut cluster = Cluster::of(4);
+    cluster.set([3], State::Killed);
+    cluster.until(seconds(30), |cluster| cluster.memberships(3) == 0 && cluster.status().is_whole());
+    assert_eq!(cluster.order(Admin::Drain, 3, None), Response::Done);
+    cluster.set([0], State::Paused);
+    cluster.run(seconds(3));
+    cluster.restart(3);
+    cluster.run(seconds(5));
+    assert!(cluster.nodes[3].discarded.is_empty());
+
+    cluster.set([0], State::Running);
+    cluster.run(seconds(5));
+    assert_eq!(cluster.nodes[3].discarded.len(), 64);
+}
+
+#[test]
+fn draining_never_leaves_a_chain_short_and_survives_a_failover() {
+    let mut cluster = with_large_chains(4);
+    assert_eq!(cluster.order(Admin::Drain, 1, None), Response::Done);
+    assert!(matches!(cluster.order(Admin::Drain, 2, None), Response::Refused(_)));
+    assert!(matches!(cluster.order(Admin::Forget, 1, None), Response::Refused(_)));
+    cluster.run(seconds(4));
+    let activity = cluster.status().activities.remove(0);
+    assert!(activity.kind == ActivityKind::Drain && activity.chains_done > 0 && activity.bytes_left > 0);
+
+    cluster.fail_over(false);
+    cluster.until(seconds(60), |cluster| {
+        never_short(cluster);
+        cluster.drives(1).iter().all(|drive| drive.state == TargetState::Drained)
+    });
+    cluster.set([1], State::Killed);
+    cluster.run(seconds(3));
+    assert_eq!(cluster.order(Admin::Forget, 1, None), Response::Done);
+    cluster.until(seconds(5), |cluster| cluster.status().servers.len() == 3);
+}
+
+#[test]
+fn one_drive_drains_onto_its_neighbour_and_fills_again_when_undrained() {
+    let mut cluster = Cluster::of(3);
+    assert_eq!(cluster.order(Admin::Drain, 1, Some(0)), Response::Done);
+    cluster.until(seconds(10), |cluster| cluster.drives(1)[0].state == TargetState::Drained);
+    assert_eq!(cluster.drives(1)[1].chains, 64);
+    assert_eq!(cluster.order(Admin::Undrain, 1, Some(0)), Response::Done);
+    cluster.until(seconds(10), |cluster| cluster.drives(1)[0].chains >= 30);
+}
+
+#[test]
+fn added_servers_get_their_share_of_the_old_chains_and_then_all_is_still() {
+    let mut cluster = with_large_chains(4);
+    let old_chains = cluster.chains().len();
+    for index in 4..9 {
+        cluster.add(&format!("rack-{index}"), 2);
+    }
+    cluster.run(seconds(2));
+    assert_eq!(cluster.status().activities[0].kind, ActivityKind::Rebalance);
+    let share = old_chains * 3 / 9;
+    cluster.until(seconds(60), |cluster| {
+        never_short(cluster);
+        assert_eq!(cluster.chains().len(), old_chains);
+        (0..9).all(|index| cluster.memberships(index).abs_diff(share) <= 4)
+    });
+
+    cluster.run(seconds(20));
+    let settled = cluster.chains();
+    assert_eq!(settled.len(), 9 * 2 * 32 / 3);
+    cluster.run(seconds(30));
+    assert_eq!(cluster.chains(), settled);
+}
+
+#[test]
+fn a_laggard_is_demoted_within_the_budget_and_returns_once_it_recovers() {
+    let mut cluster = Cluster::with(12, 1, Default::default());
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
+    cluster.nodes[3].writing.1 = ms(60);
+    cluster.nodes[4].writing.1 = ms(50);
+    cluster.until(seconds(5), |cluster| cluster.memberships(3) == 0);
+    cluster.run(seconds(5));
+    let laggard = cluster.drives(3).remove(0);
+    assert_eq!(laggard.state, TargetState::Slow);
+    assert!(laggard.reason.unwrap().contains("60 ms"));
+    assert!(cluster.memberships(4) > 0 && cluster.all_take_writes());
+
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
+    cluster.until_whole(seconds(30));
+    assert!(cluster.memberships(3) > 0);
+}
+
+#[test]
+fn a_laggard_stays_where_it_is_the_second_copy() {
+    let mut cluster = Cluster::with(6, 1, Default::default());
+    cluster.set([0], State::Killed);
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
+    cluster.nodes[3].writing.1 = ms(60);
+    cluster.until(seconds(5), |cluster| cluster.drives(3)[0].state == TargetState::Slow);
+    cluster.run(seconds(1));
+    assert!(
+        cluster.memberships(3) > 0
+            && cluster.chains().iter().all(|chain| chain.members.len() == 2 || chain.members.len() == 3)
+    );
+    assert!(cluster.planner.table(0).avoid.contains(&cluster.drives(3)[0].id));
+}
+
+#[test]
+fn nothing_is_demoted_when_all_are_slow_or_one_is_merely_busy() {
+    let mut cluster = Cluster::of(6);
+    let before = cluster.chains();
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(500)));
+    cluster.run(seconds(10));
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
+    cluster.nodes[3].writing = (50, ms(60));
+    cluster.run(seconds(10));
+    assert_eq!(cluster.chains(), before);
+}

@@ -1,0 +1,173 @@
+//! Processes that start again: unnoticed, all at once, twice over, or with the wrong drives.
+
+use std::collections::BTreeSet;
+
+use catena_types::heartbeat::Note;
+use catena_types::{ChainId, ChainVersion, Version};
+use catena_wire::manager::{Admin, Response};
+
+use super::cluster::{Cluster, State};
+use super::{ms, seconds};
+
+const CHAIN: ChainId = ChainId(0);
+
+/// Three servers, of which the last two members of `CHAIN` have died. Returns its members as they were.
+fn down_to_the_head() -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::of(3);
+    let members: [usize; 3] = cluster.members(CHAIN).try_into().unwrap();
+    cluster.set([members[1]], State::Killed);
+    cluster.run(ms(300));
+    cluster.set([members[2]], State::Killed);
+    cluster.run(seconds(8));
+    assert_eq!(cluster.members(CHAIN), [members[0]]);
+    assert_eq!(cluster.heirs(CHAIN), BTreeSet::from([members[1], members[2]]));
+    (cluster, members)
+}
+
+#[test]
+fn a_server_that_restarts_unnoticed_leaves_its_chains_before_it_gets_a_lease() {
+    let mut cluster = Cluster::of(6);
+    let before = cluster.memberships(2);
+    cluster.restart(2);
+    cluster.until(ms(600), |cluster| cluster.holds_lease(2));
+    assert_eq!(cluster.memberships(2), 0);
+    cluster.until_whole(seconds(1));
+    assert_eq!(cluster.memberships(2), before);
+}
+
+#[test]
+fn after_a_power_cut_the_holder_that_saw_most_takes_over() {
+    let mut cluster = Cluster::of(6);
+    let members = cluster.members(CHAIN);
+    cluster.nodes[members[1]].highest = Version { chain: ChainVersion(1), sequence: 9 };
+    cluster.fail_over(true);
+    (0..6).for_each(|index| cluster.restart(index));
+    cluster.until(ms(600), |cluster| cluster.members(CHAIN).len() == 1);
+    assert_eq!(cluster.members(CHAIN), [members[1]]);
+    assert_eq!(cluster.heirs(CHAIN), BTreeSet::from([members[0], members[2]]));
+    cluster.until_whole(seconds(1));
+    assert!(cluster.heirs(CHAIN).is_empty());
+}
+
+#[test]
+fn any_one_member_is_enough_even_if_it_restarts_before_the_others_are_missed() {
+    for survivor in 0..3 {
+        let mut cluster = Cluster::of(3);
+        cluster.set(0..3, State::Killed);
+        cluster.restart(survivor);
+        cluster.until(seconds(8), |cluster| cluster.holds_lease(survivor));
+        assert!(cluster.chains().iter().all(|chain| cluster.members(chain.id) == [survivor]));
+    }
+}
+
+#[test]
+fn a_member_evicted_while_writes_went_on_never_takes_over() {
+    let mut cluster = Cluster::of(3);
+    cluster.set([0], State::Killed);
+    cluster.run(seconds(5));
+    cluster.set(1..3, State::Killed);
+    cluster.run(seconds(8));
+    cluster.restart(0);
+    cluster.run(seconds(30));
+    assert_eq!(cluster.memberships(0), 0);
+    assert_eq!(cluster.status().unavailable.len(), cluster.chains().len());
+    assert!(matches!(cluster.order(Admin::Forget, 1, None), Response::Refused(_)));
+
+    cluster.restart(1);
+    cluster.until(seconds(4), |cluster| cluster.all_take_writes());
+}
+
+#[test]
+fn an_heir_takes_over_from_the_last_member() {
+    let (mut cluster, [head, middle, tail]) = down_to_the_head();
+    cluster.set([head], State::Paused);
+    cluster.restart(tail);
+    cluster.until(seconds(4), |cluster| cluster.members(CHAIN) == [tail]);
+    assert_eq!(cluster.heirs(CHAIN), BTreeSet::from([head, middle]));
+}
+
+#[test]
+fn heirs_that_were_dropped_cannot() {
+    let (mut cluster, [head, _, tail]) = down_to_the_head();
+    cluster.note(head, CHAIN, Note::BlockedByHeirs);
+    cluster.until(ms(200), |cluster| cluster.heirs(CHAIN).is_empty());
+    cluster.set([head], State::Killed);
+    cluster.restart(tail);
+    cluster.run(seconds(10));
+    assert_eq!(cluster.members(CHAIN), [head]);
+}
+
+#[test]
+fn an_old_copy_is_neither_member_nor_heir_even_to_the_next_leader() {
+    let (mut cluster, [head, middle, tail]) = down_to_the_head();
+    cluster.fail_over(true);
+    cluster.restart_with_old_drives(head);
+    cluster.restart_with_old_drives(tail);
+    cluster.run(seconds(5));
+    // A second start from the same drives no longer looks like a step back.
+    cluster.fail_over(true);
+    cluster.restart(head);
+    cluster.run(seconds(5));
+    assert_eq!((cluster.members(CHAIN), cluster.heirs(CHAIN)), (vec![], BTreeSet::from([middle])));
+
+    cluster.restart(middle);
+    cluster.until_whole(seconds(5));
+    assert_eq!(cluster.members(CHAIN)[0], middle);
+}
+
+#[test]
+fn delayed_heartbeats_of_dead_processes_change_nothing() {
+    let mut cluster = Cluster::of(6);
+    let first = cluster.compose(2);
+    cluster.restart(2);
+    let mut never_admitted = cluster.compose(2);
+    never_admitted.replaces = Some(first.incarnation);
+    cluster.restart(2);
+    cluster.run(seconds(3));
+    let before = cluster.chains();
+
+    for _ in 0..30 {
+        assert!(matches!(cluster.planner.heartbeat(&first, cluster.now), Response::Refused(_)));
+        assert!(matches!(cluster.planner.heartbeat(&never_admitted, cluster.now), Response::Incumbent(_)));
+        cluster.run(ms(100));
+    }
+    assert_eq!(cluster.chains(), before);
+}
+
+#[test]
+fn a_second_process_gets_a_name_only_once_the_first_has_lost_its_lease() {
+    let mut cluster = Cluster::of(6);
+    let before = cluster.chains();
+    let impostor = cluster.add("rack-2", 2);
+    cluster.nodes[impostor].heartbeat.server = "storage-2".into();
+    cluster.run(seconds(5));
+    assert!(matches!(cluster.nodes[impostor].last_answer, Some(Response::Refused(_))));
+    assert_eq!(cluster.chains(), before);
+
+    cluster.set([2], State::Paused);
+    cluster.until(seconds(3), |cluster| cluster.holds_lease(impostor));
+    cluster.set([2], State::Running);
+    cluster.run(seconds(5));
+    assert!(!cluster.holds_lease(2) && cluster.status().is_whole());
+}
+
+#[test]
+fn a_copy_of_a_drive_that_is_in_use_is_refused() {
+    let mut cluster = Cluster::of(6);
+    let before = cluster.chains();
+    let clone = cluster.add("rack-6", 1);
+    cluster.nodes[clone].heartbeat.targets[0] = cluster.nodes[2].heartbeat.targets[0].clone();
+    cluster.run(seconds(5));
+    assert!(matches!(cluster.nodes[clone].last_answer, Some(Response::Refused(_))));
+    assert_eq!(cluster.chains(), before);
+}
+
+#[test]
+fn a_manager_with_an_empty_store_does_not_form_a_new_cluster_over_old_data() {
+    let mut cluster = Cluster::of(3);
+    cluster.lose_the_store();
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.run(seconds(10));
+    assert!(cluster.chains().is_empty() && cluster.nodes.iter().all(|node| node.discarded.is_empty()));
+    assert!(cluster.status().warnings[0].contains("--store"));
+}
