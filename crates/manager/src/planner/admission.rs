@@ -14,7 +14,7 @@ use catena_types::{Moment, TargetId};
 use catena_wire::manager::Response;
 use tracing::{info, warn};
 
-use super::fleet::Server;
+use super::fleet::{Report, Server};
 use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
 use super::{Batch, Planner};
 
@@ -171,6 +171,7 @@ impl Planner {
             server,
             slot: report.slot,
             capacity_bytes: report.capacity_bytes,
+            free_bytes: report.free_bytes,
             incarnation,
             life: 0,
             trusted_from: 0,
@@ -210,7 +211,8 @@ impl Planner {
         {
             self.mark_cursor = target.record.id;
             if !batch.has(Key::Target(target.record.id)) {
-                batch.put(Record::Target(TargetRecord { mark: target.report.mark, ..target.record.clone() }));
+                let Report { mark, free_bytes, .. } = target.report;
+                batch.put(Record::Target(TargetRecord { mark, free_bytes, ..target.record.clone() }));
             }
         }
     }

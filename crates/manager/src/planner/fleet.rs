@@ -166,6 +166,13 @@ impl Fleet {
             && self.answers(server)
     }
 
+    /// Unlike [`Self::is_up`], true of a target that this manager has had no chance to hear from.
+    pub fn is_presumed_up(&self, target: &Target) -> bool {
+        self.is_present(target)
+            && target.report.failure.is_none()
+            && !self.is_silent(&self.servers[&target.record.server])
+    }
+
     /// The seat's target is up, and has not restarted since it took the seat.
     pub fn is_serving(&self, seat: Seat) -> bool {
         let target = &self.targets[&seat.target];
@@ -223,7 +230,7 @@ impl Fleet {
         std::mem::take(&mut server.dead)
     }
 
-    pub fn is_silent(&self, server: &Server) -> bool {
+    fn is_silent(&self, server: &Server) -> bool {
         self.listened - server.heard_listened > self.lease / 2
     }
 
@@ -299,7 +306,8 @@ impl Fleet {
             }
             None => {
                 self.target_list.push(id);
-                let (usage, report, withheld, pace) = Default::default();
+                let report = Report { free_bytes: record.free_bytes, ..Report::default() };
+                let (usage, withheld, pace) = Default::default();
                 Target { record, usage, report, withheld, pace }
             }
         };

@@ -94,9 +94,7 @@ impl Planner {
         let target = &self.fleet.targets[&joiner.target];
         chain.members.is_empty()
             || joiner.life != target.record.life
-            || !self.fleet.is_present(target)
-            || target.report.failure.is_some()
-            || self.fleet.is_silent(self.fleet.host(joiner.target))
+            || !self.fleet.is_presumed_up(target)
             || !self.is_welcome(chain, target)
     }
 

@@ -48,7 +48,7 @@ use self::table::Table;
 
 /// No step adds to a batch beyond this, but for one server's admission. It bounds a commit's size, and the
 /// time for which planning keeps heartbeats waiting.
-const BATCH_RECORDS: usize = 1024;
+const BATCH_RECORDS: usize = 2048;
 
 /// The chains that one sweep looks at for work that is not urgent.
 const SWEEP_CHAINS: usize = 1024;
@@ -174,6 +174,7 @@ impl Planner {
             planner.adopt(record);
         }
         planner.inherited_revision = planner.table.revision();
+        planner.update_advice();
         planner
     }
 
@@ -274,7 +275,7 @@ impl Planner {
 
     fn review_watched(&mut self, batch: &mut Batch) {
         let in_turn = self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
-        for id in in_turn.copied().take(BATCH_RECORDS).collect::<Vec<_>>() {
+        for id in in_turn.copied().take(2 * BATCH_RECORDS).collect::<Vec<_>>() {
             if batch.is_full() {
                 break;
             }

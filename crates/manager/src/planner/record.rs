@@ -56,6 +56,8 @@ pub struct TargetRecord {
     pub server: ServerId,
     pub slot: u16,
     pub capacity_bytes: u64,
+    /// As old as `mark`. It stands in until a new leader hears from the server.
+    pub free_bytes: u64,
     /// The last incarnation of the server that came up with this drive.
     pub incarnation: u64,
     /// Counts the incarnations that have.

@@ -75,8 +75,7 @@ impl Planner {
     pub(super) fn update_advice(&mut self) {
         let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
         let avoid = targets.filter(|target| {
-            let is_down = !self.fleet.is_up(target) && self.fleet.host(target.record.id).greeted;
-            is_down || self.fleet.is_up(target) && (target.is_nearly_full() || target.pace.is_demoted())
+            !self.fleet.is_presumed_up(target) || target.is_nearly_full() || target.pace.is_demoted()
         });
         self.outlook.avoid = avoid.map(|target| target.record.id).collect();
         self.outlook.space = self.space();
@@ -102,7 +101,7 @@ impl Planner {
             self.fleet
                 .targets
                 .values()
-                .filter(|target| self.fleet.is_up(target) && target.record.intent == Intent::Serve)
+                .filter(|target| self.fleet.is_presumed_up(target) && target.record.intent == Intent::Serve)
         };
         let for_files = |of: fn(&Target) -> u64| {
             counted().map(of).fold(0, u64::saturating_add) / u64::from(self.settings.copies)

@@ -85,6 +85,7 @@ fn a_client_follows_the_table_by_its_changes_across_a_failover() {
     assert_eq!(cluster.planner.table(0).avoid, []);
     cluster.fail_over(true);
     let delta = cluster.planner.table(whole.revision);
+    assert_eq!(delta.space, whole.space, "a new leader knows the free space before it hears from anyone");
     assert_eq!(delta.chains.len(), 64);
     assert!(cluster.planner.table(delta.revision).chains.is_empty());
 }
