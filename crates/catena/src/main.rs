@@ -32,6 +32,8 @@ enum Command {
     Storage(catena_storage::Config),
     /// Run a manager, which places the chains and grants storage servers their leases
     Manager(catena_manager::Config),
+    /// Run a meta server, which keeps a volume's names, sizes and leases
+    Meta(catena_meta::Config),
     /// Run a whole cluster on this machine, and break it
     #[command(subcommand)]
     Lab(lab::Command),
@@ -75,6 +77,7 @@ fn run(command: Command) -> Result<()> {
         Command::Forget(selection) => drives::forget(&selection),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => catena_manager::run(config),
+        Command::Meta(config) => catena_meta::run(config),
         Command::Lab(command) => lab::run(command),
         Command::Bench(config) => catena_bench::run(*config),
         Command::Demo => demo::run(),
@@ -83,7 +86,7 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn start_logging(command: &Command) {
-    let is_node = matches!(command, Command::Storage(_) | Command::Manager(_));
+    let is_node = matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_));
     let filter = EnvFilter::try_from_env("CATENA_LOG");
     let filter = filter.unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "error" }));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);

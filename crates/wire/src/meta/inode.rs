@@ -30,6 +30,10 @@ impl VolumeId {
         InodeId((self.0 as u64) << Self::SHIFT | number)
     }
 
+    pub const fn last_inode(self) -> InodeId {
+        self.inode((1 << Self::SHIFT) - 1)
+    }
+
     pub const fn root(self) -> InodeId {
         self.inode(1)
     }

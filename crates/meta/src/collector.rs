@@ -1,0 +1,128 @@
+//! Deletes chunks in the background.
+//!
+//! Most garbage is *listed*: the commit that unbinds a chunk records it, and it is deleted within moments.
+//! The rest is *litter* that no commit ever named: the work of a writer that died, a hedge's loser that
+//! landed late, a deleted file's fences. A sweep finds that by reading the chains' indexes, at once for a
+//! file whose writer was lost, and slowly for the whole volume.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::thread::{Builder, sleep};
+use std::time::{Duration, Instant};
+
+use catena_chunk_client::{Error, Patience};
+use catena_types::{ChainId, ChunkId, Epoch, InodeId};
+use catena_wire::meta::VolumeId;
+
+use crate::term::Term;
+use crate::volume::GarbageCursor;
+use crate::worker::in_parallel;
+
+const THREADS: usize = 32;
+const PAGE_CHUNKS: usize = 2048;
+const IDLE_PAUSE: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Soon, because a leader that dies takes its knowledge of litter with it.
+const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(20);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
+/// Holds a whole sweep to 100,000 chunks a second.
+const SWEEP_PAUSE_PER_CHUNK: Duration = Duration::from_micros(10);
+
+/// The threads end with the term.
+pub fn start(term: &Arc<Term>, volume: VolumeId) -> io::Result<()> {
+    let spawn = |name: &str, job: fn(&Collector)| {
+        let collector = Collector { term: term.clone(), volume };
+        Builder::new().name(name.into()).spawn(move || job(&collector)).map(drop)
+    };
+    spawn("collect", Collector::delete_listed)?;
+    spawn("sweep-files", Collector::sweep_littered)?;
+    spawn("sweep-volume", Collector::sweep_volume)
+}
+
+struct Collector {
+    term: Arc<Term>,
+    volume: VolumeId,
+}
+
+impl Collector {
+    /// Goes round and round, so that a chain that is down holds up no other.
+    fn delete_listed(&self) {
+        let mut cursor = GarbageCursor::default();
+        while !self.term.has_ended() {
+            let page = self.term.with_volume(|volume| volume.garbage(cursor, PAGE_CHUNKS));
+            if !page.chunks.is_empty() && self.term.confirm() {
+                let delete =
+                    |&listed: &(u64, ChainId, ChunkId)| self.delete(listed.1, listed.2).then_some(listed);
+                let mut deleted: Vec<_> =
+                    in_parallel(&page.chunks, THREADS, delete).into_iter().flatten().collect();
+                deleted.sort_unstable();
+                self.term.with_volume(|volume| volume.collected(&deleted));
+            }
+            cursor = page.next.unwrap_or_default();
+            if page.next.is_none() {
+                sleep(IDLE_PAUSE);
+            }
+        }
+    }
+
+    fn sweep_littered(&self) {
+        while self.pause(5 * IDLE_PAUSE) {
+            for inode in self.term.with_volume(|volume| volume.take_littered()) {
+                in_parallel(&self.chains(), THREADS, |&chain| self.sweep(chain, inode..=inode));
+            }
+        }
+    }
+
+    fn sweep_volume(&self) {
+        let inodes = self.volume.root()..=self.volume.last_inode();
+        let mut wait = FIRST_SWEEP_AFTER;
+        while self.pause(wait) {
+            self.chains().into_iter().for_each(|chain| self.sweep(chain, inodes.clone()));
+            wait = SWEEP_INTERVAL;
+        }
+    }
+
+    /// What a failure leaves behind, a later sweep of the volume finds.
+    fn sweep(&self, chain: ChainId, inodes: RangeInclusive<InodeId>) {
+        // No chunk has generation zero.
+        let mut after = Some(ChunkId { inode: *inodes.start(), generation: 0, index: 0 });
+        while after.is_some_and(|chunk| inodes.contains(&chunk.inode)) && !self.term.has_ended() {
+            let Ok(mut found) =
+                self.term.chunks.list(chain, after, PAGE_CHUNKS as u32, Patience::within(PATIENCE))
+            else {
+                return;
+            };
+            after = found.last().copied();
+            sleep(SWEEP_PAUSE_PER_CHUNK * found.len() as u32);
+            self.term.with_volume(|volume| found.retain(|&chunk| volume.is_garbage(chain, chunk)));
+            if !found.is_empty() && self.term.confirm() {
+                tracing::debug!(%chain, chunks = found.len(), "deleting chunks that no file names");
+                in_parallel(&found, THREADS, |&chunk| self.delete(chain, chunk));
+            }
+        }
+    }
+
+    fn delete(&self, chain: ChainId, chunk: ChunkId) -> bool {
+        let chunks = &self.term.chunks;
+        if self.term.has_ended() || chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) {
+            return false;
+        }
+        let patience = Patience::within(PATIENCE).without_waiting_for_copies();
+        let failed = |error: &Error| tracing::debug!(%chain, %chunk, %error, "cannot delete a chunk yet");
+        chunks.delete(chain, chunk, Epoch(u64::MAX), patience).inspect_err(failed).is_ok()
+    }
+
+    fn chains(&self) -> Vec<ChainId> {
+        (0..self.term.chunks.chain_count()).map(ChainId).collect()
+    }
+
+    /// Returns whether the term goes on.
+    fn pause(&self, span: Duration) -> bool {
+        let until = Instant::now() + span;
+        while !self.term.has_ended() && Instant::now() < until {
+            sleep(IDLE_PAUSE);
+        }
+        !self.term.has_ended()
+    }
+}

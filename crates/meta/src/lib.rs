@@ -1,0 +1,102 @@
+//! The meta service: names, sizes, layouts, client leases, and the collection of chunks.
+//!
+//! One process leads each volume and holds all of it in memory; its standbys follow its log.
+//!
+//! - `tree` is the durable state, and `log` its form in the store.
+//! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
+//! - `office` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
+//! - `worker` and `collector` carry out the volume's decisions on the chains.
+
+mod collector;
+mod log;
+mod office;
+mod term;
+mod tree;
+mod volume;
+mod worker;
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use catena_chunk_client::ChunkClient;
+use catena_store::{Location, Store};
+use catena_wire::meta::{Meta, VolumeId};
+use catena_wire::{Credentials, Endpoint, Listener};
+
+use crate::office::Office;
+pub use crate::volume::Settings;
+
+/// Run two or more for each volume, on the same etcd cluster: one leads, and the others stand by.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The cluster's server credentials
+    #[arg(long, value_name = "FILE")]
+    pub credentials: PathBuf,
+
+    /// Where clients reach this server
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+
+    /// The addresses of all the managers
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', required = true)]
+    pub managers: Vec<SocketAddr>,
+
+    /// Where the volume is recorded: etcd's endpoints (http://a:2379,http://b:2379), or a directory for a
+    /// server that has no standbys
+    #[arg(long, value_name = "URL")]
+    pub store: Location,
+
+    /// Where outgoing connections come from [default: the IP of --listen]
+    #[arg(long, value_name = "IP")]
+    pub source_ip: Option<IpAddr>,
+
+    /// The volume to serve. Volume 0 holds the root; others appear where they are grafted
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub volume: u16,
+
+    /// Creates are refused once the volume has this many files. Each takes about 450 bytes of memory
+    #[arg(long, value_name = "N", default_value_t = Settings::default().inodes_max)]
+    pub max_files: u64,
+}
+
+/// Stands by or leads until the process is stopped.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    ensure!(!config.listen.ip().is_unspecified(), "--listen needs an address that clients can reach");
+    let source_ip = config.source_ip.or(Some(config.listen.ip()));
+    let endpoint = Endpoint::new(Credentials::load(&config.credentials)?).with_source_ip(source_ip);
+    let chunks = ChunkClient::new(&endpoint, &config.managers);
+    let settings = Settings { volume: VolumeId(config.volume), inodes_max: config.max_files };
+    catena_wire::runtime().block_on(async {
+        let store = Store::open(&config.store, source_ip)?;
+        let listener = Listener::bind(&endpoint, config.listen)
+            .with_context(|| format!("cannot listen on {}", config.listen))?;
+        serve(listener, store, chunks, settings).await
+    })
+}
+
+/// Like [`run`], for a meta server inside another program. Dropping the future stops it.
+pub async fn serve(
+    listener: Listener,
+    store: Store,
+    chunks: ChunkClient,
+    settings: Settings,
+) -> anyhow::Result<()> {
+    let role = store.role(&format!("meta/{}", settings.volume.0));
+    let office = Arc::new(Office::new(listener.address(), role, chunks, settings));
+    let _server = listener.serve::<Meta>(office.clone())?;
+    let announcer = tokio::spawn(office.clone().announce());
+    let _stop = OnDrop(|| announcer.abort());
+    loop {
+        office.hold_one_term().await?;
+    }
+}
+
+struct OnDrop<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}

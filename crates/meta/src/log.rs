@@ -1,0 +1,219 @@
+//! A volume in the store: a log of [`Change`]s that cleans itself.
+//!
+//! Each group commit adds a few numbered segments, however many operations it holds. Standbys replay them
+//! as they appear, so taking over costs the same for ten files as for ten million. When the log has grown to
+//! twice the tree, the leader restates the tree a page to a commit, and then deletes all that came before.
+//!
+//! Invariants:
+//! - Segment numbers have no gaps, and the log always holds one whole rewrite or the whole history.
+//! - A group counts only once its closing segment is stored. A group that a leader left open is dropped.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use catena_store::{Batch, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::tree::{Change, Rewrite, Tree};
+
+const FORMAT: u8 = 1;
+const PREFIX: &[u8] = b"log/";
+/// Below the smallest limit on a value among the stores that might back a volume.
+const SEGMENT_BYTES: usize = 64 << 10;
+/// What a key costs the store besides its value.
+const KEY_COST_BYTES: u64 = 256;
+/// A guess at a rewrite's size, until this leader has made one.
+const BYTES_PER_INODE: u64 = 96;
+/// Each commit carries about this much of a rewrite, and deletes at most so many segments.
+const PAGE_BYTES: usize = 48 << 10;
+const TRIM_SEGMENTS: u64 = 256;
+
+/// How far the log may grow past twice the tree.
+pub const SLACK_BYTES: u64 = 16 << 20;
+
+/// Encoded changes that take effect together.
+#[derive(Debug, Default)]
+pub struct Group(Vec<u8>);
+
+impl Group {
+    pub fn push(&mut self, change: &Change) {
+        self.0 = postcard::to_extend(change, std::mem::take(&mut self.0)).expect("a vector never fills up");
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn replay(&self, tree: &mut Tree) -> postcard::Result<()> {
+        let mut rest = self.0.as_slice();
+        while !rest.is_empty() {
+            let change;
+            (change, rest) = postcard::take_from_bytes(rest)?;
+            tree.apply(change);
+        }
+        Ok(())
+    }
+}
+
+/// The log's extent. Every segment carries it, so that a new leader can carry on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Extent {
+    /// No segment below this is left.
+    first: u64,
+    next: u64,
+    stored_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    opens: bool,
+    closes: bool,
+    extent: Extent,
+}
+
+fn key(number: u64) -> Vec<u8> {
+    [PREFIX, &number.to_be_bytes()].concat()
+}
+
+/// Rebuilds a tree from segments.
+#[derive(Debug, Default)]
+pub struct Reader {
+    tree: Tree,
+    extent: Extent,
+    open: Option<Group>,
+}
+
+impl Reader {
+    /// Reads to the end of the log. Dropping the future loses nothing.
+    pub async fn catch_up(&mut self, role: &Role) -> anyhow::Result<()> {
+        'scan: loop {
+            let mut scan = role.scan(self.unread());
+            loop {
+                let Ok(page) = scan.next_page().await else { continue 'scan };
+                let Some(page) = page else { return Ok(()) };
+                page.iter().try_for_each(|(_, segment)| self.read(segment))?;
+            }
+        }
+    }
+
+    pub fn unread(&self) -> Range<Vec<u8>> {
+        key(self.extent.next)..key(u64::MAX)
+    }
+
+    /// Takes the lowest unread segment.
+    pub fn read(&mut self, segment: &[u8]) -> anyhow::Result<()> {
+        let (format, rest) = segment.split_first().context("the volume's log has an empty segment")?;
+        ensure!(*format == FORMAT, "the volume is stored in format {format}: upgrade this meta server");
+        let (header, body): (Header, _) = postcard::take_from_bytes(rest).context("a damaged log segment")?;
+        if header.extent.next != self.extent.next + 1 {
+            // What lay between has been trimmed, so what is left holds a whole rewrite.
+            *self = Self::default();
+        }
+        self.extent = header.extent;
+        if header.opens {
+            self.open = Some(Group::default());
+        }
+        if let Some(group) = &mut self.open {
+            group.0.extend_from_slice(body);
+        }
+        if let Some(group) = self.open.take_if(|_| header.closes) {
+            group.replay(&mut self.tree).context("the volume's log holds a damaged or unknown change")?;
+        }
+        Ok(())
+    }
+
+    pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
+        let live_bytes = self.tree.inodes.len() as u64 * BYTES_PER_INODE;
+        let writer = Writer { extent: self.extent, live_bytes, slack_bytes, pass: None, obsolete: 0 };
+        (self.tree, writer)
+    }
+}
+
+/// Turns groups into batches for the store. Each must be committed, in order, before the next is asked for.
+#[derive(Debug)]
+pub struct Writer {
+    extent: Extent,
+    live_bytes: u64,
+    slack_bytes: u64,
+    pass: Option<Pass>,
+    /// Segments below this are no longer needed.
+    obsolete: u64,
+}
+
+#[derive(Debug)]
+struct Pass {
+    rewrite: Rewrite,
+    began: Extent,
+    restated_bytes: u64,
+}
+
+impl Writer {
+    pub fn stored_bytes(&self) -> u64 {
+        self.extent.stored_bytes
+    }
+
+    /// Whether a commit would be useful even with no changes.
+    pub fn has_chores(&self) -> bool {
+        self.pass.is_some() || self.extent.first < self.obsolete
+    }
+
+    /// `tree` has had `group` applied, and nothing later.
+    pub fn write(&mut self, mut group: Group, tree: &Tree) -> Vec<Batch> {
+        let mut batch = Batch::default();
+        // Before the rewrite goes on: a rewrite that ends in this group is not durable yet.
+        let trimmed =
+            self.extent.first..self.obsolete.clamp(self.extent.first, self.extent.first + TRIM_SEGMENTS);
+        self.extent.first = trimmed.end;
+        trimmed.for_each(|number| batch.delete(key(number)));
+        self.rewrite(&mut group, tree);
+
+        let mut batches = Vec::new();
+        let count = group.bytes().div_ceil(SEGMENT_BYTES).max(1);
+        for position in 0..count {
+            let body = &group.0[position * SEGMENT_BYTES..group.bytes().min((position + 1) * SEGMENT_BYTES)];
+            if !batch.has_room_for(1, 2 * SEGMENT_BYTES) {
+                batches.push(std::mem::take(&mut batch));
+            }
+            batch.put(key(self.extent.next), self.segment(body, position == 0, position + 1 == count));
+        }
+        batches.push(batch);
+        batches
+    }
+
+    fn segment(&mut self, body: &[u8], opens: bool, closes: bool) -> Vec<u8> {
+        self.extent.next += 1;
+        self.extent.stored_bytes += body.len() as u64 + KEY_COST_BYTES;
+        let header = Header { opens, closes, extent: self.extent };
+        let mut segment = postcard::to_extend(&header, vec![FORMAT]).expect("a vector never fills up");
+        segment.extend_from_slice(body);
+        segment
+    }
+
+    fn rewrite(&mut self, group: &mut Group, tree: &Tree) {
+        let live_bytes = self.live_bytes;
+        if self.pass.is_none() && self.extent.stored_bytes > 2 * live_bytes + self.slack_bytes {
+            self.pass = Some(Pass { rewrite: Rewrite::default(), began: self.extent, restated_bytes: 0 });
+        }
+        let Some(pass) = &mut self.pass else { return };
+        let before = group.bytes();
+        // At least as much as the group itself, so that the log stays bounded under any load.
+        let page_bytes = PAGE_BYTES.min(self.slack_bytes as usize).max(before);
+        let mut over = false;
+        while !over && group.bytes() - before < page_bytes {
+            let changes = pass.rewrite.step(tree);
+            changes.iter().for_each(|change| group.push(change));
+            over = changes.is_empty();
+        }
+        pass.restated_bytes += (group.bytes() - before) as u64;
+        if over {
+            self.live_bytes = pass.restated_bytes;
+            self.obsolete = pass.began.next;
+            self.extent.stored_bytes -= pass.began.stored_bytes;
+            self.pass = None;
+        }
+    }
+}

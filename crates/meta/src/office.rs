@@ -1,0 +1,97 @@
+//! A meta process's life: follow the log, win an election, lead until deposed, and start again.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use catena_chunk_client::ChunkClient;
+use catena_store::{Leader, Role};
+use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
+use catena_wire::meta::{Error, Meta, Request, Response};
+use catena_wire::{Handler, Peer};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::log::{Reader, SLACK_BYTES};
+use crate::term::Term;
+use crate::volume::Settings;
+use crate::{OnDrop, collector};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+const ANNOUNCE_ATTEMPT: Duration = Duration::from_millis(300);
+
+pub struct Office {
+    address: SocketAddr,
+    role: Role,
+    chunks: ChunkClient,
+    settings: Settings,
+    term: watch::Sender<Option<Arc<Term>>>,
+}
+
+impl Office {
+    pub fn new(address: SocketAddr, role: Role, chunks: ChunkClient, settings: Settings) -> Self {
+        Self { address, role, chunks, settings, term: watch::Sender::new(None) }
+    }
+
+    pub async fn hold_one_term(&self) -> anyhow::Result<()> {
+        let (leader, reader) = self.stand_by().await?;
+        let (tree, log) = reader.into_writer(SLACK_BYTES);
+        let volume = self.settings.volume.0;
+        tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
+        let term = Term::new(leader, self.chunks.clone(), self.settings, tree, log);
+        self.term.send_replace(Some(term.clone()));
+        let _end = OnDrop(|| {
+            self.term.send_replace(None);
+            term.end();
+        });
+        collector::start(&term, self.settings.volume)?;
+        term.run().await;
+        tracing::warn!(volume, "another server leads the volume now");
+        Ok(())
+    }
+
+    /// Loads the volume before it campaigns, so that a standby that is ready wins over one that is not.
+    async fn stand_by(&self) -> anyhow::Result<(Leader, Reader)> {
+        let (mut reader, began) = (Reader::default(), Instant::now());
+        reader.catch_up(&self.role).await?;
+        tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
+        let follow = async {
+            loop {
+                sleep(FOLLOW_INTERVAL).await;
+                if let Err(error) = reader.catch_up(&self.role).await {
+                    return error;
+                }
+            }
+        };
+        let address = self.address.to_string();
+        let leader = tokio::select! {
+            leader = self.role.campaign(&address) => leader,
+            error = follow => return Err(error),
+        };
+        reader.catch_up(&self.role).await?;
+        Ok((leader, reader))
+    }
+
+    /// Tells the manager where this server is, and whether it leads.
+    pub async fn announce(self: Arc<Self>) {
+        let mut changes = self.term.subscribe();
+        loop {
+            let term = changes.borrow_and_update().as_ref().map(|term| term.number());
+            let server = MetaServer { volume: self.settings.volume.0.into(), address: self.address, term };
+            let request = manager::Request::AnnounceMeta(server);
+            let deadline = Instant::now() + 4 * ANNOUNCE_ATTEMPT;
+            if let Err(error) = self.chunks.manager().call(&request, ANNOUNCE_ATTEMPT, deadline).await {
+                tracing::debug!(%error, "cannot announce this server to a manager");
+            }
+            let _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
+        }
+    }
+}
+
+/// Every member of the cluster may use the file system, whatever its role.
+impl Handler<Meta> for Office {
+    async fn call(self: Arc<Self>, _peer: Peer, request: Request) -> Response {
+        let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
+        term.request(request).await
+    }
+}

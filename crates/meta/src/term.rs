@@ -1,0 +1,181 @@
+//! One term as leader: drives a [`Volume`] with the clock, the store and the worker.
+//!
+//! Requests run the volume on their own tasks, under one lock that is never held across I/O. One task
+//! commits, so each group holds whatever arrived while the one before it was on its way.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use catena_chunk_client::ChunkClient;
+use catena_store::{Deposed, Leader};
+use catena_types::Moment;
+use catena_wire::meta::{Error, Request, Response, Timestamp};
+use catena_wire::runtime;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::log::Writer;
+use crate::tree::Tree;
+use crate::volume::{Job, Output, Settings, TICK, Ticket, Time, Volume};
+use crate::worker;
+
+/// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
+const VALIDITY_WAIT: Duration = Duration::from_millis(200);
+const USAGE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+pub struct Term {
+    leader: Leader,
+    pub chunks: ChunkClient,
+    state: Mutex<State>,
+    changed: Notify,
+    ended: AtomicBool,
+}
+
+struct State {
+    volume: Volume,
+    waiting: HashMap<Ticket, oneshot::Sender<Response>>,
+    tickets: u64,
+}
+
+fn now() -> Time {
+    Time { moment: Moment::now(), wall: Timestamp::now() }
+}
+
+impl Term {
+    pub fn new(
+        leader: Leader,
+        chunks: ChunkClient,
+        settings: Settings,
+        tree: Tree,
+        log: Writer,
+    ) -> Arc<Self> {
+        let volume = Volume::new(settings, leader.term(), tree, log, now());
+        let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
+        Arc::new(Self { leader, chunks, state, changed: Notify::new(), ended: AtomicBool::new(false) })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.leader.term()
+    }
+
+    /// Returns when the leader has been deposed.
+    pub async fn run(self: &Arc<Self>) {
+        tokio::select! {
+            () = self.leader.deposed() => {}
+            _ = self.commit_for_ever() => {}
+            () = self.tick_for_ever() => {}
+            () = self.watch_usage() => {}
+        }
+    }
+
+    /// Sends everyone who waits to look for the next leader.
+    pub fn end(&self) {
+        let mut state = self.state.lock();
+        self.ended.store(true, Ordering::Relaxed);
+        state.waiting.clear();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.load(Ordering::Relaxed)
+    }
+
+    pub async fn request(self: &Arc<Self>, request: Request) -> Response {
+        self.ask(|volume, ticket| volume.request(ticket, request, now())).await
+    }
+
+    /// Waits until all that the volume has decided so far is durable, and known not to have been overtaken
+    /// by another leader. For plain threads.
+    pub fn confirm(self: &Arc<Self>) -> bool {
+        runtime().block_on(self.ask(Volume::barrier)).is_ok()
+    }
+
+    pub fn with_volume<T>(self: &Arc<Self>, action: impl FnOnce(&mut Volume) -> T) -> T {
+        self.with_state(|state| action(&mut state.volume))
+    }
+
+    async fn ask(self: &Arc<Self>, question: impl FnOnce(&mut Volume, Ticket)) -> Response {
+        let (sender, answer) = oneshot::channel();
+        self.with_state(|state| {
+            if !self.has_ended() {
+                state.tickets += 1;
+                state.waiting.insert(Ticket(state.tickets), sender);
+                question(&mut state.volume, Ticket(state.tickets));
+            }
+        });
+        let response = answer.await.map_err(|_| Error::NotLeader)?;
+        let leads = self.leader.is_valid(Moment::now())
+            || timeout(VALIDITY_WAIT, self.leader.valid()).await == Ok(Ok(()));
+        if leads { response } else { Err(Error::NotLeader) }
+    }
+
+    fn with_state<T>(self: &Arc<Self>, action: impl FnOnce(&mut State) -> T) -> T {
+        let (mut replies, mut jobs) = (Vec::new(), Vec::new());
+        let mut state = self.state.lock();
+        let result = action(&mut state);
+        for output in state.volume.take_outputs() {
+            match output {
+                Output::Reply(ticket, response) => {
+                    replies.extend(state.waiting.remove(&ticket).zip(Some(response)))
+                }
+                Output::Job(job) => jobs.push(job),
+            }
+        }
+        let wants_commit = state.volume.wants_commit();
+        drop(state);
+
+        if wants_commit {
+            self.changed.notify_one();
+        }
+        replies.into_iter().for_each(|(sender, response)| drop(sender.send(response)));
+        jobs.into_iter().for_each(|job| self.start(job));
+        result
+    }
+
+    /// A job needs no proof of leadership: whatever a deposed leader writes, its successor fences or ignores.
+    fn start(self: &Arc<Self>, job: Job) {
+        let term = self.clone();
+        runtime().spawn_blocking(move || {
+            let result = worker::perform(&term.chunks, &job, &|| term.has_ended());
+            if !term.has_ended() {
+                term.with_volume(|volume| volume.finished(job.inode, result, now()));
+            }
+        });
+    }
+
+    async fn commit_for_ever(self: &Arc<Self>) -> Result<Infallible, Deposed> {
+        loop {
+            match self.with_volume(|volume| volume.wants_commit().then(|| volume.seal())) {
+                None => self.changed.notified().await,
+                Some(batches) => {
+                    for batch in batches {
+                        self.leader.commit(batch).await?;
+                    }
+                    self.with_volume(Volume::committed);
+                }
+            }
+        }
+    }
+
+    /// Time stands still while the store is away, so that no session lapses for want of a leader.
+    async fn tick_for_ever(self: &Arc<Self>) {
+        while self.leader.valid().await.is_ok() {
+            self.with_volume(|volume| volume.tick(now()));
+            sleep(TICK).await;
+        }
+    }
+
+    async fn watch_usage(self: &Arc<Self>) {
+        loop {
+            let usage = self.with_volume(|volume| volume.usage());
+            if usage.inodes >= usage.inodes_max / 5 * 4 {
+                let (files, limit) = (usage.inodes, usage.inodes_max);
+                tracing::warn!(files, limit, "the volume is nearly full: add a volume, or raise --max-files");
+            }
+            sleep(USAGE_CHECK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The durable state of a volume: flat ordered tables, which change only by [`Tree::apply`].
+//!
+//! A [`Change`] states a value and never a difference, and tolerates the absence of whatever it refers to.
+//! So a tree can be rebuilt from any suffix of its history that contains one whole [`Rewrite`], however the
+//! rewrite's pages were interleaved with other changes.
+
+mod records;
+mod rewrite;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catena_types::{ClientId, InodeId, Layout};
+use catena_wire::meta::Name;
+pub use records::*;
+pub use rewrite::Rewrite;
+
+/// The bounds of a range over all clients.
+pub const FIRST_CLIENT: ClientId = ClientId(0);
+pub const LAST_CLIENT: ClientId = ClientId(u64::MAX);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Inode {
+    pub record: Record,
+    pub layout: Layout,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tree {
+    /// Inodes, cookies and garbage take their numbers from here.
+    pub next_number: u64,
+    pub inodes: BTreeMap<InodeId, Box<Inode>>,
+    /// By directory and cookie.
+    pub entries: BTreeMap<(InodeId, u64), Link>,
+    pub xattrs: BTreeMap<(InodeId, Name), Bytes>,
+    pub periods: BTreeMap<InodeId, Period>,
+    pub writers: BTreeSet<(InodeId, ClientId)>,
+    pub reservations: BTreeMap<(InodeId, u64), (u64, ClientId)>,
+    pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
+    pub sessions: BTreeMap<ClientId, Standing>,
+    pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
+    pub garbage: BTreeMap<u64, Garbage>,
+    /// The inodes that have no links. Derived, so that a new leader need not look at the others.
+    pub orphans: BTreeSet<InodeId>,
+    /// Derived from `entries`.
+    cookies: BTreeMap<(InodeId, Arc<[u8]>), u64>,
+}
+
+impl Tree {
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::NextNumber(number) => self.next_number = number,
+            Change::Inode { inode, record } => self.set_inode(inode, record),
+            Change::Layout { inode, unbound, bound } => {
+                if let Some(inode) = self.inodes.get_mut(&inode) {
+                    inode.layout.unbind(unbound);
+                    inode.layout.overlay(&bound);
+                }
+            }
+            Change::Entry { directory, cookie, link } => self.set_entry(directory, cookie, link),
+            Change::Xattr { inode, name, value } => set(&mut self.xattrs, (inode, name), value),
+            Change::Period { inode, period } => set(&mut self.periods, inode, period),
+            Change::Writer { inode, client, present } => include(&mut self.writers, (inode, client), present),
+            Change::Reservation { inode, start, reservation } => {
+                set(&mut self.reservations, (inode, start), reservation);
+            }
+            Change::Locks { inode, locks } => {
+                set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
+            }
+            Change::Session { client, standing } => {
+                if standing.is_none() {
+                    self.forget_outcomes(client, u64::MAX);
+                }
+                set(&mut self.sessions, client, standing);
+            }
+            Change::Outcome { client, sequence, settled, outcome } => {
+                self.forget_outcomes(client, settled);
+                self.outcomes.insert((client, sequence), outcome);
+            }
+            Change::Garbage { number, garbage } => set(&mut self.garbage, number, garbage),
+        }
+    }
+
+    /// An entry and its cookie.
+    pub fn find(&self, directory: InodeId, name: &[u8]) -> Option<(u64, &Link)> {
+        let cookie = *self.cookies.get(&(directory, name.into()))?;
+        Some((cookie, &self.entries[&(directory, cookie)]))
+    }
+
+    pub fn entries_from(&self, directory: InodeId, cookie: u64) -> impl Iterator<Item = (u64, &Link)> {
+        self.entries.range((directory, cookie)..=(directory, u64::MAX)).map(|(key, link)| (key.1, link))
+    }
+
+    pub fn xattrs_of(&self, inode: InodeId) -> impl Iterator<Item = (&Name, &Bytes)> {
+        let from_first = self.xattrs.range((inode, Name::new())..);
+        from_first.take_while(move |(key, _)| key.0 == inode).map(|(key, value)| (&key.1, value))
+    }
+
+    pub fn writers_of(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
+        self.writers.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(_, client)| *client)
+    }
+
+    /// The reservations that share a byte with `bytes`, last first. Reservations never overlap each other.
+    pub fn reservations_in(
+        &self,
+        inode: InodeId,
+        bytes: Range<u64>,
+    ) -> impl Iterator<Item = (Range<u64>, ClientId)> {
+        let before_end = self.reservations.range((inode, 0)..(inode, bytes.end)).rev();
+        before_end
+            .map(|(&(_, start), &(end, client))| (start..end, client))
+            .take_while(move |(reserved, _)| reserved.end > bytes.start)
+    }
+
+    fn set_inode(&mut self, inode: InodeId, record: Option<Record>) {
+        include(&mut self.orphans, inode, record.as_ref().is_some_and(|record| record.links == 0));
+        match (self.inodes.get_mut(&inode), record) {
+            (Some(present), Some(record)) => present.record = record,
+            (_, record) => {
+                let new = record.map(|record| Box::new(Inode { record, layout: Layout::default() }));
+                set(&mut self.inodes, inode, new);
+            }
+        }
+    }
+
+    fn set_entry(&mut self, directory: InodeId, cookie: u64, link: Option<Link>) {
+        if let Some(old) = self.entries.remove(&(directory, cookie)) {
+            self.cookies.remove(&(directory, old.name));
+        }
+        if let Some(link) = link {
+            self.cookies.insert((directory, link.name.clone()), cookie);
+            self.entries.insert((directory, cookie), link);
+        }
+    }
+
+    fn forget_outcomes(&mut self, client: ClientId, below: u64) {
+        self.outcomes.extract_if((client, 0)..(client, below), |_, _| true).for_each(drop);
+    }
+}
+
+fn set<Key: Ord, Value>(table: &mut BTreeMap<Key, Value>, key: Key, value: Option<Value>) {
+    match value {
+        Some(value) => table.insert(key, value),
+        None => table.remove(&key),
+    };
+}
+
+pub fn include<Key: Ord>(set: &mut BTreeSet<Key>, key: Key, present: bool) {
+    if present {
+        set.insert(key);
+    } else {
+        set.remove(&key);
+    }
+}

@@ -1,0 +1,174 @@
+//! What is stored. These types are the format of the log: add variants at the end, and change none.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catena_types::{ClientId, Epoch, InodeId, Layout};
+use catena_wire::meta::{Kind, Lock, Name, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// An inode but for its layout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub kind: Kind,
+    pub permissions: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub links: u32,
+    pub device: u32,
+    pub size: u64,
+    pub accessed: Timestamp,
+    pub modified: Timestamp,
+    pub changed: Timestamp,
+    pub has_xattrs: bool,
+    pub detail: Option<Box<Detail>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    Target(Bytes),
+    /// A directory's one entry. A volume's root has none.
+    Position {
+        parent: InodeId,
+        name: Name,
+    },
+}
+
+impl Record {
+    pub fn position(&self) -> Option<(InodeId, &[u8])> {
+        match self.detail.as_deref()? {
+            Detail::Position { parent, name } => Some((*parent, name)),
+            Detail::Target(_) => None,
+        }
+    }
+
+    pub fn target(&self) -> Option<Bytes> {
+        match self.detail.as_deref()? {
+            Detail::Target(target) => Some(target.clone()),
+            Detail::Position { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub name: Arc<[u8]>,
+    pub inode: InodeId,
+    pub kind: Kind,
+}
+
+/// A stretch of a file's life in which it is written under one epoch. It lasts while anyone may write, and
+/// then until its taint has been repaired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    /// Also the generation of the chunks that are created in it.
+    pub epoch: Epoch,
+    pub owned: bool,
+    /// The leader itself may be writing past the end.
+    pub sequenced: bool,
+    pub taint: Taint,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Taint {
+    #[default]
+    Clean,
+    /// Bytes lie past the size, or may yet land there. The file can be read, but must not grow.
+    Ragged,
+    /// A writer's patch may yet land anywhere. Nobody may rely on the file's bytes until it is fenced.
+    Suspect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldLock {
+    pub client: ClientId,
+    pub lock: Lock,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Active,
+    /// Its lease has run out, so nobody waits for it. It still keeps these unlinked files.
+    Lapsed {
+        orphans: Vec<InodeId>,
+    },
+    /// It has a lease again, but may not have heard that its caches are void.
+    Returning,
+}
+
+/// Enough about a call that took effect to answer its retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Created(InodeId),
+    Appended { offset: u64 },
+    Reserved { extends: bool },
+}
+
+/// Chunks that no layout names, or ever will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Garbage {
+    pub inode: InodeId,
+    pub chunks: Layout,
+}
+
+/// Sets part of the tree to a value, or removes it. None depends on what was there before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    NextNumber(u64),
+    Inode {
+        inode: InodeId,
+        record: Option<Record>,
+    },
+    /// Makes a hole of `unbound`, then overlays `bound`.
+    Layout {
+        inode: InodeId,
+        unbound: Range<u64>,
+        bound: Layout,
+    },
+    Entry {
+        directory: InodeId,
+        cookie: u64,
+        link: Option<Link>,
+    },
+    Xattr {
+        inode: InodeId,
+        name: Name,
+        value: Option<Bytes>,
+    },
+    Period {
+        inode: InodeId,
+        period: Option<Period>,
+    },
+    Writer {
+        inode: InodeId,
+        client: ClientId,
+        present: bool,
+    },
+    /// The end of the reservation at `start`, and who has it.
+    Reservation {
+        inode: InodeId,
+        start: u64,
+        reservation: Option<(u64, ClientId)>,
+    },
+    Locks {
+        inode: InodeId,
+        locks: Vec<HeldLock>,
+    },
+    Session {
+        client: ClientId,
+        standing: Option<Standing>,
+    },
+    /// Also forgets the session's outcomes below `settled`.
+    Outcome {
+        client: ClientId,
+        sequence: u64,
+        settled: u64,
+        outcome: Outcome,
+    },
+    Garbage {
+        number: u64,
+        garbage: Option<Garbage>,
+    },
+}

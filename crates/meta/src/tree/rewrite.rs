@@ -1,0 +1,100 @@
+//! Restates a tree as changes, a few at a time, while it goes on changing.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use catena_types::{ClientId, InodeId, Layout};
+use catena_wire::meta::Name;
+
+use super::{Change, Tree};
+
+/// One pass over a tree. Whatever exists for the whole of the pass is restated once; the rest is covered
+/// by the changes that make or remove it.
+#[derive(Debug, Default)]
+pub struct Rewrite {
+    begun: bool,
+    inodes: Cursor<InodeId>,
+    entries: Cursor<(InodeId, u64)>,
+    xattrs: Cursor<(InodeId, Name)>,
+    outcomes: Cursor<(ClientId, u64)>,
+    garbage: Cursor<u64>,
+}
+
+impl Rewrite {
+    /// The next few changes. Empty once the pass is over.
+    pub fn step(&mut self, tree: &Tree) -> Vec<Change> {
+        if !std::mem::replace(&mut self.begun, true) {
+            return small_tables(tree);
+        }
+        if let Some((inode, stored)) = self.inodes.advance(&tree.inodes) {
+            let mut changes = vec![Change::Inode { inode, record: Some(stored.record.clone()) }];
+            changes.extend(whole_layout(inode, &stored.layout));
+            return changes;
+        }
+        let change = if let Some(((directory, cookie), link)) = self.entries.advance(&tree.entries) {
+            Change::Entry { directory, cookie, link: Some(link.clone()) }
+        } else if let Some(((inode, name), value)) = self.xattrs.advance(&tree.xattrs) {
+            Change::Xattr { inode, name, value: Some(value.clone()) }
+        } else if let Some(((client, sequence), &outcome)) = self.outcomes.advance(&tree.outcomes) {
+            Change::Outcome { client, sequence, settled: 0, outcome }
+        } else if let Some((number, garbage)) = self.garbage.advance(&tree.garbage) {
+            Change::Garbage { number, garbage: Some(garbage.clone()) }
+        } else {
+            return Vec::new();
+        };
+        vec![change]
+    }
+}
+
+/// A replayed layout is always a subset of the true one, so an empty layout needs no restating.
+fn whole_layout(inode: InodeId, layout: &Layout) -> Option<Change> {
+    (!layout.is_empty()).then(|| Change::Layout { inode, unbound: 0..u64::MAX, bound: layout.clone() })
+}
+
+/// These grow with the number of clients, not of files.
+fn small_tables(tree: &Tree) -> Vec<Change> {
+    let mut changes = vec![Change::NextNumber(tree.next_number)];
+    for (&client, standing) in &tree.sessions {
+        changes.push(Change::Session { client, standing: Some(standing.clone()) });
+    }
+    for (&inode, &period) in &tree.periods {
+        changes.push(Change::Period { inode, period: Some(period) });
+    }
+    for &(inode, client) in &tree.writers {
+        changes.push(Change::Writer { inode, client, present: true });
+    }
+    for (&(inode, start), &reservation) in &tree.reservations {
+        changes.push(Change::Reservation { inode, start, reservation: Some(reservation) });
+    }
+    for (&inode, locks) in &tree.locks {
+        changes.push(Change::Locks { inode, locks: locks.clone() });
+    }
+    changes
+}
+
+#[derive(Debug, Default)]
+enum Cursor<Key> {
+    #[default]
+    Start,
+    /// The table's last key is fixed at the start, so that the pass ends however fast the table grows.
+    Within {
+        after: Key,
+        last: Key,
+    },
+    End,
+}
+
+impl<Key: Ord + Clone> Cursor<Key> {
+    fn advance<'a, Value>(&mut self, table: &'a BTreeMap<Key, Value>) -> Option<(Key, &'a Value)> {
+        let (next, last) = match std::mem::replace(self, Self::End) {
+            Self::Start => (table.first_key_value()?, table.last_key_value()?.0.clone()),
+            Self::Within { after, last } => (table.range((Excluded(after), Unbounded)).next()?, last),
+            Self::End => return None,
+        };
+        if *next.0 > last {
+            return None;
+        }
+        *self = Self::Within { after: next.0.clone(), last };
+        Some((next.0.clone(), next.1))
+    }
+}

@@ -1,0 +1,99 @@
+//! Permissions, owners, times, sizes and extended attributes.
+
+use bytes::Bytes;
+use catena_types::{FILE_BYTES_MAX, InodeId};
+use catena_wire::meta::{AttributeChanges, Error, NAME_BYTES_MAX, Reply, SetTime, XattrMode};
+
+use super::leases::Right;
+use super::{Attempt, Volume};
+use crate::tree::Change;
+
+/// Linux's limits on one value, and on the list of names.
+const XATTR_VALUE_BYTES_MAX: usize = 64 << 10;
+const XATTR_NAMES_BYTES_MAX: usize = 64 << 10;
+const XATTR_TOTAL_BYTES_MAX: usize = 1 << 20;
+
+impl Volume {
+    pub(super) fn set_attributes(&mut self, inode: InodeId, mut changes: AttributeChanges) -> Attempt {
+        self.inode(inode)?;
+        if let Some(size) = changes.size {
+            if size > FILE_BYTES_MAX {
+                return Err(Error::FileTooLarge.into());
+            }
+            // An owner can only have made it longer still.
+            if size <= self.file(inode)?.record.size && changes.only_grow {
+                changes.size = None;
+            }
+        }
+        let AttributeChanges { permissions, uid, gid, size, accessed, modified, .. } = changes;
+        let contents = size.is_some() || modified.is_some();
+        let names =
+            permissions.is_some() || uid.is_some() || gid.is_some() || accessed.is_some() || !contents;
+        let names = if names { self.recall(inode, &[Right::Names], None) } else { Ok(()) };
+        let contents = if contents { self.quiesce(inode, None) } else { Ok(()) };
+        contents.and(names)?;
+        if let Some(size) = size {
+            self.resize(inode, size)?;
+        }
+        let wall = self.now.wall;
+        let time = |time| if let SetTime::To(time) = time { time } else { wall };
+        self.update(inode, |record| {
+            record.permissions = permissions.map_or(record.permissions, |permissions| permissions & 0o7777);
+            record.uid = uid.unwrap_or(record.uid);
+            record.gid = gid.unwrap_or(record.gid);
+            record.size = size.unwrap_or(record.size);
+            record.accessed = accessed.map_or(record.accessed, time);
+            record.modified = modified.or(size.map(|_| SetTime::Now)).map_or(record.modified, time);
+            record.changed = wall;
+        });
+        Ok(())
+    }
+
+    pub(super) fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Reply, Error> {
+        self.inode(inode)?;
+        self.tree.xattrs.get(&(inode, name.to_vec())).cloned().map(Reply::Bytes).ok_or(Error::NoXattr)
+    }
+
+    pub(super) fn list_xattrs(&self, inode: InodeId) -> Result<Reply, Error> {
+        self.inode(inode)?;
+        Ok(Reply::Names(self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect()))
+    }
+
+    pub(super) fn remove_xattr(&mut self, inode: InodeId, name: &[u8]) -> Attempt {
+        self.set_xattr(inode, name, None, XattrMode::Replace)
+    }
+
+    pub(super) fn set_xattr(
+        &mut self,
+        inode: InodeId,
+        name: &[u8],
+        value: Option<&Bytes>,
+        how: XattrMode,
+    ) -> Attempt {
+        self.inode(inode)?;
+        match (how, self.tree.xattrs.contains_key(&(inode, name.to_vec()))) {
+            (XattrMode::Create, true) => return Err(Error::Exists.into()),
+            (XattrMode::Replace, false) => return Err(Error::NoXattr.into()),
+            _ => value.map_or(Ok(()), |value| self.check_room(inode, name, value))?,
+        }
+        self.recall(inode, &[Right::Names], None)?;
+        self.change(Change::Xattr { inode, name: name.to_vec(), value: value.cloned() });
+        let (any, wall) = (self.tree.xattrs_of(inode).next().is_some(), self.now.wall);
+        self.update(inode, |record| (record.has_xattrs, record.changed) = (any, wall));
+        Ok(())
+    }
+
+    fn check_room(&self, inode: InodeId, name: &[u8], value: &Bytes) -> Result<(), Error> {
+        if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(&0) {
+            return Err(Error::Invalid);
+        }
+        let others = self.tree.xattrs_of(inode).filter(|(other, _)| *other != name);
+        let (names, values) = others.fold((name.len() + 1, value.len()), |(names, values), (name, value)| {
+            (names + name.len() + 1, values + value.len())
+        });
+        let fits = value.len() <= XATTR_VALUE_BYTES_MAX
+            && names <= XATTR_NAMES_BYTES_MAX
+            && values <= XATTR_TOTAL_BYTES_MAX;
+        if fits { Ok(()) } else { Err(Error::NoSpace) }
+    }
+}

@@ -1,0 +1,205 @@
+//! A call's way through the volume: admitted once, attempted until it ends, and answered from its outcome.
+
+use catena_types::{ClientId, InodeId, Moment};
+use catena_wire::meta::{Call, Error, Node, Operation, Reply, Response, Serial, Want};
+
+use super::grants::Asker;
+use super::journal::Gate;
+use super::{Attempt, Halt, Output, Ticket, Volume};
+use crate::tree::{Change, Outcome};
+
+const CALLS_PER_SESSION_MAX: usize = 4096;
+/// Calls are turned away while this much waits for the store.
+const OPEN_GROUP_BYTES_MAX: usize = 32 << 20;
+
+#[derive(Debug)]
+pub struct Waiter {
+    pub client: ClientId,
+    pub sequence: u64,
+    pub operation: Operation,
+    pub since: Moment,
+    /// The latest serial when the call arrived.
+    arrived: Serial,
+}
+
+impl Waiter {
+    fn asker(&self) -> Asker {
+        let reads_only = matches!(self.operation, Operation::Lookup { .. } | Operation::Acquire { .. });
+        Asker { client: self.client, arrived: self.arrived, reads_only }
+    }
+}
+
+impl Volume {
+    pub(super) fn call(&mut self, ticket: Ticket, call: Call) {
+        let Call { client, joined, sequence, settled, releases, operation } = call;
+        if let Err(error) = self.admit(client, joined) {
+            return self.reply_when_durable(ticket, Err(error));
+        }
+        releases.into_iter().for_each(|release| self.release(client, release));
+        let crowded = self.journal.open_bytes() > OPEN_GROUP_BYTES_MAX;
+        let session = self.session(client);
+        session.settle(settled);
+        match operation {
+            // These unblock others, so they are never turned away.
+            Operation::Release => self.reply(ticket, Ok(Reply::Done)),
+            Operation::Report { inode, query, status } => {
+                self.report(client, inode, query, status);
+                self.reply(ticket, Ok(Reply::Done));
+            }
+            Operation::Leave => {
+                self.end_session(client);
+                self.reply_when_durable(ticket, Ok(Reply::Done));
+            }
+            _ if crowded || session.tickets.len() >= CALLS_PER_SESSION_MAX => {
+                self.reply(ticket, Err(Error::Busy))
+            }
+            operation => match session.tickets.insert(sequence, ticket) {
+                // A retry of a call that is waiting takes over its place.
+                Some(earlier) => self.reply(earlier, Err(Error::Busy)),
+                None => {
+                    let (since, arrived) = (self.now.moment, Serial(self.serial));
+                    self.attempt(Waiter { client, sequence, operation, since, arrived });
+                }
+            },
+        }
+    }
+
+    pub(super) fn attempt(&mut self, waiter: Waiter) {
+        match self.resume(&waiter) {
+            Ok(reply) => self.answer(&waiter, Ok(reply)),
+            Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
+            Err(Halt::Wait(inode)) => self.waiters.entry(inode).or_default().push(waiter),
+            Err(Halt::Gathered) => self.gather_append(waiter),
+        }
+    }
+
+    /// Stores a call's outcome beside its effect.
+    pub(super) fn conclude(&mut self, waiter: &Waiter, outcome: Outcome) {
+        if let Some(session) = self.sessions.get(&waiter.client) {
+            let Waiter { client, sequence, .. } = *waiter;
+            self.change(Change::Outcome { client, sequence, settled: session.settled, outcome });
+        }
+    }
+
+    pub(super) fn answer(&mut self, waiter: &Waiter, response: Response) {
+        let gate = self.gate(waiter, &response);
+        let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
+        if let Err(error) = response
+            && !matches!(error, Error::Rejoin { .. })
+        {
+            // A copy of the call that was delayed on the way must not succeed after this one failed.
+            session.failed.insert(waiter.sequence, error);
+        }
+        if let Some(ticket) = session.tickets.remove(&waiter.sequence) {
+            self.journal.send(gate, Output::Reply(ticket, response));
+        }
+    }
+
+    /// Lookups are most of the traffic, and wait only for changes to what they found.
+    fn gate(&self, waiter: &Waiter, response: &Response) -> Gate {
+        match (&waiter.operation, response) {
+            (Operation::Lookup { parent, .. }, Err(Error::NotFound)) => self.journal.gate_of_absence(*parent),
+            (Operation::Lookup { name, .. }, _) if name == b".." => self.journal.gate(),
+            (Operation::Lookup { .. } | Operation::Acquire { .. }, Ok(Reply::Node(node))) => {
+                let durable = self.durable_directory(node.inode).is_some();
+                if durable { Gate::default() } else { self.journal.gate_of_inode(node.inode) }
+            }
+            _ => self.journal.gate(),
+        }
+    }
+
+    fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {
+        let session = self.sessions.get(&waiter.client).ok_or(Error::Expired)?;
+        session.check(session.floor)?;
+        if waiter.sequence < session.settled {
+            return Err(Error::Invalid.into());
+        }
+        if let Some(&error) = session.failed.get(&waiter.sequence) {
+            return Err(error.into());
+        }
+        match self.tree.outcomes.get(&(waiter.client, waiter.sequence)) {
+            Some(&outcome) => self.explain(waiter, outcome),
+            None => self.execute(waiter),
+        }
+    }
+
+    fn execute(&mut self, waiter: &Waiter) -> Attempt<Reply> {
+        let client = waiter.client;
+        let done = |()| Outcome::Done;
+        let outcome = match &waiter.operation {
+            Operation::Release | Operation::Report { .. } | Operation::Leave => return Ok(Reply::Done),
+            Operation::Lookup { parent, name, want } => {
+                return self.lookup(waiter.asker(), *parent, name, *want);
+            }
+            Operation::Acquire { inode, want } => {
+                return self.acquire(waiter.asker(), *inode, *want).map(reply);
+            }
+            Operation::List { directory, after, limit } => return Ok(self.list(*directory, *after, *limit)?),
+            Operation::GetXattr { inode, name } => return Ok(self.get_xattr(*inode, name)?),
+            Operation::ListXattrs { inode } => return Ok(self.list_xattrs(*inode)?),
+            Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
+            Operation::Append { inode, bytes } => return Err(self.append(client, *inode, bytes)),
+
+            Operation::Create { parent, name, inode } => {
+                self.create(client, *parent, name, inode).map(Outcome::Created)
+            }
+            Operation::Link { inode, parent, name } => self.link(*inode, *parent, name).map(done),
+            Operation::Remove { parent, name, directory } => self.remove(*parent, name, *directory).map(done),
+            Operation::Rename { parent, name, new_parent, new_name, how } => {
+                self.rename((*parent, name), (*new_parent, new_name), *how).map(done)
+            }
+            Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
+            Operation::SetAttributes { inode, changes } => self.set_attributes(*inode, *changes).map(done),
+            Operation::SetXattr { inode, name, value, how } => {
+                self.set_xattr(*inode, name, Some(value), *how).map(done)
+            }
+            Operation::RemoveXattr { inode, name } => self.remove_xattr(*inode, name).map(done),
+            Operation::Commit(commit) => self.commit(client, commit).map(done).map_err(Halt::Fail),
+            Operation::Reserve { inode, epoch, bytes } => self
+                .reserve(client, *inode, *epoch, bytes.clone())
+                .map(|extends| Outcome::Reserved { extends }),
+            Operation::Wrote { inode, reserved } => self.wrote(client, *inode, reserved.clone()).map(done),
+            Operation::Lock { inode, lock, wait } => {
+                self.lock(client, *inode, *lock, wait.then_some(waiter.since)).map(done)
+            }
+        }?;
+        // A reservation inside the file changes nothing, and is worth no commit.
+        if outcome != (Outcome::Reserved { extends: false }) {
+            self.conclude(waiter, outcome);
+        }
+        self.explain(waiter, outcome)
+    }
+
+    /// Makes the reply afresh from the present state, because a stored one would grant stale leases.
+    fn explain(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
+        match (&waiter.operation, outcome) {
+            (Operation::Create { parent, name, .. }, Outcome::Created(inode)) => {
+                let mut node = self.new_entry(waiter.asker(), *parent, name, inode)?;
+                node.grant = node.grant.or_else(|| self.restate_ownership(waiter.client, inode));
+                Ok(reply(node))
+            }
+            (Operation::Link { inode, parent, name }, _) => {
+                self.new_entry(waiter.asker(), *parent, name, *inode).map(reply)
+            }
+            (Operation::SetAttributes { inode, .. }, _) => {
+                self.acquire(waiter.asker(), *inode, Want::Status).map(reply)
+            }
+            (Operation::Reserve { inode, bytes, .. }, Outcome::Reserved { extends }) => {
+                Ok(self.reserved(*inode, bytes, extends)?)
+            }
+            (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),
+            _ => Ok(Reply::Done),
+        }
+    }
+
+    fn new_entry(&mut self, asker: Asker, parent: InodeId, name: &[u8], inode: InodeId) -> Attempt<Node> {
+        let mut node = self.acquire(asker, inode, Want::Name)?;
+        // By the time of a retry, the entry may have been renamed.
+        node.names &= self.tree.find(parent, name).is_some_and(|(_, link)| link.inode == inode);
+        Ok(node)
+    }
+}
+
+pub fn reply(node: Node) -> Reply {
+    Reply::Node(Box::new(node))
+}

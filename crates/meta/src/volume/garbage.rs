@@ -1,0 +1,142 @@
+//! Deciding which inodes and chunks are no longer needed.
+//!
+//! A chunk is garbage once no layout names it and nobody can still publish its generation. Neither can
+//! ever be undone, so a verdict stays right however late it is carried out, and by whichever leader.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
+use catena_wire::meta::VolumeId;
+
+use super::Volume;
+use crate::tree::{Change, Garbage};
+
+/// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
+pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
+const REAPED_PER_TICK_MAX: usize = 4096;
+
+/// A position among the chunks that wait to be deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GarbageCursor {
+    number: u64,
+    index: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct GarbagePage {
+    /// Each with the number of the record that lists it, in the order of those numbers.
+    pub chunks: Vec<(u64, ChainId, ChunkId)>,
+    /// `None` at the end.
+    pub next: Option<GarbageCursor>,
+}
+
+impl Volume {
+    /// These may be deleted once a [`Self::barrier`] has passed.
+    pub fn garbage(&self, from: GarbageCursor, limit: usize) -> GarbagePage {
+        let mut page = GarbagePage::default();
+        for (&number, garbage) in self.tree.garbage.range(from.number..) {
+            let first = if number == from.number { from.index } else { 0 };
+            for (index, place) in garbage.chunks.slice(first..u64::MAX).places() {
+                if page.chunks.len() == limit {
+                    return GarbagePage { next: Some(GarbageCursor { number, index }), ..page };
+                }
+                page.chunks.push((number, place.chain, place.chunk(garbage.inode, index)));
+            }
+        }
+        page
+    }
+
+    /// Takes those chunks of a page that are now deleted.
+    pub fn collected(&mut self, deleted: &[(u64, ChainId, ChunkId)]) {
+        for deleted in deleted.chunk_by(|one, next| one.0 == next.0) {
+            let number = deleted[0].0;
+            let Some(mut garbage) = self.tree.garbage.get(&number).cloned() else { continue };
+            deleted.iter().for_each(|(_, _, chunk)| garbage.chunks.unbind(chunk.index..chunk.index + 1));
+            self.change(Change::Garbage { number, garbage: (!garbage.chunks.is_empty()).then_some(garbage) });
+        }
+    }
+
+    /// Whether a chunk that was found on a chain may be deleted, once a [`Self::barrier`] has passed.
+    pub fn is_garbage(&self, chain: ChainId, chunk: ChunkId) -> bool {
+        let ChunkId { inode, generation, index } = chunk;
+        // Nothing is known of what a later leader may have made, or of a store that was restored.
+        if VolumeId::of(inode) != self.settings.volume
+            || inode >= self.settings.volume.inode(self.tree.next_number)
+        {
+            return false;
+        }
+        let Ok(file) = self.inode(inode) else { return true };
+        let open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation)
+            && (self.is_being_written(inode) || self.is_busy(inode));
+        generation <= self.serial && !open && file.layout.place(index) != Some(Place { generation, chain })
+    }
+
+    /// The files that are worth searching the chains for. One that is still written is kept for later.
+    pub fn take_littered(&mut self) -> BTreeSet<InodeId> {
+        let littered = std::mem::take(&mut self.littered).into_iter();
+        let quiet;
+        (self.littered, quiet) = littered.partition(|&inode| self.is_being_written(inode));
+        quiet
+    }
+
+    pub(super) fn discard(&mut self, inode: InodeId, chunks: Layout) {
+        if !chunks.is_empty() {
+            let number = self.next_number();
+            self.change(Change::Garbage { number, garbage: Some(Garbage { inode, chunks }) });
+        }
+    }
+
+    /// An inode has lost its last link.
+    pub(super) fn orphaned(&mut self, inode: InodeId) {
+        for client in self.leases.holders(inode).collect::<Vec<_>>() {
+            if self.is_lapsed(client) {
+                self.evict(inode, client);
+            } else {
+                self.tell_unlinked(inode, client);
+            }
+        }
+        self.doom_if_unused(inode);
+    }
+
+    pub(super) fn doom_if_unused(&mut self, inode: InodeId) {
+        if self.is_unused(inode) {
+            self.doomed.push_back((self.now.moment, inode));
+        }
+    }
+
+    /// Removes the unlinked inodes that nobody has held for a while.
+    pub(super) fn reap(&mut self) {
+        // A session that has not come back may have any of them open.
+        if !self.unreclaimed.is_empty() {
+            return;
+        }
+        let now = self.now.moment;
+        for _ in 0..REAPED_PER_TICK_MAX {
+            let Some((_, inode)) = self.doomed.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE) else {
+                break;
+            };
+            if self.is_busy(inode) {
+                self.doom_if_unused(inode);
+            } else if self.is_unused(inode) {
+                self.remove_inode(inode);
+            }
+        }
+    }
+
+    fn is_unused(&self, inode: InodeId) -> bool {
+        self.tree.orphans.contains(&inode) && self.leases.holders(inode).next().is_none()
+    }
+
+    fn remove_inode(&mut self, inode: InodeId) {
+        self.discard(inode, self.tree.inodes[&inode].layout.clone());
+        for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            self.change(Change::Xattr { inode, name, value: None });
+        }
+        if self.tree.periods.contains_key(&inode) {
+            self.change(Change::Period { inode, period: None });
+        }
+        self.set_locks(inode, Vec::new());
+        self.change(Change::Inode { inode, record: None });
+    }
+}

@@ -1,0 +1,314 @@
+//! Which lease a client gets.
+//!
+//! The first conflict over a file moves it from one host to the other. A second soon after makes it shared,
+//! and it stays so while different hosts keep using it. Then its shared leases are recalled, and whoever
+//! comes next caches or owns it again.
+
+use std::time::Duration;
+
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Moment};
+use catena_wire::meta::{Attributes, Kind, Mode, Node, Notice, SHARED_IDLE, Serial, Timestamp, Want};
+
+use super::journal::Gate;
+use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
+use super::{Attempt, Halt, Volume};
+use crate::tree::{Record, Taint};
+
+/// How long a conflict is remembered.
+pub const CONTENTION: Duration = Duration::from_secs(2);
+/// How long after a change an inode's leases are withheld, since they would only be recalled again.
+pub const WITHHOLD: Duration = Duration::from_secs(1);
+/// A layout with more runs is sent only to a client that asks to read or write.
+const UNASKED_RUNS_MAX: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    pub client: ClientId,
+    pub arrived: Serial,
+    /// The call changes nothing, so it may be answered from before changes that are not durable yet.
+    pub reads_only: bool,
+}
+
+/// An inode's recent history.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Heat {
+    no_names_until: Moment,
+    no_cache_until: Moment,
+    conflicts: u8,
+    conflicts_until: Moment,
+    last_user: Option<ClientId>,
+}
+
+impl Heat {
+    pub fn is_warm(&self, now: Moment) -> bool {
+        now < self.no_names_until.max(self.no_cache_until).max(self.conflicts_until)
+    }
+
+    fn is_contended(&self, now: Moment) -> bool {
+        self.conflicts >= 2 && now < self.conflicts_until
+    }
+
+    fn conflict(&mut self, now: Moment) {
+        self.conflicts = if now < self.conflicts_until { self.conflicts.saturating_add(1) } else { 1 };
+        self.conflicts_until = now + CONTENTION;
+    }
+}
+
+impl Volume {
+    pub(super) fn acquire(&mut self, asker: Asker, inode: InodeId, want: Want) -> Attempt<Node> {
+        let client = asker.client;
+        self.inode(inode)?;
+        let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
+        let mode = match want {
+            Want::Name | Want::Status => self.free_mode(client, inode),
+            Want::Read | Want::Write | Want::Own => Some(self.wanted_mode(client, inode, want)?),
+        };
+        let mut node = self.grant(client, inode, mode);
+        if let Some(record) = self.durable_directory(inode).filter(|_| asker.reads_only) {
+            node.attributes = self.attributes(inode, record);
+        }
+        if let Some((size, modified)) = status.filter(|(size, _)| *size >= node.attributes.size) {
+            let attributes = &mut node.attributes;
+            attributes.allocated_bytes = attributes.allocated_bytes.saturating_add(size - attributes.size);
+            (attributes.size, attributes.modified) = (size, modified);
+            attributes.changed = attributes.changed.max(modified);
+        }
+        Ok(node)
+    }
+
+    /// For the reply to a create, which made its caller the owner.
+    pub(super) fn restate_ownership(&mut self, client: ClientId, inode: InodeId) -> Option<(Mode, Layout)> {
+        let hold = *self.leases.get(inode, client)?;
+        (matches!(hold.mode, Mode::Owned(_)) && !hold.mode_recalled).then(|| {
+            self.edit_hold(inode, client, |hold| hold.mode_granted = hold.described);
+            (hold.mode, self.tree.inodes[&inode].layout.clone())
+        })
+    }
+
+    /// The durable record of a directory in which only entries are changing. Every path through a busy
+    /// directory asks for its attributes, and need not wait for other clients' creates to commit.
+    pub(super) fn durable_directory(&self, inode: InodeId) -> Option<&Record> {
+        let durable = self.journal.durable_record(inode).filter(|record| record.kind == Kind::Directory)?;
+        let latest = &self.inode(inode).ok()?.record;
+        let Record { modified, changed, links, .. } = *latest;
+        let same = links > 0 && *latest == Record { modified, changed, links, ..durable.clone() };
+        (same && !self.may_cache(inode)).then_some(durable)
+    }
+
+    pub(super) fn report(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        query: Serial,
+        status: Option<(u64, Timestamp)>,
+    ) {
+        if self.leases.get(inode, client).is_some_and(|hold| hold.query == Some(query)) {
+            self.edit_hold(inode, client, |hold| hold.query = None);
+            self.leases.report = Some(Report { inode, query, status });
+            self.woken.insert(inode);
+        }
+    }
+
+    pub(super) fn withhold_names(&mut self, inode: InodeId) {
+        self.heat.entry(inode).or_default().no_names_until = self.now.moment + WITHHOLD;
+    }
+
+    pub(super) fn withhold_cache(&mut self, inode: InodeId) {
+        self.heat.entry(inode).or_default().no_cache_until = self.now.moment + WITHHOLD;
+    }
+
+    /// A shared file counts as contended for as long as its users take turns.
+    pub(super) fn note_shared_use(&mut self, inode: InodeId, client: ClientId) {
+        let now = self.now.moment;
+        let heat = self.heat.entry(inode).or_default();
+        if heat.last_user.replace(client) != Some(client) {
+            heat.conflict(now);
+        }
+    }
+
+    /// Lets files that are no longer contended go back to being cached or owned.
+    pub(super) fn drift(&mut self) {
+        let idle =
+            |(&inode, &appended): (&InodeId, &Moment)| (inode, self.now.moment - appended >= SHARED_IDLE);
+        for (inode, idle) in self.shared.iter().map(idle).collect::<Vec<_>>() {
+            if idle && !self.is_busy(inode) {
+                self.stop_sequencing(inode);
+            }
+            let holders = |right| self.leases.holders_of(inode, right);
+            let (readers, writers) = (holders(Right::SharedRead).next(), holders(Right::SharedWrite).next());
+            let written = self.is_being_written(inode) && self.leases.owner(inode).is_none();
+            if readers.is_none() && !written {
+                self.shared.remove(&inode);
+            } else if !self.is_contended(inode) {
+                let mut live_writers = holders(Right::SharedWrite).filter(|&client| !self.is_lapsed(client));
+                let (first, second) = (live_writers.next(), live_writers.next());
+                drop(live_writers);
+                let alone = readers.is_none() && first.is_some() && second.is_none();
+                let deserted = readers.is_some() && first.is_none() && (writers.is_some() || !written);
+                if alone || deserted {
+                    self.unshare(inode);
+                }
+            }
+        }
+    }
+
+    /// Nobody waits for this, so it bars nobody.
+    fn unshare(&mut self, inode: InodeId) {
+        let holders = |right| self.leases.holders_of(inode, right);
+        for client in holders(Right::SharedRead).chain(holders(Right::SharedWrite)).collect::<Vec<_>>() {
+            if self.is_lapsed(client) {
+                self.take_mode(inode, client, true);
+            } else {
+                self.send_recall(inode, client, false, true);
+            }
+        }
+    }
+
+    fn is_contended(&self, inode: InodeId) -> bool {
+        self.heat.get(&inode).is_some_and(|heat| heat.is_contended(self.now.moment))
+    }
+
+    fn may_cache(&self, inode: InodeId) -> bool {
+        self.heat.get(&inode).is_none_or(|heat| heat.no_cache_until <= self.now.moment)
+    }
+
+    /// Only an answer to a query that was sent after the call arrived will do.
+    fn owners_status(&mut self, asker: Asker, inode: InodeId) -> Attempt<Option<(u64, Timestamp)>> {
+        let Some(owner) = self.leases.owner(inode).filter(|&owner| owner != asker.client) else {
+            return Ok(None);
+        };
+        if self.is_lapsed(owner) {
+            // An answer that ignores its buffered writes is right only if they are lost for good.
+            self.take_mode(inode, owner, true);
+            return Ok(None);
+        }
+        if let Some(report) =
+            self.leases.report.filter(|report| report.inode == inode && report.query > asker.arrived)
+        {
+            return Ok(report.status);
+        }
+        if self.leases.get(inode, owner).is_some_and(|hold| hold.query.is_none()) {
+            let serial = self.next_serial();
+            self.edit_hold(inode, owner, |hold| hold.query = Some(serial));
+            self.notify(owner, Gate::default(), Notice::Query { inode, serial });
+        }
+        Err(Halt::Wait(inode))
+    }
+
+    /// `Cached`, if that costs nobody anything.
+    fn free_mode(&self, client: ClientId, inode: InodeId) -> Option<Mode> {
+        let hold = self.leases.get(inode, client).copied().unwrap_or_default();
+        let free = matches!(hold.mode, Mode::None | Mode::Cached)
+            && !hold.mode_recalled
+            && !self.barred.contains(&inode)
+            && !self.is_being_written(inode)
+            && !self.is_busy(inode)
+            && self.taint(inode) < Taint::Suspect
+            && !self.is_contended(inode)
+            && self.may_cache(inode)
+            && self.tree.inodes[&inode].layout.runs().len() <= UNASKED_RUNS_MAX;
+        free.then_some(Mode::Cached)
+    }
+
+    fn wanted_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<Mode> {
+        self.file(inode)?;
+        let hold = self.leases.get(inode, client).copied().unwrap_or_default();
+        let enough = match hold.mode {
+            Mode::None => false,
+            Mode::Cached | Mode::SharedRead => want == Want::Read,
+            Mode::SharedWrite(_) => want != Want::Own,
+            Mode::Owned(_) => true,
+        };
+        if hold.mode_recalled {
+            return Err(Halt::Wait(inode));
+        }
+        let mode = if enough && self.taint(inode) < Taint::Suspect {
+            hold.mode
+        } else if self.barred.contains(&inode) {
+            return Err(Halt::Wait(inode));
+        } else if want == Want::Read {
+            self.reading_mode(client, inode)?
+        } else {
+            self.writing_mode(client, inode, want)?
+        };
+        if matches!(mode, Mode::SharedRead | Mode::SharedWrite(_)) && self.is_being_written(inode) {
+            self.note_shared_use(inode, client);
+        }
+        Ok(mode)
+    }
+
+    fn reading_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<Mode> {
+        self.note_conflict(inode, client, &[Right::Owned]);
+        self.recall(inode, &[Right::Owned], None)?;
+        self.repair(inode, Taint::Suspect)?;
+        let shared = self.is_being_written(inode) || self.is_busy(inode) || self.is_contended(inode);
+        Ok(if shared { Mode::SharedRead } else { Mode::Cached })
+    }
+
+    fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<Mode> {
+        self.note_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
+        let has_company =
+            self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.is_lapsed(other));
+        if want == Want::Write && (has_company || self.is_contended(inode)) {
+            let epoch = self.share(inode)?;
+            self.add_writer(inode, client);
+            return Ok(Mode::SharedWrite(epoch));
+        }
+        self.quiesce(inode, Some(client))?;
+        self.repair(inode, Taint::Ragged)?;
+        Ok(Mode::Owned(self.own(inode, client)))
+    }
+
+    /// Counts a conflict once, though the call that meets it is attempted many times.
+    fn note_conflict(&mut self, inode: InodeId, client: ClientId, rights: &[Right]) {
+        let mut rivals = rights.iter().flat_map(|&right| self.leases.holders_of(inode, right));
+        let fresh = |rival| self.leases.get(inode, rival).is_some_and(|hold| !hold.mode_recalled);
+        let conflict = rivals.any(|rival| rival != client && fresh(rival));
+        drop(rivals);
+        if conflict {
+            self.heat.entry(inode).or_default().conflict(self.now.moment);
+        }
+    }
+
+    fn grant(&mut self, client: ClientId, inode: InodeId, mode: Option<Mode>) -> Node {
+        let serial = self.next_serial();
+        let now = self.now.moment;
+        let names = self.heat.get(&inode).is_none_or(|heat| heat.no_names_until <= now)
+            && self.leases.get(inode, client).is_none_or(|hold| !hold.names.recalled);
+        self.edit_hold(inode, client, |hold| {
+            hold.described = serial;
+            if names {
+                (hold.names.held, hold.names.granted) = (true, serial);
+            }
+            if let Some(mode) = mode {
+                (hold.mode, hold.mode_granted, hold.until) = (mode, serial, now + DIRECTORY_LEASE_WAIT);
+            }
+        });
+        let stored = &self.tree.inodes[&inode];
+        let attributes = self.attributes(inode, &stored.record);
+        let grant = mode.map(|mode| (mode, stored.layout.clone()));
+        Node { inode, serial, attributes, target: stored.record.target(), names, grant }
+    }
+
+    fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
+        let Record { kind, permissions, uid, gid, links, device, size, accessed, modified, changed, .. } =
+            *record;
+        let chunks = self.tree.inodes[&inode].layout.chunk_count();
+        let allocated_bytes = chunks.saturating_mul(CHUNK_BYTES.into()).min(size);
+        let has_xattrs = record.has_xattrs;
+        Attributes {
+            kind,
+            permissions,
+            uid,
+            gid,
+            links,
+            device,
+            size,
+            allocated_bytes,
+            accessed,
+            modified,
+            changed,
+            has_xattrs,
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Keeps answers back until what they depend on is durable.
+//!
+//! Changes gather in the open group while the one before it is being committed. Groups are numbered from 1,
+//! and an output waits behind a [`Gate`]: the last group that it depends on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::InodeId;
+
+use super::Output;
+use crate::log::Group;
+use crate::tree::{Change, Record, Tree};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gate(u64);
+
+/// What one uncommitted group affects.
+#[derive(Debug, Default)]
+struct Footprint {
+    /// Each inode's record from before the group.
+    inodes: BTreeMap<InodeId, Option<Record>>,
+    /// Directories that lost a name.
+    shrunk: BTreeSet<InodeId>,
+    held: Vec<Output>,
+}
+
+#[derive(Debug, Default)]
+pub struct Journal {
+    committed: u64,
+    committing: Option<Footprint>,
+    open: Footprint,
+    group: Group,
+    ready: Vec<Output>,
+}
+
+impl Journal {
+    /// `tree` does not have the change yet.
+    pub fn record(&mut self, change: &Change, tree: &Tree) {
+        self.group.push(change);
+        match *change {
+            Change::Inode { inode, .. }
+            | Change::Layout { inode, .. }
+            | Change::Period { inode, .. }
+            | Change::Writer { inode, .. } => {
+                let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
+                self.open.inodes.entry(inode).or_insert_with(before);
+            }
+            Change::Entry { directory, link: None, .. } => _ = self.open.shrunk.insert(directory),
+            _ => {}
+        }
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.group.bytes()
+    }
+
+    /// Passes once every change so far is durable.
+    pub fn gate(&self) -> Gate {
+        self.gate_where(!self.group.is_empty(), |_| true)
+    }
+
+    pub fn gate_of_inode(&self, inode: InodeId) -> Gate {
+        let affects = |footprint: &Footprint| footprint.inodes.contains_key(&inode);
+        self.gate_where(affects(&self.open), affects)
+    }
+
+    pub fn gate_of_absence(&self, directory: InodeId) -> Gate {
+        let affects = |footprint: &Footprint| footprint.shrunk.contains(&directory);
+        self.gate_where(affects(&self.open), affects)
+    }
+
+    /// The last gate that has passed.
+    pub fn passed(&self) -> Gate {
+        Gate(self.committed)
+    }
+
+    /// The durable record of an inode that has changes still to commit.
+    pub fn durable_record(&self, inode: InodeId) -> Option<&Record> {
+        self.committing.iter().chain([&self.open]).find_map(|group| group.inodes.get(&inode))?.as_ref()
+    }
+
+    pub fn send(&mut self, gate: Gate, output: Output) {
+        match &mut self.committing {
+            _ if gate.0 <= self.committed => self.ready.push(output),
+            Some(committing) if gate.0 == self.committed + 1 => committing.held.push(output),
+            _ => self.open.held.push(output),
+        }
+    }
+
+    pub fn seal(&mut self) -> Group {
+        let earlier = self.committing.replace(std::mem::take(&mut self.open));
+        assert!(earlier.is_none(), "one group is committed at a time");
+        std::mem::take(&mut self.group)
+    }
+
+    pub fn commit(&mut self) {
+        let footprint = self.committing.take().expect("a group was sealed");
+        self.committed += 1;
+        self.ready.extend(footprint.held);
+    }
+
+    pub fn take_ready(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.ready)
+    }
+
+    fn gate_where(&self, in_open: bool, affects: impl Fn(&Footprint) -> bool) -> Gate {
+        if in_open {
+            Gate(self.committed + 1 + u64::from(self.committing.is_some()))
+        } else if self.committing.as_ref().is_some_and(affects) {
+            Gate(self.committed + 1)
+        } else {
+            Gate::default()
+        }
+    }
+}

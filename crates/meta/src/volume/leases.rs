@@ -1,0 +1,250 @@
+//! Who holds what, and taking it back.
+//!
+//! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::{ClientId, InodeId, Moment};
+use catena_wire::meta::{DIRECTORY_LEASE, Kind, Mode, Notice, Recall, Release, Serial, Timestamp};
+
+use super::journal::Gate;
+use super::{Attempt, Halt, Volume};
+use crate::tree::{FIRST_CLIENT, LAST_CLIENT, include};
+
+/// Allows for a client whose clock runs slower than ours.
+pub const DIRECTORY_LEASE_WAIT: std::time::Duration =
+    std::time::Duration::from_millis(DIRECTORY_LEASE.as_millis() as u64 * 21 / 20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    Names,
+    Cached,
+    SharedRead,
+    SharedWrite,
+    Owned,
+}
+
+impl Right {
+    pub const MODES: &[Self] = &[Self::Cached, Self::SharedRead, Self::SharedWrite, Self::Owned];
+
+    fn of(mode: Mode) -> Option<Self> {
+        match mode {
+            Mode::None => None,
+            Mode::Cached => Some(Self::Cached),
+            Mode::SharedRead => Some(Self::SharedRead),
+            Mode::SharedWrite(_) => Some(Self::SharedWrite),
+            Mode::Owned(_) => Some(Self::Owned),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Names {
+    pub held: bool,
+    pub granted: Serial,
+    pub recalled: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hold {
+    pub names: Names,
+    pub mode: Mode,
+    pub mode_granted: Serial,
+    pub mode_recalled: bool,
+    /// The last node sent. A release that has not seen it cannot end the hold.
+    pub described: Serial,
+    /// When a directory's mode runs out.
+    pub until: Moment,
+    /// The query that the owner has yet to answer.
+    pub query: Option<Serial>,
+}
+
+impl Hold {
+    /// Keeps only a write mode. Notices are dropped with the lapse, so nothing is outstanding.
+    pub fn lapse(&mut self) {
+        let mode = if self.mode.epoch().is_some() { self.mode } else { Mode::None };
+        *self = Self { mode, ..Self::default() };
+    }
+
+    pub fn end_mode(&mut self) {
+        (self.mode, self.mode_recalled, self.query) = (Mode::None, false, None);
+    }
+
+    fn rights(&self) -> [Option<Right>; 2] {
+        [self.names.held.then_some(Right::Names), Right::of(self.mode)]
+    }
+}
+
+/// An owner's answer to a query.
+#[derive(Clone, Copy, Debug)]
+pub struct Report {
+    pub inode: InodeId,
+    pub query: Serial,
+    pub status: Option<(u64, Timestamp)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Leases {
+    holds: BTreeMap<(InodeId, ClientId), Hold>,
+    /// Finds the few holders of one right among the thousands that may hold a popular inode.
+    rights: BTreeSet<(InodeId, Right, ClientId)>,
+    /// Present only while the calls that waited for it are attempted.
+    pub report: Option<Report>,
+}
+
+impl Leases {
+    pub fn get(&self, inode: InodeId, client: ClientId) -> Option<&Hold> {
+        self.holds.get(&(inode, client))
+    }
+
+    pub fn holders(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
+        self.holds.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(key, _)| key.1)
+    }
+
+    pub fn holders_of(&self, inode: InodeId, right: Right) -> impl Iterator<Item = ClientId> {
+        self.rights.range((inode, right, FIRST_CLIENT)..=(inode, right, LAST_CLIENT)).map(|key| key.2)
+    }
+
+    pub fn owner(&self, inode: InodeId) -> Option<ClientId> {
+        self.holders_of(inode, Right::Owned).next()
+    }
+}
+
+impl Volume {
+    /// Makes the hold if need be. Wakes the inode's waiters if the edit may let one through.
+    pub(super) fn edit_hold(&mut self, inode: InodeId, client: ClientId, edit: impl FnOnce(&mut Hold)) {
+        if self.leases.get(inode, client).is_none() {
+            self.session(client).held.insert(inode);
+        }
+        let hold = self.leases.holds.entry((inode, client)).or_default();
+        let before = hold.rights();
+        edit(hold);
+        let after = hold.rights();
+        for (lost, gained) in before.into_iter().zip(after).filter(|(lost, gained)| lost != gained) {
+            if let Some(right) = gained {
+                include(&mut self.leases.rights, (inode, right, client), true);
+            }
+            if let Some(right) = lost {
+                include(&mut self.leases.rights, (inode, right, client), false);
+                self.wake_after_loss(inode, right, client);
+            }
+            if gained == Some(Right::SharedRead) {
+                self.shared.entry(inode).or_default();
+            }
+        }
+    }
+
+    /// Not at every release: thousands may wait for thousands. The last holder may be a waiter itself.
+    fn wake_after_loss(&mut self, inode: InodeId, right: Right, client: ClientId) {
+        if let Some(waiters) = self.waiters.get(&inode)
+            && (self.leases.holders_of(inode, right).nth(1).is_none()
+                || waiters.iter().any(|waiter| waiter.client == client))
+        {
+            self.woken.insert(inode);
+        }
+    }
+
+    pub(super) fn release(&mut self, client: ClientId, release: Release) {
+        let Release { inode, serial, names, mode, forget, abandon } = release;
+        let Some(&hold) = self.leases.get(inode, client) else { return };
+        if (names || forget) && hold.names.granted <= serial {
+            self.edit_hold(inode, client, |hold| hold.names = Names::default());
+        }
+        if (mode || forget) && hold.mode_granted <= serial {
+            self.take_mode(inode, client, abandon);
+        } else if abandon && hold.mode.epoch().is_some() {
+            self.suspect(inode);
+        }
+        if forget && hold.described <= serial {
+            self.forget(inode, client);
+        }
+    }
+
+    pub(super) fn take_mode(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
+        self.remove_writer(inode, client, abandoned);
+        self.edit_hold(inode, client, Hold::end_mode);
+    }
+
+    /// Takes everything from a client that cannot be asked.
+    pub(super) fn evict(&mut self, inode: InodeId, client: ClientId) {
+        self.take_mode(inode, client, true);
+        self.forget(inode, client);
+    }
+
+    /// Ends a hold that has no write mode.
+    pub(super) fn forget(&mut self, inode: InodeId, client: ClientId) {
+        self.edit_hold(inode, client, |hold| *hold = Hold::default());
+        self.leases.holds.remove(&(inode, client));
+        self.session(client).held.remove(&inode);
+        self.doom_if_unused(inode);
+    }
+
+    /// Succeeds once nobody holds any of `rights`, except that `spared` may keep `Cached`.
+    pub(super) fn recall(&mut self, inode: InodeId, rights: &[Right], spared: Option<ClientId>) -> Attempt {
+        let mut clear = true;
+        for &right in rights {
+            let mut right_clear = !self.may_be_unreclaimed(inode, right);
+            for client in self.leases.holders_of(inode, right).collect::<Vec<_>>() {
+                right_clear &=
+                    (right == Right::Cached && spared == Some(client)) || self.take(inode, right, client);
+            }
+            if !right_clear && right == Right::Names {
+                self.withhold_names(inode);
+            } else if !right_clear {
+                self.barred.insert(inode);
+            }
+            clear &= right_clear;
+        }
+        if clear { Ok(()) } else { Err(Halt::Wait(inode)) }
+    }
+
+    /// Returns whether the right is gone. Otherwise it has been recalled.
+    fn take(&mut self, inode: InodeId, right: Right, client: ClientId) -> bool {
+        let run_out =
+            self.is_directory(inode) && self.leases.holds[&(inode, client)].until <= self.now.moment;
+        // A lapsed session has nothing left but write modes.
+        if right != Right::Names && (run_out || self.is_lapsed(client)) {
+            self.take_mode(inode, client, true);
+            return true;
+        }
+        self.send_recall(inode, client, right == Right::Names, right != Right::Names);
+        false
+    }
+
+    pub(super) fn send_recall(&mut self, inode: InodeId, client: ClientId, names: bool, mode: bool) {
+        let hold = self.leases.holds.get_mut(&(inode, client)).expect("only holders are recalled");
+        let names = names && !std::mem::replace(&mut hold.names.recalled, true);
+        let mode = mode && !std::mem::replace(&mut hold.mode_recalled, true);
+        if !names && !mode {
+            return;
+        }
+        // If the recall could overtake a grant of ownership, two rivals might never get to write.
+        let owned = mode && matches!(hold.mode, Mode::Owned(_));
+        let gate = if owned { self.journal.gate_of_inode(inode) } else { Gate::default() };
+        let serial = self.next_serial();
+        self.notify(client, gate, Notice::Recall(Recall { inode, serial, names, mode, unlinked: false }));
+    }
+
+    pub(super) fn tell_unlinked(&mut self, inode: InodeId, client: ClientId) {
+        let recall = Recall { inode, serial: self.next_serial(), names: false, mode: false, unlinked: true };
+        self.notify(client, Gate::default(), Notice::Recall(recall));
+    }
+
+    /// Whether a session that has not come back since the failover may hold the right.
+    fn may_be_unreclaimed(&self, inode: InodeId, right: Right) -> bool {
+        if self.unreclaimed.is_empty() || inode >= self.first_own_inode {
+            return false;
+        }
+        match right {
+            Right::Cached if self.is_directory(inode) => self.now.moment - self.began < DIRECTORY_LEASE_WAIT,
+            Right::Cached => !self.is_being_written(inode),
+            Right::SharedRead => !self.is_directory(inode),
+            Right::Names => true,
+            Right::SharedWrite | Right::Owned => false,
+        }
+    }
+
+    pub(super) fn is_directory(&self, inode: InodeId) -> bool {
+        self.inode(inode).is_ok_and(|inode| inode.record.kind == Kind::Directory)
+    }
+}

@@ -1,0 +1,127 @@
+//! Advisory locks. They are durable, so a failover needs no grace period for them.
+
+use std::time::Duration;
+
+use catena_types::{ClientId, InodeId, Moment};
+use catena_wire::meta::{Error, Lock, LockKind, Reply};
+
+use super::{Attempt, Halt, Volume};
+use crate::tree::{Change, HeldLock};
+
+/// How long a call waits for a lock before it goes back to look for signals.
+pub const LOCK_WAIT: Duration = Duration::from_secs(1);
+const LOCKS_PER_FILE_MAX: usize = 16_384;
+
+impl HeldLock {
+    fn same_holder(&self, other: &Self) -> bool {
+        (self.client, self.lock.flock, self.lock.owner) == (other.client, other.lock.flock, other.lock.owner)
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.lock.first <= other.lock.last && other.lock.first <= self.lock.last
+    }
+
+    fn blocks(&self, wanted: &Self) -> bool {
+        let kinds = [self.lock.kind, wanted.lock.kind];
+        self.lock.flock == wanted.lock.flock
+            && !self.same_holder(wanted)
+            && self.overlaps(wanted)
+            && kinds.contains(&LockKind::Write)
+            && !kinds.contains(&LockKind::Unlock)
+    }
+
+    fn spanning(self, first: u64, last: u64) -> Self {
+        Self { lock: Lock { first, last, ..self.lock }, ..self }
+    }
+}
+
+/// The locks after `new` has replaced whatever its holder had in its range.
+fn with_lock(locks: &[HeldLock], mut new: HeldLock) -> Vec<HeldLock> {
+    let asked = new;
+    let (first, last) = (asked.lock.first, asked.lock.last);
+    let widened = asked.spanning(first.saturating_sub(1), last.saturating_add(1));
+    let mut result = Vec::new();
+    for &held in locks {
+        if held.same_holder(&asked) && held.lock.kind == asked.lock.kind && held.overlaps(&widened) {
+            new = new.spanning(new.lock.first.min(held.lock.first), new.lock.last.max(held.lock.last));
+        } else if held.same_holder(&asked) && held.overlaps(&asked) {
+            result.extend((held.lock.first < first).then(|| held.spanning(held.lock.first, first - 1)));
+            result.extend((held.lock.last > last).then(|| held.spanning(last + 1, held.lock.last)));
+        } else {
+            result.push(held);
+        }
+    }
+    result.extend((new.lock.kind != LockKind::Unlock).then_some(new));
+    result
+}
+
+impl Volume {
+    pub(super) fn lock(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        lock: Lock,
+        waiting_since: Option<Moment>,
+    ) -> Attempt {
+        let wanted = HeldLock { client, lock };
+        if self.blocker(inode, wanted)?.is_some() {
+            let patient = waiting_since.is_some_and(|since| self.now.moment - since < LOCK_WAIT);
+            if lock.flock && patient {
+                // As on Linux, or two readers that both convert would wait for each other for ever.
+                let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
+                self.set_locks(inode, with_lock(self.locks(inode), unlock));
+            }
+            return Err(if patient { Halt::Wait(inode) } else { Error::WouldBlock.into() });
+        }
+        let locks = with_lock(self.locks(inode), wanted);
+        if locks.len() > LOCKS_PER_FILE_MAX {
+            return Err(Error::TooManyLocks.into());
+        }
+        self.set_locks(inode, locks);
+        Ok(())
+    }
+
+    pub(super) fn test_lock(&mut self, client: ClientId, inode: InodeId, lock: Lock) -> Result<Reply, Error> {
+        let blocker = self.blocker(inode, HeldLock { client, lock })?;
+        // A process on another host has no number here.
+        let shown =
+            |held: HeldLock| Lock { pid: if held.client == client { held.lock.pid } else { 0 }, ..held.lock };
+        Ok(Reply::Conflict(blocker.map(shown)))
+    }
+
+    pub(super) fn has_locks(&self, inode: InodeId, client: ClientId) -> bool {
+        self.locks(inode).iter().any(|held| held.client == client)
+    }
+
+    pub(super) fn drop_locks(&mut self, inode: InodeId, client: ClientId) {
+        self.set_locks(
+            inode,
+            self.locks(inode).iter().filter(|held| held.client != client).copied().collect(),
+        );
+    }
+
+    /// The first live lock in the way. A lapsed session in the way loses all its locks on the inode.
+    fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
+        self.inode(inode)?;
+        if wanted.lock.first > wanted.lock.last {
+            return Err(Error::Invalid);
+        }
+        loop {
+            match self.locks(inode).iter().find(|held| held.blocks(&wanted)) {
+                Some(held) if self.is_lapsed(held.client) => self.drop_locks(inode, held.client),
+                blocker => return Ok(blocker.copied()),
+            }
+        }
+    }
+
+    fn locks(&self, inode: InodeId) -> &[HeldLock] {
+        self.tree.locks.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn set_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {
+        if locks != self.locks(inode) {
+            self.change(Change::Locks { inode, locks });
+            self.woken.insert(inode);
+        }
+    }
+}

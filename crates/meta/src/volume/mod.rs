@@ -1,0 +1,302 @@
+//! The leader of one volume, as a pure state machine: requests, job results and time go in; replies, jobs
+//! and groups of changes come out. No socket, store or clock is touched here.
+//!
+//! A call is *attempted*. An attempt that meets someone's lease sends the recalls, changes nothing of its
+//! own, and parks on that inode to be attempted again from the start. So no call holds anything while it
+//! waits, and none can deadlock with another.
+//!
+//! Invariants:
+//! - Nothing leaves that depends on a change that is not durable (`journal`).
+//! - Nothing changes that a lease covers, unless its session has lapsed in an earlier change (`leases`).
+//! - A call's outcome is stored in the same group as its effect, so it takes effect once (`calls`).
+//! - A file with no period has no bytes past its size, and no write in flight (`writing`).
+//!
+//! The caller must prove that it still leads *after* taking a reply, and before sending it.
+
+mod attributes;
+mod calls;
+mod garbage;
+mod grants;
+mod jobs;
+mod journal;
+mod leases;
+mod locks;
+mod namespace;
+mod sessions;
+mod survey;
+mod writing;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use catena_store::Batch;
+use catena_types::{ClientId, Epoch, InodeId, Moment};
+use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp, Usage, VolumeId};
+pub use garbage::GarbageCursor;
+pub use jobs::{Job, JobError, Work};
+
+use self::calls::Waiter;
+use self::grants::Heat;
+use self::jobs::{Gathered, Running};
+use self::journal::{Gate, Journal};
+use self::leases::Leases;
+use self::sessions::Session;
+use crate::log::Writer;
+use crate::tree::{Change, Inode, Record, Tree};
+
+/// How often [`Volume::tick`] should be called.
+pub const TICK: Duration = Duration::from_millis(25);
+
+/// Serials and epochs count from the term shifted by this, so that no two leaders use the same.
+const TERM_SHIFT: u32 = 40;
+/// Numbers below this are the root's, and the cookies of `.` and `..`.
+const FIRST_NUMBER: u64 = catena_wire::meta::FIRST_COOKIE;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub volume: VolumeId,
+    pub inodes_max: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { volume: VolumeId(0), inodes_max: 20_000_000 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    pub moment: Moment,
+    pub wall: Timestamp,
+}
+
+/// Pairs an output with the input that asked for it. Each is answered once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug)]
+pub enum Output {
+    Reply(Ticket, Response),
+    /// Answered by [`Volume::finished`].
+    Job(Job),
+}
+
+/// Why an attempt did not end with a reply.
+#[derive(Debug)]
+enum Halt {
+    Fail(Error),
+    Wait(InodeId),
+    /// The call has joined a job, whose end answers it.
+    Gathered,
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Fail(error)
+    }
+}
+
+type Attempt<T = ()> = Result<T, Halt>;
+
+#[derive(Debug)]
+pub struct Volume {
+    settings: Settings,
+    tree: Tree,
+    log: Writer,
+    journal: Journal,
+    /// The journal's position at the last tick.
+    aged: Gate,
+    now: Time,
+    began: Moment,
+    ticked: Moment,
+    serial: u64,
+    /// Inodes below this may be under an earlier leader's leases.
+    first_own_inode: InodeId,
+
+    sessions: BTreeMap<ClientId, Session>,
+    /// Sessions that may hold an earlier leader's leases, and have not said which.
+    unreclaimed: BTreeSet<ClientId>,
+    leases: Leases,
+    heat: BTreeMap<InodeId, Heat>,
+    /// Files that are shared, with the time of their last append.
+    shared: BTreeMap<InodeId, Moment>,
+
+    waiters: BTreeMap<InodeId, Vec<Waiter>>,
+    /// Inodes whose waiters are due another attempt.
+    woken: BTreeSet<InodeId>,
+    /// Files on which a call waits for others to finish, so that later calls must queue behind it.
+    barred: BTreeSet<InodeId>,
+
+    gathered: BTreeMap<InodeId, Gathered>,
+    running: BTreeMap<InodeId, Running>,
+    /// Why a file's last job failed, for the calls that were waiting on it.
+    failure: Option<(InodeId, Error)>,
+
+    /// Unlinked inodes, and when their last hold went.
+    doomed: VecDeque<(Moment, InodeId)>,
+    /// Files whose writers may have left chunks that nothing names.
+    littered: BTreeSet<InodeId>,
+}
+
+impl Volume {
+    /// Takes over. The work does not depend on the number of files.
+    pub fn new(settings: Settings, term: u64, tree: Tree, log: Writer, now: Time) -> Self {
+        let mut volume = Self {
+            settings,
+            first_own_inode: settings.volume.inode(tree.next_number),
+            doomed: tree.orphans.iter().map(|&inode| (now.moment, inode)).collect(),
+            tree,
+            log,
+            journal: Journal::default(),
+            aged: Gate::default(),
+            now,
+            began: now.moment,
+            ticked: now.moment,
+            serial: term << TERM_SHIFT,
+            sessions: BTreeMap::new(),
+            unreclaimed: BTreeSet::new(),
+            leases: Leases::default(),
+            heat: BTreeMap::new(),
+            shared: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+            woken: BTreeSet::new(),
+            barred: BTreeSet::new(),
+            gathered: BTreeMap::new(),
+            running: BTreeMap::new(),
+            failure: None,
+            littered: BTreeSet::new(),
+        };
+        if volume.tree.next_number == 0 {
+            volume.change(Change::NextNumber(FIRST_NUMBER));
+            volume.create_root();
+        }
+        volume.inherit_sessions();
+        volume.inherit_periods();
+        volume
+    }
+
+    pub fn request(&mut self, ticket: Ticket, request: Request, now: Time) {
+        self.now = now;
+        match request {
+            Request::Join(join) => {
+                let response = self.join(join).map(Reply::Joined);
+                self.reply_when_durable(ticket, response);
+            }
+            Request::Poll(poll) => self.poll(ticket, poll),
+            Request::Call(call) => self.call(ticket, call),
+            Request::Usage => self.reply(ticket, Ok(Reply::Usage(self.usage()))),
+            Request::Survey { chains, after } => {
+                self.reply_when_durable(ticket, Ok(self.survey(chains, after)))
+            }
+        }
+        self.run();
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+        self.aged = self.journal.passed();
+        self.tick_sessions();
+        self.heat.retain(|_, heat| heat.is_warm(now.moment));
+        self.drift();
+        self.reap();
+        // Whatever waits for time to pass is simply attempted again.
+        self.woken.extend(self.waiters.keys());
+        self.ticked = now.moment;
+        self.run();
+    }
+
+    /// Answers the ticket once every change so far is durable.
+    pub fn barrier(&mut self, ticket: Ticket) {
+        self.reply_when_durable(ticket, Ok(Reply::Done));
+    }
+
+    pub fn wants_commit(&self) -> bool {
+        self.journal.open_bytes() > 0 || self.log.has_chores()
+    }
+
+    /// Closes the open group. Commit the batches in order, then call [`Self::committed`].
+    pub fn seal(&mut self) -> Vec<Batch> {
+        let mut group = self.journal.seal();
+        group.push(&Change::NextNumber(self.tree.next_number));
+        self.log.write(group, &self.tree)
+    }
+
+    pub fn committed(&mut self) {
+        self.journal.commit();
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.journal.take_ready()
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage {
+            inodes: self.tree.inodes.len() as u64,
+            inodes_max: self.settings.inodes_max,
+            sessions: self.sessions.len() as u64,
+            garbage_chunks: self.tree.garbage.values().map(|garbage| garbage.chunks.chunk_count()).sum(),
+            stored_bytes: self.log.stored_bytes(),
+        }
+    }
+
+    /// Attempts the calls that were woken, then starts the jobs that they gathered.
+    fn run(&mut self) {
+        while let Some(inode) = self.woken.pop_first() {
+            self.barred.remove(&inode);
+            for waiter in self.waiters.remove(&inode).unwrap_or_default() {
+                self.attempt(waiter);
+            }
+        }
+        self.failure = None;
+        self.leases.report = None;
+        self.start_gathered();
+    }
+
+    fn change(&mut self, change: Change) {
+        self.journal.record(&change, &self.tree);
+        self.tree.apply(change);
+    }
+
+    /// Edits a copy of an inode's record, which must exist, and adopts it.
+    fn update(&mut self, inode: InodeId, edit: impl FnOnce(&mut Record)) {
+        let mut record = self.tree.inodes[&inode].record.clone();
+        edit(&mut record);
+        self.change(Change::Inode { inode, record: Some(record) });
+    }
+
+    fn reply(&mut self, ticket: Ticket, response: Response) {
+        self.journal.send(Gate::default(), Output::Reply(ticket, response));
+    }
+
+    fn reply_when_durable(&mut self, ticket: Ticket, response: Response) {
+        self.journal.send(self.journal.gate(), Output::Reply(ticket, response));
+    }
+
+    /// The counter is logged once for each group, when it is sealed.
+    fn next_number(&mut self) -> u64 {
+        self.tree.next_number += 1;
+        self.tree.next_number - 1
+    }
+
+    fn next_serial(&mut self) -> Serial {
+        self.serial += 1;
+        Serial(self.serial)
+    }
+
+    fn next_epoch(&mut self) -> Epoch {
+        Epoch(self.next_serial().0)
+    }
+
+    fn inode(&self, inode: InodeId) -> Result<&Inode, Error> {
+        self.tree.inodes.get(&inode).map(Box::as_ref).ok_or(Error::Stale)
+    }
+
+    fn file(&self, inode: InodeId) -> Result<&Inode, Error> {
+        let file = self.inode(inode)?;
+        match file.record.kind {
+            Kind::File => Ok(file),
+            Kind::Directory => Err(Error::IsDirectory),
+            _ => Err(Error::Invalid),
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! Directories and their entries.
+//!
+//! Each operation checks everything, then recalls, and only then changes anything.
+
+use catena_types::{ClientId, InodeId};
+use catena_wire::meta::{
+    Entry, Error, Kind, Listing, Mode, NAME_BYTES_MAX, NewInode, RenameMode, Reply, TARGET_BYTES_MAX,
+    VolumeId, Want,
+};
+
+use super::calls::reply;
+use super::grants::Asker;
+use super::leases::Right;
+use super::{Attempt, Volume};
+use crate::tree::{Change, Detail, Link, Record};
+
+const LINKS_MAX: u32 = i32::MAX as u32;
+const LISTED_MAX: u32 = 4096;
+const DIRECTORY_SIZE: u64 = 4096;
+const SET_GROUP_ID: u16 = 0o2000;
+
+/// A directory, and a name in it.
+type Path<'a> = (InodeId, &'a [u8]);
+
+impl Volume {
+    pub(super) fn create_root(&mut self) {
+        let root = NewInode {
+            kind: Kind::Directory,
+            permissions: 0o755,
+            uid: 0,
+            gid: 0,
+            device: 0,
+            target: None,
+            own: false,
+        };
+        let record = Some(self.new_record(&root));
+        self.change(Change::Inode { inode: self.settings.volume.root(), record });
+    }
+
+    pub(super) fn lookup(
+        &mut self,
+        asker: Asker,
+        parent: InodeId,
+        name: &[u8],
+        want: Want,
+    ) -> Attempt<Reply> {
+        let directory = self.directory(parent)?;
+        if name == b"." || name == b".." {
+            let inode = directory.position().filter(|_| name == b"..").map_or(parent, |(above, _)| above);
+            let mut node = self.acquire(asker, inode, want)?;
+            // No recall would tell that this entry has changed.
+            node.names = false;
+            return Ok(reply(node));
+        }
+        let inode = self.find((parent, name))?.ok_or(Error::NotFound)?.1.inode;
+        if !self.is_local(inode) {
+            return Ok(Reply::Volume(VolumeId::of(inode)));
+        }
+        self.acquire(asker, inode, want).map(reply)
+    }
+
+    pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
+        let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
+        let mut rest = self.tree.entries_from(directory, after.saturating_add(1));
+        let entry = |(cookie, link): (u64, &Link)| Entry {
+            name: link.name.to_vec(),
+            inode: link.inode,
+            kind: link.kind,
+            cookie,
+        };
+        let entries = rest.by_ref().take(limit.clamp(1, LISTED_MAX) as usize).map(entry).collect();
+        Ok(Reply::Listing(Listing { parent, entries, end: rest.next().is_none() }))
+    }
+
+    pub(super) fn create(
+        &mut self,
+        client: ClientId,
+        parent: InodeId,
+        name: &[u8],
+        new: &NewInode,
+    ) -> Attempt<InodeId> {
+        self.check_vacant((parent, name))?;
+        match &new.target {
+            target if target.is_some() != (new.kind == Kind::Symlink) => return Err(Error::Invalid.into()),
+            Some(target) if target.is_empty() => return Err(Error::NotFound.into()),
+            Some(target) if target.len() > TARGET_BYTES_MAX => return Err(Error::NameTooLong.into()),
+            _ if self.tree.inodes.len() as u64 >= self.settings.inodes_max => {
+                return Err(Error::VolumeFull.into());
+            }
+            _ => {}
+        }
+        self.recall_for(&[parent], &[])?;
+
+        let mut record = self.new_record(new);
+        let directory = &self.tree.inodes[&parent].record;
+        if directory.permissions & SET_GROUP_ID != 0 {
+            record.gid = directory.gid;
+            record.permissions |= if new.kind == Kind::Directory { SET_GROUP_ID } else { 0 };
+        }
+        if new.kind == Kind::Directory {
+            record.detail = position((parent, name));
+        }
+        let number = self.next_number();
+        let inode = self.settings.volume.inode(number);
+        self.change(Change::Inode { inode, record: Some(record) });
+        self.set_entry((parent, name), Some((inode, new.kind)));
+        if new.own && new.kind == Kind::File {
+            let epoch = self.own(inode, client);
+            self.edit_hold(inode, client, |hold| hold.mode = Mode::Owned(epoch));
+        }
+        Ok(inode)
+    }
+
+    pub(super) fn link(&mut self, inode: InodeId, parent: InodeId, name: &[u8]) -> Attempt {
+        if !self.is_local(inode) || !self.is_local(parent) {
+            return Err(Error::CrossVolume.into());
+        }
+        self.check_vacant((parent, name))?;
+        let Record { kind, links, .. } = self.inode(inode)?.record;
+        match links {
+            _ if kind == Kind::Directory => return Err(Error::NotPermitted.into()),
+            0 => return Err(Error::NotFound.into()),
+            LINKS_MAX => return Err(Error::TooManyLinks.into()),
+            _ => {}
+        }
+        self.recall_for(&[parent], &[inode])?;
+        self.set_entry((parent, name), Some((inode, kind)));
+        let wall = self.now.wall;
+        self.update(inode, |record| (record.links, record.changed) = (links + 1, wall));
+        Ok(())
+    }
+
+    pub(super) fn graft(&mut self, parent: InodeId, name: &[u8], volume: VolumeId) -> Attempt {
+        self.check_vacant((parent, name))?;
+        // Volumes only ever hang below lower ones, so they cannot form a cycle.
+        if volume <= self.settings.volume {
+            return Err(Error::Invalid.into());
+        }
+        self.recall_for(&[parent], &[])?;
+        self.set_entry((parent, name), Some((volume.root(), Kind::Directory)));
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, parent: InodeId, name: &[u8], directory: bool) -> Attempt {
+        let victim = self.movable((parent, name))?.ok_or(Error::NotFound)?;
+        self.check_replaceable(victim, directory)?;
+        self.recall_for(&[parent], &[victim.0])?;
+        self.set_entry((parent, name), None);
+        self.drop_link(victim.0);
+        Ok(())
+    }
+
+    pub(super) fn rename(&mut self, from: Path, to: Path, how: RenameMode) -> Attempt {
+        if !self.is_local(from.0) || !self.is_local(to.0) {
+            return Err(Error::CrossVolume.into());
+        }
+        let moved = self.movable(from)?.ok_or(Error::NotFound)?;
+        let other = self.movable(to)?;
+        match (how, other) {
+            (RenameMode::NoReplace, Some(_)) => return Err(Error::Exists.into()),
+            (RenameMode::Exchange, None) => return Err(Error::NotFound.into()),
+            (_, Some(other)) if other == moved => return Ok(()),
+            _ if self.is_within(to.0, moved.0) => return Err(Error::Invalid.into()),
+            (RenameMode::Exchange, Some(other)) if self.is_within(from.0, other.0) => {
+                return Err(Error::Invalid.into());
+            }
+            (RenameMode::Replace, Some(other)) => {
+                self.check_replaceable(other, moved.1 == Kind::Directory)?
+            }
+            _ => {}
+        }
+        let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();
+        self.recall_for(&[from.0, to.0], &inodes)?;
+
+        self.set_entry(from, other.filter(|_| how == RenameMode::Exchange));
+        self.set_entry(to, Some(moved));
+        self.moved_to(moved.0, to);
+        match other {
+            Some((other, _)) if how == RenameMode::Exchange => self.moved_to(other, from),
+            Some((other, _)) => self.drop_link(other),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn new_record(&self, new: &NewInode) -> Record {
+        let directory = new.kind == Kind::Directory;
+        let target_bytes = new.target.as_ref().map_or(0, |target| target.len() as u64);
+        Record {
+            kind: new.kind,
+            permissions: new.permissions & 0o7777,
+            uid: new.uid,
+            gid: new.gid,
+            links: if directory { 2 } else { 1 },
+            device: new.device,
+            size: if directory { DIRECTORY_SIZE } else { target_bytes },
+            accessed: self.now.wall,
+            modified: self.now.wall,
+            changed: self.now.wall,
+            has_xattrs: false,
+            detail: new.target.clone().map(|target| Box::new(Detail::Target(target))),
+        }
+    }
+
+    fn is_local(&self, inode: InodeId) -> bool {
+        VolumeId::of(inode) == self.settings.volume
+    }
+
+    fn directory(&self, inode: InodeId) -> Result<&Record, Error> {
+        let record = &self.inode(inode)?.record;
+        if record.kind == Kind::Directory { Ok(record) } else { Err(Error::NotDirectory) }
+    }
+
+    fn find(&self, (directory, name): Path) -> Result<Option<(u64, &Link)>, Error> {
+        if self.directory(directory)?.links == 0 {
+            Err(Error::NotFound)
+        } else if name.len() > NAME_BYTES_MAX {
+            Err(Error::NameTooLong)
+        } else if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
+            Err(Error::Invalid)
+        } else {
+            Ok(self.tree.find(directory, name))
+        }
+    }
+
+    fn check_vacant(&self, path: Path) -> Result<(), Error> {
+        self.find(path)?.map_or(Ok(()), |_| Err(Error::Exists))
+    }
+
+    fn movable(&self, path: Path) -> Result<Option<(InodeId, Kind)>, Error> {
+        match self.find(path)? {
+            Some((_, link)) if !self.is_local(link.inode) => Err(Error::VolumeRoot),
+            found => Ok(found.map(|(_, link)| (link.inode, link.kind))),
+        }
+    }
+
+    fn check_replaceable(&self, (inode, kind): (InodeId, Kind), as_directory: bool) -> Result<(), Error> {
+        match (kind == Kind::Directory, as_directory) {
+            (true, false) => Err(Error::IsDirectory),
+            (false, true) => Err(Error::NotDirectory),
+            (true, true) if self.tree.entries_from(inode, 0).next().is_some() => Err(Error::NotEmpty),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a linked directory is `ancestor`, or lies below it.
+    fn is_within(&self, directory: InodeId, ancestor: InodeId) -> bool {
+        let above = |inode: &InodeId| self.tree.inodes[inode].record.position().map(|(parent, _)| parent);
+        std::iter::successors(Some(directory), above).any(|inode| inode == ancestor)
+    }
+
+    /// Recalls, all at once, what covers the entries of `directories` and the names of `inodes`.
+    fn recall_for(&mut self, directories: &[InodeId], inodes: &[InodeId]) -> Attempt {
+        let mut verdict = Ok(());
+        for &inode in directories.iter().chain(inodes) {
+            if self.is_directory(inode) {
+                self.withhold_cache(inode);
+                verdict = verdict.and(self.recall(inode, &[Right::Cached], None));
+            }
+        }
+        for &inode in inodes {
+            verdict = verdict.and(self.recall(inode, &[Right::Names], None));
+        }
+        verdict
+    }
+
+    /// A name that is replaced keeps its cookie, so that a listing in progress meets it exactly once.
+    fn set_entry(&mut self, (directory, name): Path, target: Option<(InodeId, Kind)>) {
+        let old = self.tree.find(directory, name).map(|(cookie, link)| (cookie, link.kind));
+        let cookie = old.map_or_else(|| self.next_number(), |(cookie, _)| cookie);
+        let link = target.map(|(inode, kind)| Link { name: name.into(), inode, kind });
+        self.change(Change::Entry { directory, cookie, link });
+
+        let count = |kind| u32::from(kind == Some(Kind::Directory));
+        let (gained, lost) = (count(target.map(|(_, kind)| kind)), count(old.map(|(_, kind)| kind)));
+        let wall = self.now.wall;
+        self.update(directory, |record| {
+            (record.links, record.modified, record.changed) = (record.links + gained - lost, wall, wall);
+        });
+    }
+
+    fn moved_to(&mut self, inode: InodeId, path: Path) {
+        let wall = self.now.wall;
+        self.update(inode, |record| {
+            record.changed = wall;
+            if record.kind == Kind::Directory {
+                record.detail = position(path);
+            }
+        });
+    }
+
+    fn drop_link(&mut self, inode: InodeId) {
+        let wall = self.now.wall;
+        self.update(inode, |record| {
+            record.links = if record.kind == Kind::Directory { 0 } else { record.links - 1 };
+            record.changed = wall;
+        });
+        if self.tree.orphans.contains(&inode) {
+            self.orphaned(inode);
+        }
+    }
+}
+
+fn position((parent, name): Path) -> Option<Box<Detail>> {
+    Some(Box::new(Detail::Position { parent, name: name.to_vec() }))
+}

@@ -1,0 +1,262 @@
+//! Sessions: joining, polling, falling silent, and coming back.
+//!
+//! A session that is silent past its lease *lapses*. That voids its read leases and lets others take what
+//! else it holds, but takes nothing by itself. The lapse is durable, so no later leader waits for it either.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use catena_types::{ClientId, InodeId, Moment};
+use catena_wire::meta::{
+    Claim, Error, Join, Joined, Mode, Notice, PAGE_ITEMS_MAX, POLL_WAIT, Poll, Reply, SESSION_LEASE, Serial,
+};
+
+use super::journal::Gate;
+use super::{Ticket, Volume};
+use crate::tree::{Change, Standing};
+
+/// Allows for a client whose clock runs a twentieth slower than ours.
+pub const LAPSE_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
+pub const EXPIRE_AFTER: Duration = Duration::from_secs(3600);
+/// A longer gap between ticks means that this process stood still. That is not held against clients.
+const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
+const SESSIONS_MAX: usize = 100_000;
+
+#[derive(Debug, Default)]
+pub struct Session {
+    pub floor: Serial,
+    /// While the session has yet to join at `floor`: what it has claimed so far.
+    joining: Option<BTreeSet<InodeId>>,
+    heard: Moment,
+    poll: Option<(Ticket, Moment)>,
+    /// Not yet acknowledged.
+    notices: VecDeque<(Gate, Notice)>,
+    pub held: BTreeSet<InodeId>,
+    /// The calls in progress, by sequence number.
+    pub tickets: BTreeMap<u64, Ticket>,
+    pub failed: BTreeMap<u64, Error>,
+    pub settled: u64,
+}
+
+impl Session {
+    pub fn check(&self, joined: Serial) -> Result<(), Error> {
+        let current = self.joining.is_none() && joined == self.floor;
+        if current { Ok(()) } else { Err(Error::Rejoin { floor: self.floor }) }
+    }
+
+    pub fn settle(&mut self, settled: u64) {
+        self.settled = self.settled.max(settled);
+        self.failed.extract_if(..self.settled, |_, _| true).for_each(drop);
+    }
+
+    /// The answer to the waiting poll, if it is due.
+    fn take_poll(&mut self, aged: Gate, now: Moment) -> Option<(Ticket, Reply)> {
+        let due = self.notices.iter().take_while(|(gate, _)| *gate <= aged).take(PAGE_ITEMS_MAX);
+        let any = due.clone().next().is_some();
+        let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
+        Some((ticket, Reply::Notices(due.map(|(_, notice)| *notice).collect())))
+    }
+}
+
+impl Volume {
+    pub(super) fn session(&mut self, client: ClientId) -> &mut Session {
+        self.sessions.get_mut(&client).expect("holds and calls end with their session")
+    }
+
+    pub(super) fn is_lapsed(&self, client: ClientId) -> bool {
+        matches!(self.tree.sessions.get(&client), Some(Standing::Lapsed { .. }))
+    }
+
+    pub(super) fn inherit_sessions(&mut self) {
+        let floor = self.next_serial();
+        for (client, standing) in self.tree.sessions.clone() {
+            let joining = Some(BTreeSet::new());
+            self.sessions
+                .insert(client, Session { floor, joining, heard: self.now.moment, ..Session::default() });
+            match standing {
+                Standing::Active | Standing::Returning => _ = self.unreclaimed.insert(client),
+                Standing::Lapsed { mut orphans } => {
+                    orphans.retain(|inode| self.tree.orphans.contains(inode));
+                    orphans.into_iter().for_each(|inode| self.edit_hold(inode, client, |_| ()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
+        let Join { client, floor, claims, last } = join;
+        if floor.is_none() && !self.sessions.contains_key(&client) {
+            self.open_session(client)?;
+        }
+        let session = self.sessions.get_mut(&client).ok_or(Error::Expired)?;
+        let joined = session.floor;
+        session.heard = self.now.moment;
+        if floor != Some(joined) && (floor.is_some() || session.joining.is_some()) {
+            return Err(Error::Rejoin { floor: joined });
+        }
+        // A repeated join is answered, but its claims are out of date.
+        let claiming = session.joining.is_some();
+        if let Some(claimed) = &mut session.joining {
+            claimed.extend(claims.iter().map(|claim| claim.inode));
+        }
+        if self.is_lapsed(client) {
+            self.set_standing(client, Standing::Returning);
+        }
+        let lapsed = self.tree.sessions[&client] == Standing::Returning;
+        let lost =
+            claims.iter().filter(|claim| !self.stands(client, claim)).map(|claim| claim.inode).collect();
+        if claiming {
+            claims.into_iter().for_each(|claim| self.reclaim(client, claim, lapsed));
+        }
+        if let Some(claimed) = self.session(client).joining.take_if(|_| last) {
+            self.finish_joining(client, &claimed);
+        }
+        Ok(Joined { joined, lapsed, lost })
+    }
+
+    /// Checks that a poll or a call comes from a session that has joined, and has heard so.
+    pub(super) fn admit(&mut self, client: ClientId, joined: Serial) -> Result<(), Error> {
+        self.sessions.get(&client).ok_or(Error::Expired)?.check(joined)?;
+        if self.tree.sessions[&client] == Standing::Returning {
+            self.set_standing(client, Standing::Active);
+        }
+        Ok(())
+    }
+
+    pub(super) fn poll(&mut self, ticket: Ticket, poll: Poll) {
+        match self.admit(poll.client, poll.joined) {
+            Err(Error::Expired) => return self.reply_when_durable(ticket, Err(Error::Expired)),
+            Err(error) => return self.reply(ticket, Err(error)),
+            Ok(()) => {}
+        }
+        let now = self.now.moment;
+        let session = self.session(poll.client);
+        session.heard = now;
+        while session.notices.pop_front_if(|(_, notice)| notice.serial() <= poll.received).is_some() {}
+        if let Some((earlier, _)) = session.poll.replace((ticket, now)) {
+            self.reply(earlier, Err(Error::Busy));
+        }
+        self.flush_poll(poll.client);
+    }
+
+    /// The notice goes out at the first tick after `gate` has passed, or at once if that has been.
+    pub(super) fn notify(&mut self, client: ClientId, gate: Gate, notice: Notice) {
+        self.session(client).notices.push_back((gate, notice));
+        self.flush_poll(client);
+    }
+
+    pub(super) fn tick_sessions(&mut self) {
+        let now = self.now.moment;
+        let stood_still = now - self.ticked > LONGEST_COUNTED_GAP;
+        let (mut polls, mut silent) = (Vec::new(), Vec::new());
+        for (&client, session) in &mut self.sessions {
+            if stood_still {
+                session.heard = now;
+            }
+            polls.extend(session.take_poll(self.aged, now));
+            if now - session.heard >= LAPSE_AFTER {
+                silent.push((client, now - session.heard));
+            }
+        }
+        polls.into_iter().for_each(|(ticket, reply)| self.reply(ticket, Ok(reply)));
+        for (client, silence) in silent {
+            if silence >= EXPIRE_AFTER {
+                self.end_session(client);
+            } else if !self.is_lapsed(client) {
+                self.lapse(client);
+            }
+        }
+    }
+
+    pub(super) fn end_session(&mut self, client: ClientId) {
+        for inode in self.session(client).held.clone() {
+            self.evict(inode, client);
+        }
+        for inode in self.tree.locks.keys().copied().collect::<Vec<_>>() {
+            self.drop_locks(inode, client);
+        }
+        self.change(Change::Session { client, standing: None });
+        self.stop_awaiting(client);
+        let session = self.sessions.remove(&client).expect("it was just used");
+        for ticket in session.tickets.into_values().chain(session.poll.map(|(ticket, _)| ticket)) {
+            self.reply_when_durable(ticket, Err(Error::Expired));
+        }
+    }
+
+    fn open_session(&mut self, client: ClientId) -> Result<(), Error> {
+        if self.sessions.len() >= SESSIONS_MAX {
+            return Err(Error::Busy);
+        }
+        let floor = self.next_serial();
+        self.sessions.insert(client, Session { floor, ..Session::default() });
+        self.set_standing(client, Standing::Active);
+        Ok(())
+    }
+
+    fn set_standing(&mut self, client: ClientId, standing: Standing) {
+        self.change(Change::Session { client, standing: Some(standing) });
+    }
+
+    fn stands(&self, client: ClientId, claim: &Claim) -> bool {
+        let mode = self.leases.get(claim.inode, client).map_or(Mode::None, |hold| hold.mode);
+        self.tree.inodes.contains_key(&claim.inode)
+            && (claim.mode.epoch().is_none() || claim.mode == mode)
+            && (!claim.locked || self.has_locks(claim.inode, client))
+    }
+
+    fn reclaim(&mut self, client: ClientId, claim: Claim, lapsed: bool) {
+        let Ok(inode) = self.inode(claim.inode) else { return };
+        let unlinked = inode.record.links == 0;
+        let valid = !lapsed && self.stands(client, &claim);
+        self.edit_hold(claim.inode, client, |hold| {
+            hold.names.held |= valid && claim.names;
+            if valid && hold.mode == Mode::None && claim.mode.epoch().is_none() {
+                hold.mode = claim.mode;
+            }
+        });
+        if unlinked {
+            self.tell_unlinked(claim.inode, client);
+        }
+    }
+
+    fn finish_joining(&mut self, client: ClientId, claimed: &BTreeSet<InodeId>) {
+        let unclaimed: Vec<_> = self.session(client).held.difference(claimed).copied().collect();
+        for inode in unclaimed {
+            // A write lease whose grant or release was lost. Only the client knows whether it is clean.
+            if self.tree.writers.contains(&(inode, client)) {
+                self.send_recall(inode, client, false, true);
+            } else {
+                self.forget(inode, client);
+            }
+        }
+        self.stop_awaiting(client);
+    }
+
+    fn lapse(&mut self, client: ClientId) {
+        let floor = self.next_serial();
+        let session = self.session(client);
+        session.floor = floor;
+        session.joining = Some(BTreeSet::new());
+        session.notices.clear();
+        let held = session.held.clone();
+        let orphans = held.intersection(&self.tree.orphans).copied().collect();
+        self.set_standing(client, Standing::Lapsed { orphans });
+        for inode in held {
+            self.edit_hold(inode, client, |hold| hold.lapse());
+        }
+        self.stop_awaiting(client);
+    }
+
+    fn stop_awaiting(&mut self, client: ClientId) {
+        if self.unreclaimed.remove(&client) && self.unreclaimed.is_empty() {
+            self.woken.extend(self.waiters.keys());
+        }
+    }
+
+    fn flush_poll(&mut self, client: ClientId) {
+        let (aged, now) = (self.aged, self.now.moment);
+        if let Some((ticket, reply)) = self.session(client).take_poll(aged, now) {
+            self.reply(ticket, Ok(reply));
+        }
+    }
+}

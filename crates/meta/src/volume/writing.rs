@@ -1,0 +1,363 @@
+//! The size and layout of files that are written.
+//!
+//! All writing happens within a [`Period`]. An owner publishes by commits. Shared writers patch chunks that
+//! meta has bound, and *reserve* a range before they write past the end. Reservations never overlap each
+//! other, the end of the file or an append, so the size never comes to rest inside a write: a reader sees all
+//! of a write's bytes in a chunk, or none.
+//!
+//! Whatever may leave bytes where none belong taints the period: a truncation, a failed append, a writer
+//! that is lost. No new period begins until a repair has fenced the chains and cleared those bytes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use catena_types::{CHUNK_BYTES, ClientId, Epoch, FILE_BYTES_MAX, InodeId, Layout, Place, Run};
+use catena_wire::meta::{APPEND_BYTES_MAX, Commit, Error, Mode, RESERVE_BYTES_MAX, Reply, Reserved, Tenure};
+
+use super::leases::Right;
+use super::{Attempt, Halt, Volume};
+use crate::tree::{Change, Period, Taint};
+
+/// Keeps a layout within one message.
+const RUNS_MAX: usize = 500_000;
+/// A shared write that needs a chunk bound gets this many more, as it is likely to go on.
+const BIND_AHEAD: u64 = 3;
+
+/// The indexes of the chunks that hold these bytes.
+pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / u64::from(CHUNK_BYTES)..bytes.end.div_ceil(CHUNK_BYTES.into())
+}
+
+impl Volume {
+    pub(super) fn inherit_periods(&mut self) {
+        for (inode, client) in self.tree.writers.clone() {
+            let Period { epoch, owned, .. } = self.tree.periods[&inode];
+            let mode = if owned { Mode::Owned(epoch) } else { Mode::SharedWrite(epoch) };
+            self.edit_hold(inode, client, |hold| hold.mode = mode);
+            if !owned {
+                self.shared.entry(inode).or_default();
+            }
+        }
+        for (inode, period) in self.tree.periods.clone() {
+            // The last leader may have an append on its way.
+            if period.sequenced {
+                self.set_period(
+                    inode,
+                    Period { sequenced: false, taint: period.taint.max(Taint::Ragged), ..period },
+                );
+                self.littered.insert(inode);
+            }
+        }
+    }
+
+    pub(super) fn taint(&self, inode: InodeId) -> Taint {
+        self.tree.periods.get(&inode).map_or(Taint::Clean, |period| period.taint)
+    }
+
+    pub(super) fn is_being_written(&self, inode: InodeId) -> bool {
+        let period = self.tree.periods.get(&inode);
+        period.is_some_and(|period| period.sequenced || self.tree.writers_of(inode).next().is_some())
+    }
+
+    pub(super) fn add_taint(&mut self, inode: InodeId, taint: Taint) {
+        let period = self.tree.periods.get(&inode).copied().unwrap_or_default();
+        if period.taint < taint {
+            self.set_period(inode, Period { taint, ..period });
+        }
+    }
+
+    pub(super) fn suspect(&mut self, inode: InodeId) {
+        self.add_taint(inode, Taint::Suspect);
+        self.littered.insert(inode);
+    }
+
+    /// Begins a period of ownership in a file that has no period.
+    pub(super) fn own(&mut self, inode: InodeId, client: ClientId) -> Epoch {
+        assert!(!self.tree.periods.contains_key(&inode), "inode {inode} is owned while it is written");
+        let epoch = self.next_epoch();
+        self.set_period(inode, Period { epoch, owned: true, ..Period::default() });
+        self.add_writer(inode, client);
+        epoch
+    }
+
+    /// Brings the file into a clean, shared period. The caller must then keep it going, as a writer or
+    /// by sequencing.
+    pub(super) fn share(&mut self, inode: InodeId) -> Attempt<Epoch> {
+        self.recall(inode, &[Right::Cached, Right::Owned], None)?;
+        self.repair(inode, Taint::Ragged)?;
+        self.shared.entry(inode).or_default();
+        if let Some(period) = self.tree.periods.get(&inode) {
+            return Ok(period.epoch);
+        }
+        let epoch = self.next_epoch();
+        self.set_period(inode, Period { epoch, ..Period::default() });
+        Ok(epoch)
+    }
+
+    /// Succeeds once nobody reads or writes the file, except that `spared` may keep it cached.
+    pub(super) fn quiesce(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
+        self.recall(inode, Right::MODES, spared)?;
+        if self.is_busy(inode) {
+            return Err(self.bar(inode));
+        }
+        self.stop_sequencing(inode);
+        Ok(())
+    }
+
+    pub(super) fn stop_sequencing(&mut self, inode: InodeId) {
+        if let Some(&period) = self.tree.periods.get(&inode).filter(|period| period.sequenced) {
+            self.set_period(inode, Period { sequenced: false, ..period });
+        }
+        self.end_period_if_over(inode);
+    }
+
+    pub(super) fn add_writer(&mut self, inode: InodeId, client: ClientId) {
+        self.change(Change::Writer { inode, client, present: true });
+    }
+
+    pub(super) fn remove_writer(&mut self, inode: InodeId, client: ClientId, mut abandoned: bool) {
+        if !self.tree.writers.contains(&(inode, client)) {
+            return;
+        }
+        let reservations =
+            self.tree.reservations_in(inode, 0..u64::MAX).filter(|(_, holder)| *holder == client);
+        for start in reservations.map(|(bytes, _)| bytes.start).collect::<Vec<_>>() {
+            self.change(Change::Reservation { inode, start, reservation: None });
+            abandoned = true;
+        }
+        self.change(Change::Writer { inode, client, present: false });
+        if abandoned {
+            self.suspect(inode);
+            self.woken.insert(inode);
+        }
+        self.end_period_if_over(inode);
+    }
+
+    pub(super) fn end_period_if_over(&mut self, inode: InodeId) {
+        let clean = self.tree.periods.get(&inode).is_some_and(|period| period.taint == Taint::Clean);
+        if clean && !self.is_being_written(inode) && !self.is_busy(inode) {
+            self.change(Change::Period { inode, period: None });
+        }
+    }
+
+    pub(super) fn commit(&mut self, client: ClientId, commit: &Commit) -> Result<(), Error> {
+        let Commit { inode, epoch, size, modified, then, .. } = *commit;
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::Owned(epoch)) {
+            return Err(Error::Revoked);
+        }
+        if size > FILE_BYTES_MAX
+            || self.file(inode)?.layout.runs().len() > RUNS_MAX && !commit.bound.is_empty()
+        {
+            return Err(Error::FileTooLarge);
+        }
+        let runs = commit.bound.runs();
+        if runs.iter().any(|run| run.generation != epoch.0)
+            || commit.discarded.iter().any(|&(index, _)| index >= indexes(&(0..FILE_BYTES_MAX)).end)
+        {
+            return Err(Error::Invalid);
+        }
+        match runs {
+            // The common small file need not remember a wide stripe.
+            [only] if then != Tenure::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
+            _ => self.bind(inode, commit.bound.clone()),
+        }
+        for &(index, chain) in &commit.discarded {
+            let place = Place { generation: epoch.0, chain };
+            if self.tree.inodes[&inode].layout.place(index) != Some(place) {
+                self.discard(inode, [Run::single(index, place)].into_iter().collect());
+            }
+        }
+        self.update(inode, |record| {
+            record.size = record.size.max(size);
+            record.modified = modified.unwrap_or(record.modified);
+            record.changed = record.changed.max(modified.unwrap_or(record.changed));
+        });
+        match then {
+            Tenure::Keep => {}
+            Tenure::Release | Tenure::Abandon => self.take_mode(inode, client, then == Tenure::Abandon),
+            Tenure::Cache => {
+                self.remove_writer(inode, client, false);
+                self.edit_hold(inode, client, |hold| (hold.mode, hold.query) = (Mode::Cached, None));
+            }
+        }
+        Ok(())
+    }
+
+    /// Publishes chunks, and discards those that they replace.
+    pub(super) fn bind(&mut self, inode: InodeId, bound: Layout) {
+        let layout = &self.tree.inodes[&inode].layout;
+        // Within one generation a chunk never moves, so one that is named again is not replaced.
+        let replaced = |run: &Run| {
+            let old = layout.slice(run.indexes.clone());
+            old.runs().iter().filter(|old| old.generation != run.generation).cloned().collect::<Vec<_>>()
+        };
+        self.discard(inode, bound.runs().iter().flat_map(replaced).collect());
+        if !bound.is_empty() {
+            self.change(Change::Layout { inode, unbound: 0..0, bound });
+        }
+    }
+
+    /// Discards the chunks that lie wholly past `size`.
+    pub(super) fn cut(&mut self, inode: InodeId, size: u64) {
+        let unbound = indexes(&(0..size)).end..u64::MAX;
+        let chunks = self.tree.inodes[&inode].layout.slice(unbound.clone());
+        if !chunks.is_empty() {
+            self.discard(inode, chunks);
+            self.change(Change::Layout { inode, unbound, bound: Layout::default() });
+        }
+    }
+
+    /// Readies a quiet file for a new size, which the caller then sets.
+    pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
+        let old_size = self.tree.inodes[&inode].record.size;
+        if size > old_size {
+            return self.repair(inode, Taint::Ragged);
+        }
+        self.cut(inode, size);
+        if size < old_size && self.boundary(inode, size).is_some() {
+            self.add_taint(inode, Taint::Ragged);
+        }
+        Ok(())
+    }
+
+    /// The chunk inside which a file of this size ends.
+    pub(super) fn boundary(&self, inode: InodeId, size: u64) -> Option<(u64, Place)> {
+        let index = size / u64::from(CHUNK_BYTES);
+        let place = self.tree.inodes[&inode].layout.place(index)?;
+        (!size.is_multiple_of(CHUNK_BYTES.into())).then_some((index, place))
+    }
+
+    /// Returns whether the write extends the file.
+    pub(super) fn reserve(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        epoch: Epoch,
+        bytes: Range<u64>,
+    ) -> Attempt<bool> {
+        let size = self.file(inode)?.record.size;
+        if bytes.end > FILE_BYTES_MAX {
+            return Err(Error::FileTooLarge.into());
+        } else if bytes.is_empty() || bytes.end - bytes.start > RESERVE_BYTES_MAX {
+            return Err(Error::Invalid.into());
+        }
+        self.note_shared_use(inode, client);
+        let extends = bytes.end > size;
+        self.check_shared_writer(client, inode, epoch)?;
+        if extends && bytes.start < size {
+            return Err(Error::NeedsOwnership.into());
+        } else if extends && (self.barred.contains(&inode) || self.is_appending(inode)) {
+            return Err(self.bar(inode));
+        } else if extends {
+            self.await_reservations(inode, bytes.clone())?;
+            // That may have taken a lapsed writer's reservation.
+            self.check_shared_writer(client, inode, epoch)?;
+        }
+        let needed = indexes(&bytes);
+        if self.tree.inodes[&inode].layout.slice(needed.clone()).chunk_count() < needed.end - needed.start {
+            let ahead = if needed.start == 0 { 0 } else { BIND_AHEAD };
+            let end = (needed.end + ahead).min(indexes(&(0..FILE_BYTES_MAX)).end);
+            return Err(self.gather_holes(inode, needed.start..end));
+        }
+        if extends {
+            self.change(Change::Reservation {
+                inode,
+                start: bytes.start,
+                reservation: Some((bytes.end, client)),
+            });
+        }
+        Ok(extends)
+    }
+
+    pub(super) fn reserved(&self, inode: InodeId, bytes: &Range<u64>, extends: bool) -> Result<Reply, Error> {
+        let file = self.file(inode)?;
+        let needed = indexes(bytes);
+        let bound = file.layout.slice(needed.start..needed.end + BIND_AHEAD);
+        Ok(Reply::Reserved(Reserved { bound, size: file.record.size, extends }))
+    }
+
+    pub(super) fn wrote(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        reserved: Option<Range<u64>>,
+    ) -> Attempt {
+        if let Some(Range { start, end }) = reserved {
+            if self.tree.reservations.get(&(inode, start)) != Some(&(end, client)) {
+                return Err(Error::Revoked.into());
+            }
+            self.change(Change::Reservation { inode, start, reservation: None });
+            self.grow(inode, end);
+            self.woken.insert(inode);
+        } else if self.is_being_written(inode) && self.leases.owner(inode).is_none() {
+            self.grow(inode, 0);
+        }
+        Ok(())
+    }
+
+    pub(super) fn grow(&mut self, inode: InodeId, size: u64) {
+        let wall = self.now.wall;
+        self.update(inode, |record| {
+            (record.size, record.modified, record.changed) = (record.size.max(size), wall, wall)
+        });
+    }
+
+    /// An append never ends with its attempt.
+    pub(super) fn append(&mut self, client: ClientId, inode: InodeId, bytes: &Bytes) -> Halt {
+        self.admit_append(client, inode, bytes).err().unwrap_or(Halt::Gathered)
+    }
+
+    fn admit_append(&mut self, client: ClientId, inode: InodeId, bytes: &Bytes) -> Attempt {
+        let size = self.file(inode)?.record.size;
+        if bytes.len() > APPEND_BYTES_MAX {
+            return Err(Error::Invalid.into());
+        } else if size + (self.gathered_bytes(inode) + bytes.len()) as u64 > FILE_BYTES_MAX {
+            return Err(Error::FileTooLarge.into());
+        }
+        self.note_shared_use(inode, client);
+        if self.barred.contains(&inode) || !self.has_room_for_append(inode) {
+            return Err(Halt::Wait(inode));
+        }
+        self.await_reservations(inode, 0..u64::MAX).inspect_err(|_| _ = self.barred.insert(inode))?;
+        self.share(inode)?;
+        let period = self.tree.periods[&inode];
+        if !period.sequenced {
+            self.set_period(inode, Period { sequenced: true, ..period });
+        }
+        self.shared.insert(inode, self.now.moment);
+        Ok(())
+    }
+
+    fn check_shared_writer(&mut self, client: ClientId, inode: InodeId, epoch: Epoch) -> Result<(), Error> {
+        let hold = self.leases.get(inode, client).copied().unwrap_or_default();
+        if hold.mode != Mode::SharedWrite(epoch) || hold.mode_recalled {
+            return Err(Error::Recalled);
+        }
+        if self.taint(inode) != Taint::Clean {
+            // Its next grant waits for the repair.
+            self.send_recall(inode, client, false, true);
+            return Err(Error::Recalled);
+        }
+        Ok(())
+    }
+
+    fn await_reservations(&mut self, inode: InodeId, bytes: Range<u64>) -> Attempt {
+        loop {
+            let holder = self.tree.reservations_in(inode, bytes.clone()).next().map(|(_, holder)| holder);
+            match holder {
+                None => return Ok(()),
+                Some(holder) if self.is_lapsed(holder) => self.take_mode(inode, holder, true),
+                Some(_) => return Err(Halt::Wait(inode)),
+            }
+        }
+    }
+
+    pub(super) fn bar(&mut self, inode: InodeId) -> Halt {
+        self.barred.insert(inode);
+        Halt::Wait(inode)
+    }
+
+    fn set_period(&mut self, inode: InodeId, period: Period) {
+        self.change(Change::Period { inode, period: Some(period) });
+    }
+}

@@ -1,0 +1,181 @@
+//! Carries out a volume's jobs on the chains.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use catena_chunk_client::{ChunkClient, Error, Patience};
+use catena_types::{
+    Buffer, CHUNK_BYTES, ChainId, Layout, Operation, Patch, Payload, Place, Refusal, Run, Stripe,
+};
+
+use crate::volume::{Job, JobError, Work};
+
+/// Longer than a chain's failover. After it, the volume gets a chance to decide differently.
+const JOB_PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE_AFTER_STALL: Duration = Duration::from_millis(100);
+const STRIPE_CHAINS: usize = 32;
+const THREADS_PER_JOB: usize = 32;
+
+type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
+
+/// Returns the chunks that were created.
+pub fn perform(chunks: &ChunkClient, job: &Job, cancelled: Cancelled) -> Result<Layout, JobError> {
+    let worker = Worker { chunks, job, cancelled };
+    let result = match &job.work {
+        Work::Write { offset, records, holes, bound, stripe } => {
+            worker.write(pieces(*offset, records, holes), bound, stripe.as_ref())
+        }
+        Work::Repair { fence, trim } => worker.repair(fence, *trim).map(|()| Layout::default()),
+    };
+    if result == Err(JobError::Stalled) {
+        std::thread::sleep(PAUSE_AFTER_STALL);
+    }
+    result
+}
+
+/// Applies `action` to the items on up to `threads` threads, the caller's among them. The results come in
+/// no particular order.
+pub fn in_parallel<T: Sync, R: Send>(items: &[T], threads: usize, action: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        std::iter::from_fn(|| items.get(next.fetch_add(1, Ordering::Relaxed)))
+            .map(&action)
+            .collect::<Vec<_>>()
+    };
+    std::thread::scope(|scope| {
+        // If a thread cannot be had, the others do its share.
+        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+        let helpers: Vec<_> = (1..threads.min(items.len())).filter_map(spawn).collect();
+        let mut results = work();
+        results
+            .extend(helpers.into_iter().flat_map(|helper| helper.join().expect("a panic stops the process")));
+        results
+    })
+}
+
+/// What to write in each chunk, by index. Writing nothing creates a chunk, and harms none that exists.
+fn pieces(offset: u64, records: &[Bytes], holes: &BTreeSet<u64>) -> BTreeMap<u64, Payload> {
+    let mut pieces: BTreeMap<_, _> = holes.iter().map(|&index| (index, Payload::default())).collect();
+    let (mut position, mut rest) = (offset, concatenate(records));
+    while !rest.is_empty() {
+        let within = (position % u64::from(CHUNK_BYTES)) as u32;
+        let bytes = rest.split_to(rest.len().min((CHUNK_BYTES - within) as usize));
+        let index = position / u64::from(CHUNK_BYTES);
+        position += bytes.len() as u64;
+        pieces.insert(index, Payload::seal(within, bytes));
+    }
+    pieces
+}
+
+fn concatenate(records: &[Bytes]) -> Bytes {
+    if let [only] = records {
+        return only.clone();
+    }
+    let mut buffer = Buffer::new(records.iter().map(Bytes::len).sum());
+    let mut filled = 0;
+    for record in records {
+        buffer[filled..][..record.len()].copy_from_slice(record);
+        filled += record.len();
+    }
+    buffer.freeze()
+}
+
+struct Worker<'a> {
+    chunks: &'a ChunkClient,
+    job: &'a Job,
+    cancelled: Cancelled<'a>,
+}
+
+impl Worker<'_> {
+    fn write(
+        &self,
+        pieces: BTreeMap<u64, Payload>,
+        bound: &Layout,
+        stripe: Option<&Stripe>,
+    ) -> Result<Layout, JobError> {
+        let new: Vec<u64> = pieces.keys().copied().filter(|&index| bound.place(index).is_none()).collect();
+        let created = self.place(&new, stripe)?;
+        let write = |(index, payload): &(u64, Payload)| {
+            let place = bound.place(*index).or(created.place(*index)).expect("each piece has been placed");
+            let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
+            self.patch(
+                *index,
+                place,
+                Operation::Patch { patch, create: bound.place(*index).is_none() },
+                payload,
+            )
+        };
+        let results = in_parallel(&Vec::from_iter(pieces), THREADS_PER_JOB, write);
+        results.into_iter().collect::<Result<(), _>>().map_err(|error| self.judge(&error))?;
+        Ok(created)
+    }
+
+    /// Keeps to the file's stripe while the chains that it needs look healthy, so that the layout stays small.
+    fn place(&self, indexes: &[u64], stripe: Option<&Stripe>) -> Result<Layout, JobError> {
+        let generation = self.job.epoch.0;
+        let deal = |stripe: &Stripe| -> Layout {
+            indexes
+                .iter()
+                .map(|&index| Run { indexes: index..index + 1, generation, stripe: stripe.clone() })
+                .collect()
+        };
+        let healthy =
+            |layout: &Layout| layout.chains().into_iter().all(|chain| self.chunks.looks_healthy(chain));
+        if let Some(layout) = stripe.map(deal).or(indexes.is_empty().then(Layout::default)).filter(healthy) {
+            return Ok(layout);
+        }
+        let chains = self.chunks.choose_chains(STRIPE_CHAINS, &[]);
+        if chains.is_empty() { Err(JobError::Stalled) } else { Ok(deal(&chains.into())) }
+    }
+
+    fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<(), JobError> {
+        let Job { inode, epoch, .. } = *self.job;
+        let fence = |&chain: &ChainId| self.chunks.fence(chain, inode, epoch, self.patience()).map(drop);
+        let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
+        fenced.map_err(|error| self.judge(&error))?;
+        let Some((index, place, keep)) = trim else { return Ok(()) };
+        let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
+        match self.patch(index, place, operation, &Payload::default()) {
+            // A lost chunk has no stray bytes, and must not make the rest of the file unreadable.
+            Err(error) if error.refusal() != Some(&Refusal::Absent) => Err(self.judge(&error)),
+            _ => Ok(()),
+        }
+    }
+
+    fn patch(&self, index: u64, place: Place, operation: Operation, payload: &Payload) -> Result<(), Error> {
+        let chunk = place.chunk(self.job.inode, index);
+        self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, self.patience()).map(drop)
+    }
+
+    fn patience(&self) -> Patience<'_> {
+        Patience::within(JOB_PATIENCE).unless(self.cancelled)
+    }
+
+    fn judge(&self, error: &Error) -> JobError {
+        if *error != Error::Cancelled {
+            tracing::warn!(inode = %self.job.inode, %error, "cannot write to a file's chains");
+        }
+        match error {
+            Error::Refused { refusal: Refusal::NoSpace, .. } => JobError::NoSpace,
+            Error::Refused { refusal: Refusal::Absent | Refusal::Corrupt | Refusal::Invalid, .. }
+            | Error::Corrupt { .. } => JobError::Damaged,
+            _ => JobError::Stalled,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_are_cut_at_chunk_boundaries_and_take_the_place_of_holes() {
+        let records = [Bytes::from_static(b"abc"), Bytes::from_static(b"defg")];
+        let pieces = pieces(2 * u64::from(CHUNK_BYTES) - 4, &records, &[2, 9].into());
+        let seen: Vec<_> =
+            pieces.iter().map(|(index, piece)| (*index, piece.offset(), &piece.bytes()[..])).collect();
+        assert_eq!(seen, [(1, CHUNK_BYTES - 4, &b"abcd"[..]), (2, 0, b"efg"), (9, 0, b"")]);
+    }
+}
