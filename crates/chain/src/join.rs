@@ -198,8 +198,8 @@ impl Replica {
         for chunk in candidates {
             let pending = self.pending.get(&chunk);
             if pending.is_some_and(|pending| !pending.is_orphan()) {
-                // A live write was taken on a base that matched, so the chunk is right.
-                join.wanted.remove(&chunk);
+                // A live write that replaces the chunk whole needs no base, so what lies under it may be
+                // stale. The chunk stays wanted until the write has committed.
                 join.held.remove(&chunk);
             } else if pending.is_none_or(|orphan| orphan.is_resting_orphan())
                 && !self.installing.contains(&chunk)

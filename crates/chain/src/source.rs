@@ -32,7 +32,9 @@ impl Replica {
         let pending = self.pending.get(&chunk).map(|pending| pending.state.version);
         let is_live = self.chain.live_joiner().is_some();
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
-        if !self.is_fit_source() || (is_live && pending.is_some() && self.is_frozen()) {
+        let is_blocked = is_live && pending.is_some() && self.is_frozen();
+        self.round.blocked_by_heirs |= is_blocked;
+        if is_blocked || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }
         let state = step.index.state(chunk);
