@@ -189,14 +189,16 @@ fn a_server_at_odds_with_everyone_evicts_only_itself() {
 fn a_complaint_about_a_neighbour_that_was_only_paused_evicts_nobody() {
     let mut cluster = Cluster::of(6);
     let before = versions(&cluster);
-    cluster.set([2], State::Paused);
-    cluster.run(ms(500));
-    cluster.cuts = vec![(1, 2), (3, 2)];
-    cluster.run(ms(900));
-    cluster.set([2], State::Running);
-    cluster.run(ms(200));
-    cluster.cuts.clear();
-    cluster.run(seconds(3));
+    for pause in [ms(800), ms(1400)] {
+        cluster.set([2], State::Paused);
+        cluster.run(ms(500));
+        cluster.cuts = vec![(1, 2), (3, 2)];
+        cluster.run(pause - ms(500));
+        cluster.set([2], State::Running);
+        cluster.run(ms(200));
+        cluster.cuts.clear();
+        cluster.run(seconds(3));
+    }
     assert_eq!(versions(&cluster), before);
 }
 
