@@ -1,0 +1,239 @@
+//! `stat`, `chmod`, `truncate` and their kin, and extended attributes.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use catena_types::InodeId;
+use catena_wire::meta::{self, Kind, Operation, Reply, SetTime, Tenure, Timestamp, Want, XattrMode};
+
+use crate::client::Core;
+use crate::inode::{Inode, State};
+use crate::{Client, Error, Handle, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attributes {
+    pub inode: InodeId,
+    pub kind: Kind,
+    /// The low twelve bits of the mode.
+    pub permissions: u16,
+    pub links: u32,
+    pub uid: u32,
+    pub gid: u32,
+    pub device: u32,
+    pub size: u64,
+    pub allocated_bytes: u64,
+    pub accessed: SystemTime,
+    pub modified: SystemTime,
+    pub changed: SystemTime,
+}
+
+/// Who creates an inode, and its permissions with the umask applied.
+#[derive(Clone, Copy, Debug)]
+pub struct Creator {
+    pub uid: u32,
+    pub gid: u32,
+    pub permissions: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NewTime {
+    Now,
+    At(SystemTime),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AttributeChanges {
+    pub permissions: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub accessed: Option<NewTime>,
+    pub modified: Option<NewTime>,
+}
+
+impl Attributes {
+    pub(crate) fn new(inode: InodeId, attributes: &meta::Attributes) -> Self {
+        let &meta::Attributes { kind, permissions, links, uid, gid, device, size, allocated_bytes, .. } =
+            attributes;
+        let [accessed, modified, changed] =
+            [attributes.accessed, attributes.modified, attributes.changed].map(system_time);
+        Self {
+            inode,
+            kind,
+            permissions,
+            links,
+            uid,
+            gid,
+            device,
+            size,
+            allocated_bytes,
+            accessed,
+            modified,
+            changed,
+        }
+    }
+}
+
+fn system_time(time: Timestamp) -> SystemTime {
+    let whole = Duration::from_secs(time.seconds.unsigned_abs());
+    let whole = if time.seconds < 0 { UNIX_EPOCH.checked_sub(whole) } else { UNIX_EPOCH.checked_add(whole) };
+    whole
+        .and_then(|whole| whole.checked_add(Duration::from_nanos(time.nanoseconds.into())))
+        .unwrap_or(UNIX_EPOCH)
+}
+
+impl From<NewTime> for SetTime {
+    fn from(time: NewTime) -> Self {
+        const SECOND: i128 = 1_000_000_000;
+        let NewTime::At(time) = time else { return Self::Now };
+        let nanoseconds = match time.duration_since(UNIX_EPOCH) {
+            Ok(after) => after.as_nanos() as i128,
+            Err(before) => -(before.duration().as_nanos() as i128),
+        };
+        let (seconds, nanoseconds) = (nanoseconds.div_euclid(SECOND), nanoseconds.rem_euclid(SECOND));
+        Self::To(Timestamp { seconds: seconds as i64, nanoseconds: nanoseconds as u32 })
+    }
+}
+
+impl From<AttributeChanges> for meta::AttributeChanges {
+    fn from(changes: AttributeChanges) -> Self {
+        let AttributeChanges { permissions, uid, gid, size, accessed, modified } = changes;
+        let (accessed, modified) = (accessed.map(SetTime::from), modified.map(SetTime::from));
+        Self { permissions, uid, gid, size, only_grow: false, accessed, modified }
+    }
+}
+
+impl Client {
+    /// Exact: it reflects every call that has returned on any host.
+    pub fn getattr(&self, inode: InodeId) -> Result<Attributes> {
+        let inode = self.core.inode(inode)?;
+        Ok(Attributes::new(inode.id, &self.core.status(&inode)?))
+    }
+
+    /// A change of size through a handle whose writes have failed is refused: a kernel sends one after a
+    /// failed write, to the size that it last knew.
+    pub fn setattr(
+        &self,
+        inode: InodeId,
+        handle: Option<Handle>,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
+        let file = handle
+            .filter(|_| changes.size.is_some())
+            .map(|handle| self.core.handles.get(handle))
+            .transpose()?;
+        let inode = self.core.inode(inode)?;
+        if let Some(file) = file {
+            let mut state = inode.state.lock();
+            // A host that has been frozen must first learn whether it still has the file.
+            self.core.lease(&inode, &mut state, Want::Name)?;
+            file.check_may_resize(&state)?;
+        }
+        Ok(Attributes::new(inode.id, &self.core.change_attributes(&inode, changes.into())?))
+    }
+
+    pub fn getxattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
+        let inode = self.core.inode(inode)?;
+        if has_no_xattrs(&inode) {
+            return Err(meta::Error::NoXattr.into());
+        }
+        match inode.session.call(Operation::GetXattr { inode: inode.id, name: name.to_vec() })? {
+            Reply::Bytes(value) => Ok(value.into()),
+            _ => Err(Error::unexpected_reply()),
+        }
+    }
+
+    pub fn listxattr(&self, inode: InodeId) -> Result<Vec<Vec<u8>>> {
+        let inode = self.core.inode(inode)?;
+        if has_no_xattrs(&inode) {
+            return Ok(Vec::new());
+        }
+        match inode.session.call(Operation::ListXattrs { inode: inode.id })? {
+            Reply::Names(names) => Ok(names),
+            _ => Err(Error::unexpected_reply()),
+        }
+    }
+
+    pub fn setxattr(&self, inode: InodeId, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
+        let (name, value) = (name.to_vec(), Bytes::copy_from_slice(value));
+        self.change_xattrs(inode, Operation::SetXattr { inode, name, value, how: mode })
+    }
+
+    pub fn removexattr(&self, inode: InodeId, name: &[u8]) -> Result<()> {
+        if has_no_xattrs(&*self.core.inode(inode)?) {
+            return Err(meta::Error::NoXattr.into());
+        }
+        self.change_xattrs(inode, Operation::RemoveXattr { inode, name: name.to_vec() })
+    }
+
+    fn change_xattrs(&self, inode: InodeId, operation: Operation) -> Result<()> {
+        let inode = self.core.inode(inode)?;
+        let releases = Vec::from_iter(self.core.offer(&inode, true, false));
+        inode.session.call_releasing(releases, operation).map(drop)
+    }
+}
+
+/// Kernels ask for `security.capability` before every write, so this must not cost a call.
+fn has_no_xattrs(inode: &Inode) -> bool {
+    let state = inode.state.lock();
+    state.names && !state.attributes.has_xattrs && inode.session.is_valid()
+}
+
+impl Core {
+    pub fn status(&self, inode: &Arc<Inode>) -> Result<meta::Attributes> {
+        let mut state = inode.state.lock();
+        loop {
+            inode.wait_while(&mut state, State::is_in_flux)?;
+            if state.allows(Want::Status) && inode.session.is_valid() {
+                state.recently_used = true;
+                return Ok(state.attributes);
+            }
+            let retired = state.retired;
+            let node = self.acquire(inode, &mut state, Want::Status, None)?;
+            // Meta leaves it to an owner to know its own size, so we must still know it.
+            if state.retired != retired || state.is_in_flux() {
+                continue;
+            }
+            return Ok(if state.owner.is_some() { state.merged(node.attributes) } else { node.attributes });
+        }
+    }
+
+    pub fn change_attributes(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        changes: meta::AttributeChanges,
+    ) -> Result<meta::Attributes> {
+        let mut state = inode.state.lock();
+        if self.grow_as_owner(inode, &mut state, &changes)? {
+            drop(state);
+            return self.status(inode);
+        }
+        let ends_mode =
+            (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::Mode::None;
+        let mut releases = Vec::from_iter(
+            ends_mode.then(|| self.surrender(inode, &mut state, Tenure::Release)).transpose()?,
+        );
+        drop(state);
+        releases.extend(self.offer(inode, true, false));
+        let (reply, ticket) =
+            inode.session.call_releasing(releases, Operation::SetAttributes { inode: inode.id, changes })?;
+        let Reply::Node(node) = reply else { return Err(Error::unexpected_reply()) };
+        let mut state = inode.state.lock();
+        self.adopt(inode, &mut state, &node, ticket.sent);
+        Ok(state.merged(node.attributes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_before_1970_survive() {
+        for time in [UNIX_EPOCH - Duration::from_millis(1500), UNIX_EPOCH + Duration::new(1 << 33, 7)] {
+            let SetTime::To(stamp) = NewTime::At(time).into() else { panic!("a time was given") };
+            assert_eq!(system_time(stamp), time);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The inodes that this client knows, and the names that lead to them.
+//!
+//! There is at most one [`Inode`] for an identifier: it leaves the table only while nobody refers to it.
+//! The index of names is a hint. An entry counts only if its inode, under its lease, lists it too.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use catena_types::InodeId;
+use catena_wire::meta::{Name, Release, VolumeId};
+use parking_lot::RwLock;
+
+use crate::inode::{Inode, State};
+use crate::session::Session;
+
+const SHARDS: usize = 16;
+/// Beyond this many, idle inodes are given back. Each costs meta a hold and this client about 1 KiB.
+const INODES_MAX: usize = 65_536;
+const ENTRIES_OF_ONE_INODE_MAX: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    inodes: [RwLock<HashMap<InodeId, Arc<Inode>>>; SHARDS],
+    entries: RwLock<HashMap<InodeId, HashMap<Name, InodeId>>>,
+    /// They never change, so they need no lease.
+    grafts: RwLock<HashMap<InodeId, HashMap<Name, VolumeId>>>,
+}
+
+impl Cache {
+    fn shard(&self, id: InodeId) -> &RwLock<HashMap<InodeId, Arc<Inode>>> {
+        &self.inodes[id.0 as usize % SHARDS]
+    }
+
+    pub fn get(&self, id: InodeId) -> Option<Arc<Inode>> {
+        self.shard(id).read().get(&id).cloned()
+    }
+
+    pub fn get_or_insert(&self, id: InodeId, session: &Arc<Session>) -> Arc<Inode> {
+        let new = || Arc::new(Inode::new(id, session.clone()));
+        self.get(id).unwrap_or_else(|| self.shard(id).write().entry(id).or_insert_with(new).clone())
+    }
+
+    pub fn of(&self, volume: VolumeId) -> Vec<Arc<Inode>> {
+        let mut inodes = Vec::new();
+        for shard in &self.inodes {
+            inodes.extend(shard.read().values().filter(|inode| inode.session.volume == volume).cloned());
+        }
+        inodes
+    }
+
+    /// The inode that a name last led to.
+    pub fn guess(&self, parent: InodeId, name: &[u8]) -> Option<Arc<Inode>> {
+        let id = *self.entries.read().get(&parent)?.get(name)?;
+        self.get(id)
+    }
+
+    pub fn graft(&self, parent: InodeId, name: &[u8]) -> Option<VolumeId> {
+        self.grafts.read().get(&parent)?.get(name).copied()
+    }
+
+    pub fn add_graft(&self, parent: InodeId, name: &[u8], volume: VolumeId) {
+        self.grafts.write().entry(parent).or_default().insert(name.to_vec(), volume);
+    }
+
+    pub fn add_entry(&self, id: InodeId, state: &mut State, parent: InodeId, name: &[u8]) {
+        let entry = (parent, name.to_vec());
+        if state.entries.len() < ENTRIES_OF_ONE_INODE_MAX && !state.entries.contains(&entry) {
+            self.entries.write().entry(parent).or_default().insert(entry.1.clone(), id);
+            state.entries.push(entry);
+        }
+    }
+
+    pub fn end_names(&self, id: InodeId, state: &mut State) {
+        state.names = false;
+        for (parent, name) in state.entries.drain(..) {
+            let mut entries = self.entries.write();
+            let Some(directory) = entries.get_mut(&parent) else { continue };
+            if directory.get(&name) == Some(&id) {
+                directory.remove(&name);
+            }
+            if directory.is_empty() {
+                entries.remove(&parent);
+            }
+        }
+    }
+
+    /// Drops every right on an inode that is not in use, and the hold itself.
+    pub fn forget(&self, inode: &Inode, state: &mut State) -> Release {
+        self.end_names(inode.id, state);
+        state.end_mode();
+        state.held = false;
+        state.remember_until = inode.session.latest();
+        Release { names: true, mode: true, forget: true, ..state.release(inode.id) }
+    }
+
+    /// Evicts what the limit calls for, and returns the releases that meta must be sent.
+    pub fn sweep(&self) -> Vec<Release> {
+        let mut releases = Vec::new();
+        for shard in &self.inodes {
+            let mut shard = shard.write();
+            // With no other reference, nobody holds an inode's lock or is about to.
+            let is_idle = |inode: &Arc<Inode>| Arc::strong_count(inode) == 1;
+            shard.retain(|_, inode| {
+                !is_idle(inode) || {
+                    let state = inode.state.lock();
+                    state.held || inode.session.settled() <= state.remember_until
+                }
+            });
+            let mut excess = shard.len().saturating_sub(INODES_MAX / SHARDS);
+            // The first round spares what was used since the last sweep.
+            for inode in shard.values().chain(shard.values()).filter(|inode| is_idle(inode)) {
+                if excess == 0 {
+                    break;
+                }
+                let mut state = inode.state.lock();
+                if state.held && !state.is_in_use() && !std::mem::take(&mut state.recently_used) {
+                    releases.push(self.forget(inode, &mut state));
+                    excess -= 1;
+                }
+            }
+        }
+        releases
+    }
+}

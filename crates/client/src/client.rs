@@ -1,0 +1,265 @@
+//! The client as a whole: its settings, what its parts share, and how it starts and stops.
+
+use std::collections::{HashMap, HashSet};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use catena_chunk_client::{ChunkClient, Counters, Patience};
+use catena_types::InodeId;
+use catena_wire::meta::{Reply, Request, Tenure, VolumeId};
+use catena_wire::{Credentials, Endpoint};
+use parking_lot::Mutex;
+
+use crate::budget::Budget;
+use crate::cache::Cache;
+use crate::file::Handles;
+use crate::inode::Inode;
+use crate::pool::Pool;
+use crate::session::{Keeper, Session};
+use crate::write::{Hedging, LEAST_BUDGET_BYTES};
+use crate::{Error, ROOT, Result, interrupt};
+
+const WRITE_BEHIND_MIB: usize = 192;
+const READ_AHEAD_MIB: usize = 64;
+/// As on a hard NFS mount, an outage of any length is a stall and not an error.
+const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "client")]
+pub struct Config {
+    /// The file with this host's credentials
+    #[arg(long, value_name = "FILE")]
+    pub credentials: PathBuf,
+    /// The addresses of all the managers
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', required = true)]
+    pub managers: Vec<SocketAddr>,
+    /// The address that outgoing connections come from
+    #[arg(long, value_name = "IP")]
+    pub source_ip: Option<IpAddr>,
+    /// Encrypt the contents of files in transit, as everything else always is
+    #[arg(long)]
+    pub encrypt_bulk: bool,
+    /// Memory for writes that have not yet reached the servers (at least 32)
+    #[arg(long, value_name = "MIB", default_value_t = WRITE_BEHIND_MIB)]
+    pub write_behind_mib: usize,
+    /// Memory for reading ahead of sequential readers (0 turns that off)
+    #[arg(long, value_name = "MIB", default_value_t = READ_AHEAD_MIB)]
+    pub read_ahead_mib: usize,
+}
+
+impl Config {
+    pub fn new(credentials: PathBuf, managers: Vec<SocketAddr>) -> Self {
+        Self {
+            credentials,
+            managers,
+            source_ip: None,
+            encrypt_bulk: false,
+            write_behind_mib: WRITE_BEHIND_MIB,
+            read_ahead_mib: READ_AHEAD_MIB,
+        }
+    }
+}
+
+/// Room in the cluster, after replication, and in the root volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub files: u64,
+    pub free_files: u64,
+}
+
+/// One host's view of the file system. Clones share it.
+///
+/// End it with [`Client::shutdown`]. Merely dropping the last clone is like a crash: unsynced writes are
+/// lost, and other hosts must wait out its leases.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) core: Arc<Core>,
+    _stopper: Arc<Stopper>,
+}
+
+/// Background threads refer to the core, so it cannot notice by itself that its users have gone.
+struct Stopper(Arc<Core>);
+
+impl Drop for Stopper {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+pub(crate) struct Core {
+    pub endpoint: Endpoint,
+    pub chunks: ChunkClient,
+    sessions: Mutex<HashMap<VolumeId, Arc<Session>>>,
+    pub cache: Cache,
+    /// Every inode for which a chore may fall due. Locked after an inode's state, never before.
+    pub watched: Mutex<HashMap<InodeId, Arc<Inode>>>,
+    pub handles: Handles,
+    pub write_budget: Arc<Budget>,
+    /// The part of the write budget that is on its way to the chains.
+    pub sending_bytes: AtomicUsize,
+    pub read_budget: Arc<Budget>,
+    pub hedging: Mutex<Hedging>,
+    pub pages: OnceLock<Arc<Pages>>,
+    // Jobs may wait for those of a pool above their own, never below.
+    pub senders: Arc<Pool>,
+    pub prefetchers: Arc<Pool>,
+    pub recalls: Arc<Pool>,
+    pub chores: Arc<Pool>,
+    pub invalidations: Arc<Pool>,
+    stopped: AtomicBool,
+}
+
+/// A cache of file contents above this client.
+pub(crate) struct Pages {
+    pub drop: Box<dyn Fn(InodeId) + Send + Sync>,
+    pub queued: Mutex<HashSet<InodeId>>,
+}
+
+impl Client {
+    /// Waits until the cluster has formed and the root volume has a leader.
+    pub fn connect(config: Config) -> Result<Self> {
+        let credentials =
+            Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
+        let core = Arc::new(Core::new(credentials, &config));
+        let client = Self { core: core.clone(), _stopper: Arc::new(Stopper(core.clone())) };
+        core.patiently(|patience| core.chunks.wait_for_table(patience))?;
+        client.getattr(ROOT)?;
+        spawn("upkeep", move || core.keep_up())?;
+        Ok(client)
+    }
+
+    /// Has `drop_pages` called when another host may be about to change a file that is open here, on a
+    /// thread that holds no locks and that nothing waits for. Only the first callback is kept.
+    pub fn on_stale_pages(&self, drop_pages: impl Fn(InodeId) + Send + Sync + 'static) {
+        self.core
+            .pages
+            .get_or_init(|| Arc::new(Pages { drop: Box::new(drop_pages), queued: Mutex::default() }));
+    }
+
+    pub fn statfs(&self) -> Result<Usage> {
+        let Reply::Usage(usage) = self.core.session(VolumeId::of(ROOT))?.ask(&Request::Usage)? else {
+            return Err(Error::unexpected_reply());
+        };
+        let space = self.core.chunks.space();
+        Ok(Usage {
+            capacity_bytes: space.capacity_bytes,
+            free_bytes: space.free_bytes,
+            files: usage.inodes_max,
+            free_files: usage.inodes_max.saturating_sub(usage.inodes),
+        })
+    }
+
+    /// What has gone to and from the chains so far.
+    pub fn counters(&self) -> Counters {
+        self.core.chunks.counters()
+    }
+
+    /// Makes every write durable and gives up every lease and lock. Later calls fail.
+    pub fn shutdown(&self) -> Result<()> {
+        let mut outcome = Ok(());
+        for inode in self.core.watched_inodes() {
+            let mut state = inode.state.lock();
+            let faults = state.faults.clone();
+            self.core.surrender(&inode, &mut state, Tenure::Release)?;
+            outcome = outcome.and(state.faults.check_writes_since(&faults));
+        }
+        for session in self.core.sessions() {
+            session.leave();
+        }
+        self.core.stop();
+        outcome
+    }
+}
+
+impl Core {
+    fn new(credentials: Credentials, config: &Config) -> Self {
+        let endpoint = Endpoint::new(credentials)
+            .with_source_ip(config.source_ip)
+            .with_encrypt_bulk(config.encrypt_bulk);
+        Self {
+            chunks: ChunkClient::new(&endpoint, &config.managers),
+            endpoint,
+            sessions: Mutex::default(),
+            cache: Cache::default(),
+            watched: Mutex::default(),
+            handles: Handles::default(),
+            write_budget: Budget::new(
+                config.write_behind_mib.saturating_mul(1 << 20).max(LEAST_BUDGET_BYTES),
+            ),
+            sending_bytes: AtomicUsize::new(0),
+            read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
+            hedging: Mutex::default(),
+            pages: OnceLock::new(),
+            senders: Pool::new("sender", 32),
+            prefetchers: Pool::new("prefetcher", 32),
+            recalls: Pool::new("recall", 256),
+            chores: Pool::new("chore", 32),
+            invalidations: Pool::new("invalidation", 16),
+            stopped: AtomicBool::new(false),
+        }
+    }
+
+    /// Opens the session on first use.
+    pub fn session(self: &Arc<Self>, volume: VolumeId) -> Result<Arc<Session>> {
+        let mut sessions = self.sessions.lock();
+        if self.is_stopped() {
+            return Err(Error::stopped());
+        }
+        if let Some(session) = sessions.get(&volume) {
+            return Ok(session.clone());
+        }
+        let session = Arc::new(Session::new(volume));
+        let keeper = Keeper::new(self.clone(), session.clone());
+        spawn("session", move || keeper.run())?;
+        sessions.insert(volume, session.clone());
+        Ok(session)
+    }
+
+    fn sessions(&self) -> Vec<Arc<Session>> {
+        self.sessions.lock().values().cloned().collect()
+    }
+
+    pub fn inode(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
+        match self.cache.get(id) {
+            Some(inode) => Ok(inode),
+            None => Ok(self.cache.get_or_insert(id, &self.session(VolumeId::of(id))?)),
+        }
+    }
+
+    /// Runs a call to the chains for as long as it takes, or until the caller is interrupted.
+    pub fn patiently<T>(
+        &self,
+        call: impl FnOnce(Patience<'_>) -> Result<T, catena_chunk_client::Error>,
+    ) -> Result<T> {
+        self.patiently_unless(&|| false, call)
+    }
+
+    pub fn patiently_unless<T>(
+        &self,
+        cancelled: &dyn Fn() -> bool,
+        call: impl FnOnce(Patience<'_>) -> Result<T, catena_chunk_client::Error>,
+    ) -> Result<T> {
+        let cancelled = || self.is_stopped() || interrupt::check().is_err() || cancelled();
+        let outcome = call(Patience::within(FOR_EVER).unless(&cancelled));
+        outcome.map_err(|error| if self.is_stopped() { Error::stopped() } else { error.into() })
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.load(Ordering::Relaxed)
+    }
+
+    fn stop(&self) {
+        self.stopped.store(true, Ordering::Relaxed);
+        self.sessions().iter().for_each(|session| session.end(Error::stopped()));
+    }
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
+    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
+    thread.map(drop).map_err(|error| Error::io(format!("cannot start the {name} thread: {error}")))
+}

@@ -1,0 +1,88 @@
+//! Lists directories a page at a time. An offset is the cookie of an entry, which never changes, so an
+//! entry that exists throughout a listing appears exactly once whatever happens around it.
+
+use catena_types::InodeId;
+use catena_wire::meta::{Entry, FIRST_COOKIE, Kind, Listing, Operation, Reply};
+
+use crate::inode::Inode;
+use crate::{Client, Error, Handle, OpenOptions, Result};
+
+const PAGE_ENTRIES: u32 = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub struct DirectoryEntry<'a> {
+    pub name: &'a [u8],
+    pub inode: InodeId,
+    pub kind: Kind,
+    /// The offset at which the listing continues after this entry.
+    pub next_offset: u64,
+}
+
+/// What a handle last fetched: the first entries whose cookies are above `after`.
+pub(crate) struct Page {
+    after: u64,
+    listing: Listing,
+}
+
+impl Page {
+    fn fetch(directory: &Inode, after: u64) -> Result<Self> {
+        let operation = Operation::List { directory: directory.id, after, limit: PAGE_ENTRIES };
+        let Reply::Listing(mut listing) = directory.session.call(operation)? else {
+            return Err(Error::unexpected_reply());
+        };
+        let dots = [(".", directory.id, FIRST_COOKIE - 2), ("..", listing.parent, FIRST_COOKIE - 1)];
+        let dots = dots.map(|(name, inode, cookie)| Entry {
+            name: name.into(),
+            inode,
+            kind: Kind::Directory,
+            cookie,
+        });
+        listing.entries.splice(..0, dots.into_iter().filter(|dot| dot.cookie > after));
+        Ok(Self { after, listing })
+    }
+
+    /// `None` if this page cannot tell.
+    fn entries_after(&self, offset: u64) -> Option<&[Entry]> {
+        let entries = &self.listing.entries;
+        let rest = &entries[entries.partition_point(|entry| entry.cookie <= offset)..];
+        (offset >= self.after && (self.listing.end || !rest.is_empty())).then_some(rest)
+    }
+}
+
+impl Client {
+    /// Close the handle with [`Client::release`].
+    pub fn opendir(&self, inode: InodeId) -> Result<Handle> {
+        self.core.open(self.core.inode(inode)?, Kind::Directory, OpenOptions::default())
+    }
+
+    /// Offers the entries from `offset` on, until `accept` declines one. Zero starts a fresh listing.
+    pub fn readdir(
+        &self,
+        handle: Handle,
+        mut offset: u64,
+        mut accept: impl FnMut(DirectoryEntry<'_>) -> bool,
+    ) -> Result<()> {
+        let directory = self.core.handles.get(handle)?;
+        let mut kept = directory.page.lock();
+        loop {
+            let page = match kept.take().filter(|page| offset > 0 && page.entries_after(offset).is_some()) {
+                Some(page) => kept.insert(page),
+                None => kept.insert(Page::fetch(&directory.inode, offset)?),
+            };
+            for entry in page.entries_after(offset).ok_or_else(Error::unexpected_reply)? {
+                offset = entry.cookie;
+                if !accept(DirectoryEntry {
+                    name: &entry.name,
+                    inode: entry.inode,
+                    kind: entry.kind,
+                    next_offset: offset,
+                }) {
+                    return Ok(());
+                }
+            }
+            if page.listing.end {
+                return Ok(());
+            }
+        }
+    }
+}

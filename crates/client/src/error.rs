@@ -1,0 +1,113 @@
+//! Failures, in the terms of the system calls that report them.
+
+use std::borrow::Cow;
+use std::{fmt, io};
+
+use catena_types::Refusal;
+use catena_wire::meta;
+use rustix::io::Errno;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An error number, and an explanation where the number alone would not help an operator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Error {
+    errno: Errno,
+    reason: Reason,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Reason {
+    Plain,
+    Meta(meta::Error),
+    Chain(Box<catena_chunk_client::Error>),
+    Text(Cow<'static, str>),
+}
+
+impl Error {
+    fn new(errno: Errno, reason: impl Into<Cow<'static, str>>) -> Self {
+        Self { errno, reason: Reason::Text(reason.into()) }
+    }
+
+    pub(crate) fn io(reason: impl Into<Cow<'static, str>>) -> Self {
+        Self::new(Errno::IO, reason)
+    }
+
+    pub fn errno(&self) -> i32 {
+        self.errno.raw_os_error()
+    }
+
+    pub(crate) fn is(&self, refusal: meta::Error) -> bool {
+        self.reason == Reason::Meta(refusal)
+    }
+
+    pub(crate) fn is_errno(&self, errno: Errno) -> bool {
+        self.errno == errno
+    }
+
+    pub(crate) fn is_refusal(&self, refusal: &Refusal) -> bool {
+        matches!(&self.reason, Reason::Chain(error) if error.refusal() == Some(refusal))
+    }
+
+    /// For calls through a handle, where there is no path to resolve again.
+    pub(crate) fn for_open_file(self) -> Self {
+        if self.is(meta::Error::Stale) {
+            return Self::io("the file was deleted while this host was out of touch with the cluster");
+        }
+        self
+    }
+
+    pub(crate) fn unexpected_reply() -> Self {
+        Self::io("the meta server's reply does not fit the request; check that versions match")
+    }
+
+    pub(crate) fn stopped() -> Self {
+        Self::new(Errno::NOTCONN, "the client has been shut down")
+    }
+}
+
+impl From<meta::Error> for Error {
+    fn from(refusal: meta::Error) -> Self {
+        Self { errno: Errno::from_raw_os_error(refusal.errno()), reason: Reason::Meta(refusal) }
+    }
+}
+
+impl From<catena_chunk_client::Error> for Error {
+    fn from(error: catena_chunk_client::Error) -> Self {
+        let errno = match error.refusal() {
+            Some(Refusal::NoSpace) => Errno::NOSPC,
+            Some(Refusal::Forbidden) => Errno::ACCESS,
+            None if error == catena_chunk_client::Error::Cancelled => Errno::INTR,
+            _ => Errno::IO,
+        };
+        Self { errno, reason: Reason::Chain(Box::new(error)) }
+    }
+}
+
+impl From<Errno> for Error {
+    fn from(errno: Errno) -> Self {
+        Self { errno, reason: Reason::Plain }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.reason {
+            Reason::Plain => self.errno.fmt(formatter),
+            Reason::Meta(refusal) => refusal.fmt(formatter),
+            Reason::Chain(error) => error.fmt(formatter),
+            Reason::Text(text) => formatter.write_str(text),
+        }
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        match error.reason {
+            Reason::Text(_) | Reason::Chain(_) => Self::new(error.errno.kind(), error),
+            Reason::Plain | Reason::Meta(_) => error.errno.into(),
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Open files: their handles, and the calls that begin and end their use.
+//!
+//! Opening a file that this client holds costs no call. The hold keeps the file alive, whoever unlinks it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use catena_types::InodeId;
+use catena_wire::meta::{self, Kind, NewInode, Tenure, Want};
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+
+use crate::client::Core;
+use crate::directory::Page;
+use crate::inode::{Faults, Guard, Inode, State};
+use crate::read_ahead::Stream;
+use crate::{Attributes, Client, Creator, Error, Result, locks};
+
+/// An open file or directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Handle(pub u64);
+
+/// Every handle may read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenOptions {
+    pub write: bool,
+    pub truncate: bool,
+    /// For [`Client::create`]: fail if the name exists.
+    pub exclusive: bool,
+    /// Every write is durable when it returns.
+    pub sync: bool,
+}
+
+impl OpenOptions {
+    /// From the flags of `open(2)`.
+    pub fn from_flags(flags: i32) -> Self {
+        let flags = OFlags::from_bits_retain(flags as u32);
+        Self {
+            write: flags.intersects(OFlags::WRONLY | OFlags::RDWR),
+            truncate: flags.contains(OFlags::TRUNC),
+            exclusive: flags.contains(OFlags::EXCL),
+            sync: flags.intersects(OFlags::SYNC | OFlags::DSYNC),
+        }
+    }
+}
+
+pub(crate) struct OpenFile {
+    pub inode: Arc<Inode>,
+    pub options: OpenOptions,
+    faults_at_open: Faults,
+    /// The error of the latest write, if it failed by itself.
+    pub refused_write: Mutex<Option<Error>>,
+    pub stream: Mutex<Stream>,
+    pub page: Mutex<Option<Page>>,
+}
+
+impl OpenFile {
+    pub fn check_reads(&self, state: &State) -> Result<()> {
+        state.faults.check_reads_since(&self.faults_at_open)
+    }
+
+    pub fn check_writes(&self, state: &State) -> Result<()> {
+        state.faults.check_writes_since(&self.faults_at_open)
+    }
+
+    pub fn check_may_resize(&self, state: &State) -> Result<()> {
+        self.check_writes(state)?;
+        self.refused_write.lock().clone().map_or(Ok(()), Err)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Handles {
+    latest: AtomicU64,
+    open: RwLock<HashMap<Handle, Arc<OpenFile>>>,
+}
+
+impl Handles {
+    pub fn get(&self, handle: Handle) -> Result<Arc<OpenFile>> {
+        self.open.read().get(&handle).cloned().ok_or(Errno::BADF.into())
+    }
+
+    pub fn writable(&self, handle: Handle) -> Result<Arc<OpenFile>> {
+        self.get(handle).and_then(|file| if file.options.write { Ok(file) } else { Err(Errno::BADF.into()) })
+    }
+
+    pub fn all(&self) -> Vec<Arc<OpenFile>> {
+        self.open.read().values().cloned().collect()
+    }
+
+    fn insert(&self, file: OpenFile) -> Handle {
+        let handle = Handle(self.latest.fetch_add(1, Ordering::Relaxed) + 1);
+        self.open.write().insert(handle, Arc::new(file));
+        handle
+    }
+
+    fn remove(&self, handle: Handle) -> Result<Arc<OpenFile>> {
+        self.open.write().remove(&handle).ok_or(Errno::BADF.into())
+    }
+}
+
+impl Client {
+    /// Unless `options` are exclusive, opens what is there already.
+    pub fn create(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        creator: Creator,
+        options: OpenOptions,
+    ) -> Result<(Attributes, Handle)> {
+        loop {
+            let new = NewInode { own: options.write, ..creator.new_inode(Kind::File) };
+            match self.core.create(parent, name, new) {
+                Ok((inode, attributes)) => {
+                    let options = OpenOptions { truncate: false, ..options };
+                    return Ok((attributes, self.core.open(inode, Kind::File, options)?));
+                }
+                Err(error) if error.is(meta::Error::Exists) && !options.exclusive => {}
+                Err(error) => return Err(error),
+            }
+            match self.open_by_name(parent, name, options) {
+                Err(error) if error.is(meta::Error::NotFound) || error.is(meta::Error::Stale) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn open_by_name(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        options: OpenOptions,
+    ) -> Result<(Attributes, Handle)> {
+        let (inode, mut attributes) = self.core.lookup(parent, name)?;
+        let handle = self.core.open(inode, Kind::File, options)?;
+        if options.truncate {
+            (attributes.size, attributes.allocated_bytes) = (0, 0);
+        }
+        Ok((attributes, handle))
+    }
+
+    /// `ESTALE` means that the file vanished after its name was looked up: look it up again.
+    pub fn open(&self, inode: InodeId, options: OpenOptions) -> Result<Handle> {
+        self.core.open(self.core.inode(inode)?, Kind::File, options)
+    }
+
+    /// Makes every write to the file by this client durable, and reports any that failed.
+    pub fn fsync(&self, handle: Handle) -> Result<()> {
+        let file = self.core.handles.get(handle)?;
+        let mut state = file.inode.state.lock();
+        self.core.sync(&file.inode, &mut state)?;
+        file.check_writes(&state)
+    }
+
+    /// For each `close(2)`: as [`Client::fsync`] if the handle may write. Drops `lock_owner`'s POSIX locks.
+    pub fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
+        let file = self.core.handles.get(handle)?;
+        let outcome = if file.options.write { self.core.close(&file, false) } else { Ok(()) };
+        locks::drop_posix_locks(&file.inode, lock_owner);
+        outcome
+    }
+
+    /// For the last close. The handle is gone whatever the outcome.
+    pub fn release(&self, handle: Handle) -> Result<()> {
+        let file = self.core.handles.remove(handle)?;
+        let outcome = if file.options.write { self.core.close(&file, true) } else { Ok(()) };
+        locks::drop_locks_of(&file.inode, handle);
+        file.inode.state.lock().note_closed(file.options);
+        outcome
+    }
+}
+
+impl State {
+    fn note_closed(&mut self, options: OpenOptions) {
+        self.opens -= 1;
+        self.writable_opens -= u32::from(options.write);
+    }
+}
+
+impl Core {
+    pub fn open(self: &Arc<Self>, inode: Arc<Inode>, kind: Kind, options: OpenOptions) -> Result<Handle> {
+        let mut state = inode.state.lock();
+        state.opens += 1;
+        state.writable_opens += u32::from(options.write);
+        if let Err(error) = self.prepare_to_open(&inode, &mut state, kind, options) {
+            state.note_closed(options);
+            return Err(error);
+        }
+        let faults_at_open = state.faults.clone();
+        drop(state);
+        let (refused_write, stream, page) = Default::default();
+        Ok(self.handles.insert(OpenFile { inode, options, faults_at_open, refused_write, stream, page }))
+    }
+
+    fn prepare_to_open(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        kind: Kind,
+        options: OpenOptions,
+    ) -> Result<()> {
+        if !state.held || !inode.session.is_valid() {
+            self.lease(inode, state, Want::Name)?;
+        }
+        match (kind, state.attributes.kind) {
+            (wanted, found) if wanted == found => {}
+            (Kind::Directory, _) => return Err(Errno::NOTDIR.into()),
+            (_, Kind::Directory) => return Err(Errno::ISDIR.into()),
+            // A kernel that lost a race to create the name must look again, and open this by itself.
+            _ => return Err(Errno::STALE.into()),
+        }
+        if options.truncate {
+            let changes = meta::AttributeChanges { size: Some(0), ..Default::default() };
+            Guard::unlocked(state, || self.change_attributes(inode, changes))?;
+        }
+        Ok(())
+    }
+
+    /// The only writer steps down in the commit that publishes its writes, which saves meta a commit and
+    /// the file's next reader a recall. If it goes on writing after all, it asks again.
+    fn close(self: &Arc<Self>, file: &OpenFile, is_last: bool) -> Result<()> {
+        let mut state = file.inode.state.lock();
+        let steps_down = state.owner.as_ref().is_some_and(|owner| is_last || owner.has_changes());
+        if steps_down && state.writable_opens == 1 {
+            self.step_down(&file.inode, &mut state)?;
+        } else {
+            self.sync(&file.inode, &mut state)?;
+        }
+        file.check_writes(&state)
+    }
+
+    pub fn step_down(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        inode.wait_while(state, |state| state.surrendering)?;
+        if state.owner.is_some() {
+            self.surrender(inode, state, Tenure::Cache)?;
+        }
+        Ok(())
+    }
+}

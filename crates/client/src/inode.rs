@@ -1,0 +1,403 @@
+//! What this client knows about one inode, and the rights under which it knows it.
+//!
+//! Nothing here does I/O. The invariants:
+//!
+//! - A right is used only while the session is valid, and is dropped here *before* meta hears of it.
+//! - `tenure` changes whenever a mode ends. Bytes fetched between two looks at the same tenure, the second
+//!   in a valid session, were covered by the lease throughout.
+//! - A node that is not newer than everything seen for the inode grants nothing.
+//! - Unsynced writes are dropped only together with a failure that every open handle will report.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catena_types::{Epoch, InodeId, Layout, Moment};
+use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Timestamp, Want};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::locks::HeldLocks;
+use crate::session::Session;
+use crate::write::Owner;
+use crate::{Error, Result, interrupt};
+
+/// Allows for a clock that runs slower than the leader's.
+const DIRECTORY_LEASE: Duration = meta::DIRECTORY_LEASE.saturating_sub(Duration::from_millis(50));
+const ABSENT_NAMES_MAX: usize = 256;
+
+pub(crate) type Guard<'a> = MutexGuard<'a, State>;
+
+pub(crate) struct Inode {
+    pub id: InodeId,
+    pub session: Arc<Session>,
+    /// Never held across a transfer or a call.
+    pub state: Mutex<State>,
+    pub changed: Condvar,
+}
+
+impl Inode {
+    pub fn new(id: InodeId, session: Arc<Session>) -> Self {
+        Self { id, session, state: Mutex::new(State::new()), changed: Condvar::new() }
+    }
+
+    pub fn wait_while(&self, state: &mut Guard<'_>, blocked: impl Fn(&State) -> bool) -> Result<()> {
+        while blocked(state) {
+            self.session.check_alive()?;
+            interrupt::wait(&self.changed, state)?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct State {
+    /// The highest that any node or recall has carried.
+    pub serial: Serial,
+    /// Meta keeps the inode alive for this client.
+    pub held: bool,
+    /// The latest call at the time when a hold or a right was last refused or given up. The serial must be
+    /// remembered until that call is over.
+    pub remember_until: u64,
+    /// Each field is exact only under the right that covers it.
+    pub attributes: meta::Attributes,
+    pub target: Option<Bytes>,
+    pub unlinked: bool,
+    /// Spares the inode one round of eviction.
+    pub recently_used: bool,
+    /// A background job is queued or running.
+    pub has_chore: bool,
+
+    pub names: bool,
+    /// The parents and names that are known to lead here. Empty without `names`.
+    pub entries: Vec<(InodeId, Name)>,
+
+    pub mode: Mode,
+    pub tenure: u64,
+    /// Includes an owner's uncommitted chunks.
+    pub layout: Layout,
+    /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
+    expires: Moment,
+    absent: HashSet<Name>,
+    /// Present exactly while the mode is `Owned`.
+    pub owner: Option<Box<Owner>>,
+    /// The ownership whose last commit is in flight.
+    pub leaving: Option<Epoch>,
+    /// The last ownership that ended. It is never adopted again.
+    pub retired: Epoch,
+    /// Someone is giving the mode up. Nobody else may start to use it, or to give it up.
+    pub surrendering: bool,
+    pub shared: SharedUse,
+
+    /// Calls in progress.
+    pub readers: u32,
+    pub shared_writers: u32,
+    pub acquirers: u32,
+
+    pub opens: u32,
+    pub writable_opens: u32,
+    pub locks: HeldLocks,
+    pub faults: Faults,
+}
+
+/// What has been done under a shared mode.
+#[derive(Default)]
+pub(crate) struct SharedUse {
+    pub last_used: Moment,
+    /// Meta has not yet been told to set the modification time.
+    pub overwritten: bool,
+    /// A write failed, and may still land.
+    pub in_doubt: bool,
+}
+
+/// Counts what has gone wrong. A handle reports whatever has been added since it was opened.
+#[derive(Clone, Default)]
+pub(crate) struct Faults {
+    /// Times that buffered writes were dropped.
+    failures: u32,
+    /// Times that the file or a lock on it went to another host.
+    losses: u32,
+    latest: Option<Error>,
+}
+
+impl Faults {
+    pub fn fail(&mut self, error: Error) {
+        self.failures += 1;
+        self.latest = Some(error);
+    }
+
+    pub fn lose(&mut self) {
+        self.losses += 1;
+        self.fail(meta::Error::Revoked.into());
+    }
+
+    pub fn check_writes_since(&self, earlier: &Self) -> Result<()> {
+        match &self.latest {
+            Some(error) if self.failures != earlier.failures => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_reads_since(&self, earlier: &Self) -> Result<()> {
+        if self.losses == earlier.losses { Ok(()) } else { Err(meta::Error::Revoked.into()) }
+    }
+}
+
+impl State {
+    fn new() -> Self {
+        let never = Timestamp::default();
+        let attributes = meta::Attributes {
+            kind: Kind::File,
+            permissions: 0,
+            uid: 0,
+            gid: 0,
+            links: 0,
+            device: 0,
+            size: 0,
+            allocated_bytes: 0,
+            accessed: never,
+            modified: never,
+            changed: never,
+            has_xattrs: false,
+        };
+        Self {
+            serial: Serial(0),
+            held: false,
+            remember_until: 0,
+            attributes,
+            target: None,
+            unlinked: false,
+            recently_used: true,
+            has_chore: false,
+            names: false,
+            entries: Vec::new(),
+            mode: Mode::None,
+            tenure: 0,
+            layout: Layout::default(),
+            expires: Moment::ZERO,
+            absent: HashSet::new(),
+            owner: None,
+            leaving: None,
+            retired: Epoch(0),
+            surrendering: false,
+            shared: SharedUse::default(),
+            readers: 0,
+            shared_writers: 0,
+            acquirers: 0,
+            opens: 0,
+            writable_opens: 0,
+            locks: HeldLocks::default(),
+            faults: Faults::default(),
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.attributes.kind == Kind::Directory
+    }
+
+    pub fn is_shared(&self) -> bool {
+        matches!(self.mode, Mode::SharedRead | Mode::SharedWrite(_))
+    }
+
+    /// The mode is about to end, and must not be used.
+    pub fn is_in_flux(&self) -> bool {
+        self.surrendering || self.owner.as_ref().is_some_and(|owner| owner.has_failed)
+    }
+
+    pub fn allows(&self, want: Want) -> bool {
+        match want {
+            Want::Name => self.held,
+            Want::Status => self.names && self.knows_contents(),
+            Want::Read => self.mode != Mode::None,
+            Want::Write => self.mode.epoch().is_some(),
+            Want::Own => self.owner.is_some(),
+        }
+    }
+
+    /// Whether the size and the modification time are exact.
+    pub fn knows_contents(&self) -> bool {
+        match self.mode {
+            Mode::Cached => !self.is_directory() || Moment::now() < self.expires,
+            Mode::Owned(_) => true,
+            Mode::None | Mode::SharedRead | Mode::SharedWrite(_) => false,
+        }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.opens > 0 || self.mode.epoch().is_some() || self.surrendering
+    }
+
+    /// Whether a background chore may fall due.
+    pub fn needs_watching(&self) -> bool {
+        self.is_shared() || self.owner.is_some() || self.surrendering || (self.unlinked && self.held)
+    }
+
+    pub fn lacks(&self, name: &[u8]) -> bool {
+        self.absent.contains(name) && self.knows_contents()
+    }
+
+    /// Notes the outcome of a lookup in this directory that began during `tenure`.
+    pub fn note_absent(&mut self, name: &[u8], tenure: u64) {
+        if self.tenure == tenure && self.knows_contents() && self.absent.len() < ABSENT_NAMES_MAX {
+            self.absent.insert(name.to_vec());
+        }
+    }
+
+    /// Takes in the answer to a call that was `sent` at that moment. Returns false if it came too late.
+    pub fn adopt(&mut self, node: &Node, sent: Moment, floor: Serial) -> bool {
+        if node.serial <= self.serial || node.serial < floor {
+            return false;
+        }
+        self.serial = node.serial;
+        self.held = true;
+        self.recently_used = true;
+        self.names |= node.names;
+        self.unlinked |= node.attributes.links == 0;
+        self.target.clone_from(&node.target);
+        self.attributes = self.merged(node.attributes);
+        if let Some((mode, layout)) = &node.grant {
+            self.adopt_mode(*mode, layout, &node.attributes, sent);
+        }
+        true
+    }
+
+    /// Meta's attributes, but for those that this client knows better.
+    pub fn merged(&self, theirs: meta::Attributes) -> meta::Attributes {
+        let ours = &self.attributes;
+        if self.is_directory() || !(self.knows_contents() || self.leaving.is_some()) {
+            return theirs;
+        }
+        let (size, allocated_bytes, modified) = (ours.size, ours.allocated_bytes, ours.modified);
+        meta::Attributes {
+            size,
+            allocated_bytes,
+            modified,
+            changed: ours.changed.max(theirs.changed),
+            ..theirs
+        }
+    }
+
+    fn adopt_mode(&mut self, mode: Mode, layout: &Layout, attributes: &meta::Attributes, sent: Moment) {
+        let stays_shared = self.is_shared() && matches!(mode, Mode::SharedRead | Mode::SharedWrite(_));
+        // Ignoring a grant is always safe. An owner's state is newer than any node.
+        if self.surrendering
+            || self.owner.is_some()
+            || mode == Mode::Owned(self.retired)
+            || (self.shared_writers > 0 && mode != self.mode)
+        {
+            return;
+        }
+        if stays_shared {
+            self.layout.overlay(layout);
+        } else {
+            if mode != self.mode || self.is_directory() {
+                self.end_mode();
+            }
+            self.layout = layout.clone();
+            self.shared.last_used = Moment::now();
+        }
+        self.mode = mode;
+        self.attributes = *attributes;
+        self.expires = sent + DIRECTORY_LEASE;
+        if let Mode::Owned(epoch) = mode {
+            self.owner = Some(Box::new(Owner::new(epoch)));
+        }
+    }
+
+    /// Returns the layout that the mode covered.
+    pub fn end_mode(&mut self) -> Layout {
+        if let Some(owner) = self.owner.take() {
+            self.retired = owner.epoch;
+        }
+        self.mode = Mode::None;
+        self.tenure += 1;
+        self.absent = HashSet::new();
+        self.shared = SharedUse::default();
+        std::mem::take(&mut self.layout)
+    }
+
+    /// A release of nothing yet.
+    pub fn release(&self, inode: InodeId) -> Release {
+        Release { inode, serial: self.serial, names: false, mode: false, forget: false, abandon: false }
+    }
+
+    /// Gives up a write mode under which something may still land, so that meta fences the file.
+    pub fn abandonment(&self, inode: InodeId) -> Release {
+        Release { mode: true, abandon: true, ..self.release(inode) }
+    }
+
+    /// What to reclaim from a new leader. What is not claimed is given up.
+    pub fn claim(&mut self, inode: InodeId) -> Option<Claim> {
+        if self.is_directory() {
+            self.end_mode();
+        }
+        if self.leaving.is_some() {
+            // The new leader will not know of a `Cached` lease that the commit may have left.
+            self.tenure += 1;
+        }
+        let mode = self.leaving.map_or(self.mode, Mode::Owned);
+        let is_wanted = self.opens > 0 || self.names || mode != Mode::None;
+        self.held &= is_wanted;
+        is_wanted.then(|| Claim { inode, names: self.names, mode, locked: self.locks.holds_any() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(serial: u64, size: u64, mode: Option<Mode>) -> Node {
+        Node {
+            inode: InodeId(7),
+            serial: Serial(serial),
+            attributes: meta::Attributes { size, links: 1, ..State::new().attributes },
+            target: None,
+            names: true,
+            grant: mode.map(|mode| (mode, Layout::default())),
+        }
+    }
+
+    fn adopt(state: &mut State, node: Node) -> bool {
+        state.adopt(&node, Moment::now(), Serial(0))
+    }
+
+    #[test]
+    fn a_grant_that_its_recall_overtook_grants_nothing() {
+        let mut state = State::new();
+        state.serial = Serial(6);
+        assert!(!adopt(&mut state, node(5, 0, Some(Mode::Cached))));
+        assert!(!state.allows(Want::Read) && !state.names && !state.held);
+    }
+
+    #[test]
+    fn a_grant_from_before_the_last_join_grants_nothing() {
+        assert!(!State::new().adopt(&node(5, 0, Some(Mode::Cached)), Moment::now(), Serial(6)));
+    }
+
+    #[test]
+    fn an_owner_keeps_its_own_size_and_never_returns_to_an_ended_epoch() {
+        let mut state = State::new();
+        let owned = Some(Mode::Owned(Epoch(3)));
+        adopt(&mut state, node(1, 0, owned));
+        state.attributes.size = 100;
+        adopt(&mut state, node(2, 0, owned));
+        adopt(&mut state, node(3, 0, None));
+        assert_eq!(state.attributes.size, 100);
+        state.end_mode();
+        adopt(&mut state, node(4, 0, owned));
+        assert!(!state.allows(Want::Write));
+    }
+
+    #[test]
+    fn a_name_is_absent_only_under_the_lease_that_covered_its_lookup() {
+        let mut state = State::new();
+        let mut directory = node(1, 0, Some(Mode::Cached));
+        directory.attributes.kind = Kind::Directory;
+        adopt(&mut state, directory.clone());
+        let tenure = state.tenure;
+        state.note_absent(b"a", tenure);
+        assert!(state.lacks(b"a"));
+        adopt(&mut state, Node { serial: Serial(2), ..directory });
+        state.note_absent(b"b", tenure);
+        assert!(!state.lacks(b"a") && !state.lacks(b"b"));
+    }
+}

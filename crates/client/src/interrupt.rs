@@ -1,0 +1,67 @@
+//! Gives a stalled caller a way out.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Condvar, MutexGuard};
+use rustix::io::Errno;
+
+use crate::Result;
+
+/// How long an interrupt may go unnoticed.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static CURRENT: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
+}
+
+/// Makes a call that waits for a lock, a lease, a server or memory return `EINTR`. A change that may
+/// already be on its way to meta is never interrupted; a write to a shared file may be, and may still land.
+#[derive(Clone, Debug, Default)]
+pub struct Interrupt(Arc<AtomicBool>);
+
+impl Interrupt {
+    /// Runs `call`, during which this thread's waits heed [`Interrupt::raise`].
+    pub fn guard<T>(&self, call: impl FnOnce() -> T) -> T {
+        with_current(Some(self.clone()), call)
+    }
+
+    pub fn raise(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+fn with_current<T>(interrupt: Option<Interrupt>, call: impl FnOnce() -> T) -> T {
+    let outer = CURRENT.replace(interrupt);
+    let outcome = call();
+    CURRENT.set(outer);
+    outcome
+}
+
+/// Runs a step that must not be left half done.
+pub(crate) fn shielded<T>(call: impl FnOnce() -> T) -> T {
+    with_current(None, call)
+}
+
+/// For a thread that works on this one's behalf.
+pub(crate) fn current() -> Interrupt {
+    CURRENT.with_borrow(Clone::clone).unwrap_or_default()
+}
+
+pub(crate) fn check() -> Result<()> {
+    let is_raised = CURRENT.with_borrow(|current| current.as_ref().is_some_and(Interrupt::is_raised));
+    if is_raised { Err(Errno::INTR.into()) } else { Ok(()) }
+}
+
+/// One round of an interruptible wait. The caller tests its condition again.
+pub(crate) fn wait<T>(changed: &Condvar, guard: &mut MutexGuard<'_, T>) -> Result<()> {
+    check()?;
+    changed.wait_for(guard, POLL_INTERVAL);
+    Ok(())
+}

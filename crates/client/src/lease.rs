@@ -1,0 +1,203 @@
+//! Getting rights from meta, and giving them back.
+//!
+//! Functions that take a [`Guard`] may unlock it while they wait, and return with it locked.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use catena_types::{InodeId, Moment};
+use catena_wire::meta::{self, Mode, Node, Notice, Operation, Recall, Release, Reply, Tenure, Want};
+
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+use crate::session::Session;
+use crate::{Error, Result};
+
+/// How long a recall waits for a read in progress, or for the grant that it overtook. Either could simply
+/// be redone, but under steady contention it would then be redone for ever.
+const GRACE: Duration = Duration::from_millis(50);
+
+impl Core {
+    /// Returns once the state allows what is wanted, in a valid session.
+    pub fn lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, want: Want) -> Result<()> {
+        loop {
+            inode.wait_while(state, State::is_in_flux)?;
+            if !state.allows(want) {
+                // Meta would recall a mode that is in the way. Offering it saves the round trip.
+                let is_in_the_way = state.mode == Mode::Cached || (want == Want::Own && state.is_shared());
+                let release =
+                    is_in_the_way.then(|| self.surrender(inode, state, Tenure::Release)).transpose()?;
+                self.acquire(inode, state, want, release)?;
+            } else if inode.session.is_valid() {
+                return Ok(());
+            } else {
+                Guard::unlocked(state, || inode.session.wait_until_valid())?;
+            }
+        }
+    }
+
+    /// Asks once. The answer may come too late to grant anything.
+    pub fn acquire(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        want: Want,
+        release: Option<Release>,
+    ) -> Result<Box<Node>> {
+        let operation = Operation::Acquire { inode: inode.id, want };
+        state.acquirers += 1;
+        let answer =
+            Guard::unlocked(state, || inode.session.call_releasing(Vec::from_iter(release), operation));
+        state.acquirers -= 1;
+        inode.changed.notify_all();
+        let (Reply::Node(node), ticket) = answer? else { return Err(Error::unexpected_reply()) };
+        self.adopt(inode, state, &node, ticket.sent);
+        Ok(node)
+    }
+
+    pub fn adopt(&self, inode: &Arc<Inode>, state: &mut State, node: &Node, sent: Moment) -> bool {
+        let adopted = state.adopt(node, sent, inode.session.floor());
+        self.watch(inode, state);
+        adopted
+    }
+
+    fn watch(&self, inode: &Arc<Inode>, state: &State) {
+        if state.needs_watching() {
+            self.watched.lock().entry(inode.id).or_insert_with(|| inode.clone());
+        }
+    }
+
+    /// Ends the use of the mode, publishing what was written under it; an owner goes on as `then` says.
+    /// Failures to write go to the handles. Returns the release that tells meta.
+    pub fn surrender(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        then: Tenure,
+    ) -> Result<Release> {
+        inode.wait_while(state, |state| state.surrendering)?;
+        state.surrendering = true;
+        let outcome = self.finish_using(inode, state, then);
+        state.surrendering = false;
+        inode.changed.notify_all();
+        outcome.map(|()| Release { mode: true, ..state.release(inode.id) })
+    }
+
+    fn finish_using(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, then: Tenure) -> Result<()> {
+        inode.wait_while(state, |state| state.shared_writers > 0)?;
+        inode.changed.wait_while_until(state, |state| state.readers > 0, Instant::now() + GRACE);
+        if state.owner.is_some() {
+            return self.give_up_ownership(inode, state, then);
+        }
+        self.report_overwrites(inode, state);
+        if state.shared.in_doubt {
+            // Meta must fence the file, so it must hear of this before any ordinary release.
+            let release = state.abandonment(inode.id);
+            state.tenure += 1;
+            Guard::unlocked(state, || inode.session.release(&[release]));
+        }
+        state.end_mode();
+        Ok(())
+    }
+
+    /// Gives up, before a call of our own, what meta would otherwise have to recall and is cheap to give.
+    pub fn offer(&self, inode: &Inode, names: bool, mode: bool) -> Option<Release> {
+        let mut state = inode.state.lock();
+        let names = names && state.names;
+        let mode = mode && state.mode == Mode::Cached && state.readers == 0 && !state.surrendering;
+        if names {
+            self.cache.end_names(inode.id, &mut state);
+        }
+        if mode {
+            state.end_mode();
+        }
+        (names || mode).then(|| Release { names, mode, ..state.release(inode.id) })
+    }
+
+    pub fn heed(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
+        let (Notice::Recall(Recall { inode, .. }) | Notice::Query { inode, .. }) = notice;
+        let (core, inode) = (self.clone(), self.cache.get_or_insert(inode, session));
+        self.recalls.run(move || match notice {
+            Notice::Recall(recall) => core.answer_recall(&inode, recall),
+            Notice::Query { serial, .. } => {
+                let state = inode.state.lock();
+                let is_newer =
+                    state.owner.as_ref().is_some_and(|owner| !owner.has_failed) || state.leaving.is_some();
+                let status = is_newer.then(|| (state.attributes.size, state.attributes.modified));
+                drop(state);
+                let _ = inode.session.call(Operation::Report { inode: inode.id, query: serial, status });
+            }
+        });
+    }
+
+    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, recall: Recall) {
+        let mut state = inode.state.lock();
+        if recall.mode {
+            let is_early = |state: &mut State| state.mode == Mode::None && state.acquirers > 0;
+            inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            if self.surrender(inode, &mut state, Tenure::Release).is_err() {
+                return;
+            }
+            self.drop_pages(inode.id, &state);
+        }
+        state.serial = state.serial.max(recall.serial);
+        state.unlinked |= recall.unlinked;
+        if recall.names {
+            self.cache.end_names(inode.id, &mut state);
+        }
+        let release = if (!state.held || state.unlinked) && !state.is_in_use() {
+            self.cache.forget(inode, &mut state)
+        } else {
+            state.remember_until = inode.session.latest();
+            Release { names: recall.names, mode: recall.mode, ..state.release(inode.id) }
+        };
+        self.watch(inode, &state);
+        drop(state);
+        inode.session.release(&[release]);
+    }
+
+    /// The session was silent past its lease, so others may have changed whatever it only read.
+    pub fn lapse(&self, inode: &Inode) {
+        let mut state = inode.state.lock();
+        self.cache.end_names(inode.id, &mut state);
+        if state.mode.epoch().is_none() {
+            state.end_mode();
+            self.drop_pages(inode.id, &state);
+        }
+    }
+
+    /// Meta no longer knows of any right or lock of ours on the inode.
+    pub fn void(&self, inode: &Inode) {
+        let mut state = inode.state.lock();
+        if state.mode.epoch().is_some() || state.locks.holds_any() {
+            tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
+            state.faults.lose();
+        }
+        if state.mode.epoch().is_some() {
+            // If it was only a lock that was lost, meta still counts us as a writer.
+            let (session, release) = (inode.session.clone(), state.abandonment(inode.id));
+            self.recalls.run(move || session.release(&[release]));
+        }
+        state.locks.clear_held();
+        self.cache.end_names(inode.id, &mut state);
+        state.end_mode();
+        state.held = false;
+        self.drop_pages(inode.id, &state);
+        inode.changed.notify_all();
+    }
+
+    /// Invalidating waits for reads that may be waiting for us, so nothing ever waits for it.
+    pub fn drop_pages(&self, id: InodeId, state: &State) {
+        if state.opens == 0 || state.is_directory() {
+            return;
+        }
+        if let Some(pages) = self.pages.get().cloned()
+            && pages.queued.lock().insert(id)
+        {
+            self.invalidations.run(move || {
+                pages.queued.lock().remove(&id);
+                (pages.drop)(id);
+            });
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Catena's file system as a library: inodes and handles, blocking calls, any number of threads.
+//!
+//! Names, sizes and layouts come from meta and are cached under leases. Bytes go straight between the
+//! caller and the chains. What a call may do by itself depends on the mode of the file's lease:
+//!
+//! | Mode   | Reads                                   | Writes                                        |
+//! |--------|-----------------------------------------|-----------------------------------------------|
+//! | cached | from chains, never asking meta          | first get another mode                        |
+//! | owned  | from chains, overlaid with dirty bytes  | buffered; new chunks are placed late, hedged  |
+//! | shared | from chains; meta knows holes and the end | through to the chains before they return    |
+//!
+//! While a leader or a chain is unavailable, calls stall; they do not fail. Permissions are not checked
+//! here: a mount has the kernel do that.
+
+mod attributes;
+mod budget;
+mod cache;
+mod client;
+mod directory;
+mod error;
+mod file;
+mod inode;
+mod interrupt;
+mod lease;
+mod locks;
+mod namespace;
+mod piece;
+mod pool;
+mod read;
+mod read_ahead;
+mod session;
+mod upkeep;
+mod write;
+
+pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
+pub use catena_types::InodeId;
+pub use catena_wire::meta::{Kind, LockKind, RenameMode, VolumeId, XattrMode};
+pub use client::{Client, Config, Usage};
+pub use directory::DirectoryEntry;
+pub use error::{Error, Result};
+pub use file::{Handle, OpenOptions};
+pub use interrupt::Interrupt;
+pub use locks::{Lock, LockFamily};
+
+/// The root directory of the file system.
+pub const ROOT: InodeId = VolumeId(0).root();

@@ -1,0 +1,233 @@
+//! Names: looking them up, making them and removing them.
+//!
+//! No change is ever applied to the cache. Meta recalls what a change affects, from its author too, and
+//! the author only saves that round trip by offering its rights along with the call.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catena_types::InodeId;
+use catena_wire::meta::{self, Kind, NewInode, Operation, Release, RenameMode, Reply, VolumeId, Want};
+use rustix::io::Errno;
+
+use crate::client::Core;
+use crate::inode::Inode;
+use crate::session::Session;
+use crate::{Attributes, Client, Creator, Error, Result};
+
+impl Client {
+    /// Unless the file is open here, its size and times may be behind those of [`Client::getattr`].
+    pub fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        let (inode, attributes) = self.core.lookup(parent, name)?;
+        // A kernel cuts a file's mappings down to whatever size it is told.
+        if attributes.kind == Kind::File && inode.state.lock().opens > 0 {
+            return Ok(Attributes::new(inode.id, &self.core.status(&inode)?));
+        }
+        Ok(attributes)
+    }
+
+    pub fn mkdir(&self, parent: InodeId, name: &[u8], creator: Creator) -> Result<Attributes> {
+        self.mknod(parent, name, Kind::Directory, 0, creator)
+    }
+
+    pub fn mknod(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        kind: Kind,
+        device: u32,
+        creator: Creator,
+    ) -> Result<Attributes> {
+        let inode = NewInode { device, ..creator.new_inode(kind) };
+        self.core.create(parent, name, inode).map(|(_, attributes)| attributes)
+    }
+
+    pub fn symlink(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        target: &[u8],
+        creator: Creator,
+    ) -> Result<Attributes> {
+        let inode =
+            NewInode { target: Some(Bytes::copy_from_slice(target)), ..creator.new_inode(Kind::Symlink) };
+        self.core.create(parent, name, inode).map(|(_, attributes)| attributes)
+    }
+
+    pub fn readlink(&self, inode: InodeId) -> Result<Vec<u8>> {
+        let inode = self.core.inode(inode)?;
+        let mut state = inode.state.lock();
+        if state.target.is_none() {
+            self.core.lease(&inode, &mut state, Want::Name)?;
+        }
+        state.target.as_deref().map(<[u8]>::to_vec).ok_or(Errno::INVAL.into())
+    }
+
+    pub fn link(&self, inode: InodeId, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        check_same_volume(inode, parent)?;
+        let target = self.core.inode(inode)?;
+        let releases =
+            self.core.offer(&target, true, false).into_iter().chain(self.core.offer_directory(parent));
+        let operation = Operation::Link { inode, parent, name: name.to_vec() };
+        let found = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name)?;
+        Ok(found.1)
+    }
+
+    pub fn unlink(&self, parent: InodeId, name: &[u8]) -> Result<()> {
+        self.remove(parent, name, false)
+    }
+
+    pub fn rmdir(&self, parent: InodeId, name: &[u8]) -> Result<()> {
+        self.remove(parent, name, true)
+    }
+
+    fn remove(&self, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
+        let session = self.core.session(VolumeId::of(parent))?;
+        let releases =
+            self.core.offer_doomed(parent, name).into_iter().chain(self.core.offer_directory(parent));
+        session
+            .call_releasing(releases.collect(), Operation::Remove { parent, name: name.to_vec(), directory })
+            .map(drop)
+    }
+
+    /// Writes that this client has buffered for the file are made durable first. So a crash never leaves
+    /// a file that was published by rename with less than had been written to it.
+    pub fn rename(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        new_parent: InodeId,
+        new_name: &[u8],
+        mode: RenameMode,
+    ) -> Result<()> {
+        check_same_volume(parent, new_parent)?;
+        let core = &self.core;
+        let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
+        releases.extend(match mode {
+            RenameMode::Replace => core.offer_doomed(new_parent, new_name),
+            RenameMode::Exchange => core.prepare_to_move(new_parent, new_name)?,
+            RenameMode::NoReplace => None,
+        });
+        releases.extend([parent, new_parent].into_iter().filter_map(|parent| core.offer_directory(parent)));
+        let (name, new_name) = (name.to_vec(), new_name.to_vec());
+        let operation = Operation::Rename { parent, name, new_parent, new_name, how: mode };
+        core.session(VolumeId::of(parent))?.call_releasing(releases, operation).map(drop)
+    }
+
+    /// Makes the root of another volume appear under a new name, for good.
+    pub fn graft(&self, parent: InodeId, name: &[u8], volume: VolumeId) -> Result<()> {
+        let session = self.core.session(VolumeId::of(parent))?;
+        session.call(Operation::Graft { parent, name: name.to_vec(), volume }).map(drop)
+    }
+}
+
+impl Creator {
+    pub(crate) fn new_inode(self, kind: Kind) -> NewInode {
+        let Self { uid, gid, permissions } = self;
+        NewInode { kind, permissions, uid, gid, device: 0, target: None, own: false }
+    }
+}
+
+fn check_same_volume(one: InodeId, other: InodeId) -> Result<()> {
+    if VolumeId::of(one) == VolumeId::of(other) { Ok(()) } else { Err(meta::Error::CrossVolume.into()) }
+}
+
+type Found = (Arc<Inode>, Attributes);
+
+impl Core {
+    pub fn lookup(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Found> {
+        if let Some(found) = self.lookup_cached(parent, name) {
+            return Ok(found);
+        }
+        if let Some(volume) = self.cache.graft(parent, name) {
+            return self.root_of(volume);
+        }
+        let directory = self.inode(parent)?;
+        let state = directory.state.lock();
+        if state.lacks(name) && directory.session.is_valid() {
+            return Err(meta::Error::NotFound.into());
+        }
+        let tenure = state.tenure;
+        drop(state);
+        let operation = Operation::Lookup { parent, name: name.to_vec(), want: Want::Name };
+        self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
+            if error.is(meta::Error::NotFound) {
+                directory.state.lock().note_absent(name, tenure);
+            }
+        })
+    }
+
+    fn lookup_cached(&self, parent: InodeId, name: &[u8]) -> Option<Found> {
+        let inode = self.cache.guess(parent, name)?;
+        let mut state = inode.state.lock();
+        state.recently_used = true;
+        let is_leased = state.entries.iter().any(|entry| entry.0 == parent && entry.1 == name);
+        let attributes = Attributes::new(inode.id, &state.attributes);
+        (is_leased && inode.session.is_valid()).then(|| (inode.clone(), attributes))
+    }
+
+    fn root_of(self: &Arc<Self>, volume: VolumeId) -> Result<Found> {
+        let root = self.inode(volume.root())?;
+        let attributes = Attributes::new(root.id, &self.status(&root)?);
+        Ok((root, attributes))
+    }
+
+    pub fn create(self: &Arc<Self>, parent: InodeId, name: &[u8], inode: NewInode) -> Result<Found> {
+        let session = self.session(VolumeId::of(parent))?;
+        let operation = Operation::Create { parent, name: name.to_vec(), inode };
+        self.call_for_entry(&session, Vec::from_iter(self.offer_directory(parent)), operation, parent, name)
+    }
+
+    /// Makes a call that finds or makes the entry `name` in `parent`.
+    fn call_for_entry(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        releases: Vec<Release>,
+        operation: Operation,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Result<Found> {
+        let (node, ticket) = match session.call_releasing(releases, operation)? {
+            (Reply::Node(node), ticket) => (node, ticket),
+            (Reply::Volume(volume), _) => {
+                self.cache.add_graft(parent, name, volume);
+                return self.root_of(volume);
+            }
+            _ => return Err(Error::unexpected_reply()),
+        };
+        let inode = self.cache.get_or_insert(node.inode, session);
+        let mut state = inode.state.lock();
+        if self.adopt(&inode, &mut state, &node, ticket.sent) && node.names && !matches!(name, b"." | b"..") {
+            self.cache.add_entry(inode.id, &mut state, parent, name);
+        }
+        let attributes = Attributes::new(inode.id, &state.merged(node.attributes));
+        drop(state);
+        Ok((inode, attributes))
+    }
+
+    fn offer_directory(&self, directory: InodeId) -> Option<Release> {
+        self.offer(&*self.cache.get(directory)?, false, true)
+    }
+
+    /// Forgets an inode that is about to lose a name, so that its space can come back at once.
+    fn offer_doomed(&self, parent: InodeId, name: &[u8]) -> Option<Release> {
+        let inode = self.cache.guess(parent, name)?;
+        let mut state = inode.state.lock();
+        if !state.is_in_use() {
+            return Some(self.cache.forget(&inode, &mut state));
+        }
+        drop(state);
+        self.offer(&inode, true, false)
+    }
+
+    fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
+        let (inode, _) = self.lookup(parent, name)?;
+        let mut state = inode.state.lock();
+        let faults = state.faults.clone();
+        self.sync(&inode, &mut state)?;
+        state.faults.check_writes_since(&faults)?;
+        let is_directory = state.is_directory();
+        drop(state);
+        Ok(self.offer(&inode, true, is_directory))
+    }
+}

@@ -1,0 +1,58 @@
+//! Threads for blocking work that no caller's thread can do. They start on demand and end when idle.
+//!
+//! The queue has no limit of its own: every job stands for something that is bounded already, such as
+//! a buffer within a budget or a recall of a lease that this client holds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+const IDLE_LIMIT: Duration = Duration::from_secs(10);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct Pool {
+    name: &'static str,
+    most_threads: usize,
+    state: Mutex<State>,
+    work: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Job>,
+    threads: usize,
+}
+
+impl Pool {
+    pub fn new(name: &'static str, most_threads: usize) -> Arc<Self> {
+        Arc::new(Self { name, most_threads, state: Mutex::default(), work: Condvar::new() })
+    }
+
+    pub fn run(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
+        let mut state = self.state.lock();
+        state.queue.push_back(Box::new(job));
+        if self.work.notify_one() || state.threads == self.most_threads {
+            return;
+        }
+        let pool = self.clone();
+        match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
+            Ok(_) => state.threads += 1,
+            Err(error) => assert!(state.threads > 0, "cannot start a {} thread: {error}", self.name),
+        }
+    }
+
+    fn work(&self) {
+        let mut state = self.state.lock();
+        loop {
+            if let Some(job) = state.queue.pop_front() {
+                MutexGuard::unlocked(&mut state, job);
+            } else if self.work.wait_for(&mut state, IDLE_LIMIT).timed_out() && state.queue.is_empty() {
+                state.threads -= 1;
+                return;
+            }
+        }
+    }
+}

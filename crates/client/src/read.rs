@@ -1,0 +1,165 @@
+//! Reads. Bytes go from a replica straight into the caller's buffer, on the caller's thread.
+//!
+//! A read looks at the inode twice, for an instant each: to learn where the chunks are, and after the
+//! bytes have arrived, to see that its lease held throughout. If it did not, the read starts again. Even an
+//! error counts only then, because a chunk may rightly vanish once the lease has ended.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use catena_chunk_client::{Outcome, Piece as Request};
+use catena_types::{InodeId, Layout, Moment, Place};
+use catena_wire::meta::{Mode, Want};
+
+use crate::client::Core;
+use crate::file::OpenFile;
+use crate::inode::{Guard, Inode};
+use crate::piece::{Piece, pieces, touches_hole};
+use crate::read_ahead::Segment;
+use crate::{Client, Error, Handle, Result};
+
+/// Each piece of a range, and its place unless it is a hole.
+type Map = Vec<(Piece, Option<Place>)>;
+
+impl Client {
+    /// Returns the number of bytes read, which is short only at the end of the file.
+    pub fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
+        let file = self.core.handles.get(handle)?;
+        self.core.read(&file, offset, into).map_err(Error::for_open_file)
+    }
+}
+
+impl Core {
+    fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
+        let inode = &file.inode;
+        let wanted = offset..offset.saturating_add(into.len() as u64);
+        let mut state = inode.state.lock();
+        loop {
+            file.check_reads(&state)?;
+            self.lease(inode, &mut state, Want::Read)?;
+            file.check_reads(&state)?;
+            let tenure = state.tenure;
+            let Some(size) = self.size_for_read(inode, &mut state, &wanted)? else { continue };
+            let range = offset..wanted.end.min(size).max(offset);
+            let into = &mut into[..(range.end - offset) as usize];
+
+            state.readers += 1;
+            let outcome = self.read_leased(file, &mut state, range, into);
+            state.readers -= 1;
+            if state.surrendering {
+                inode.changed.notify_all();
+            }
+            if !inode.session.is_valid() {
+                Guard::unlocked(&mut state, || inode.session.wait_until_valid())?;
+            }
+            if state.tenure == tenure {
+                return outcome.map(|()| into.len());
+            }
+        }
+    }
+
+    /// Of a shared file, only meta knows the end, and whether a hole is still one. `None` if the lease
+    /// ended while it was being asked.
+    fn size_for_read(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        wanted: &Range<u64>,
+    ) -> Result<Option<u64>> {
+        if !state.is_shared() {
+            return Ok(Some(state.attributes.size));
+        }
+        if state.mode == Mode::SharedRead {
+            state.shared.last_used = Moment::now();
+        }
+        if wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
+            return Ok(Some(state.attributes.size));
+        }
+        let tenure = state.tenure;
+        let node = self.acquire(inode, state, Want::Read, None)?;
+        match &node.grant {
+            // Another thread's newer node may have come first, but it need not have had a layout.
+            Some((Mode::SharedRead | Mode::SharedWrite(_), layout)) if state.tenure == tenure => {
+                state.layout.overlay(layout);
+                Ok(Some(node.attributes.size))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn read_leased(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &mut Guard<'_>,
+        range: Range<u64>,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let inode = &file.inode;
+        if range.is_empty() {
+            return Ok(());
+        }
+        if state.owner.is_some() {
+            return self.read_owned(inode, state, range, into);
+        }
+        let sources =
+            if state.mode == Mode::Cached { self.read_ahead(file, state, range.clone()) } else { Vec::new() };
+        let map = map(&state.layout, range.clone());
+        Guard::unlocked(state, || {
+            let copy = |source: &Arc<Segment>| source.copy_out(range.start, into);
+            if !sources.is_empty() && sources.iter().try_for_each(copy).is_ok() {
+                return Ok(());
+            }
+            self.fetch(inode.id, &map, into)
+        })
+    }
+
+    /// Returns segments that hold all of `range`, or none.
+    fn read_ahead(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &Guard<'_>,
+        range: Range<u64>,
+    ) -> Vec<Arc<Segment>> {
+        let plan = file.stream.lock().plan(state.tenure, range, state.attributes.size, &self.read_budget);
+        for segment in plan.orders {
+            let (core, id, map) = (self.clone(), file.inode.id, map(&state.layout, segment.range.clone()));
+            self.prefetchers.run(move || {
+                // Otherwise the reader has gone elsewhere.
+                if Arc::strong_count(&segment) > 1 {
+                    segment.fill(|into| core.fetch(id, &map, into));
+                }
+            });
+        }
+        plan.sources
+    }
+
+    /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
+    /// past the end of a chunk, are zeros.
+    pub fn fetch(&self, id: InodeId, map: &[(Piece, Option<Place>)], mut into: &mut [u8]) -> Result<()> {
+        let mut requests = Vec::with_capacity(map.len());
+        for &(piece, place) in map {
+            let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
+            match place {
+                Some(place) => {
+                    requests.push(Request::new(place.chain, place.chunk(id, piece.index), piece.offset, part))
+                }
+                None => part.fill(0),
+            }
+        }
+        let outcomes = self.patiently(|patience| self.chunks.read(&mut requests, patience))?;
+        for (request, outcome) in requests.iter_mut().zip(outcomes) {
+            let Outcome::Filled { bytes, .. } = outcome else {
+                return Err(Error::io(format!(
+                    "chunk {} is missing from chain {}",
+                    request.chunk, request.chain
+                )));
+            };
+            request.into[bytes..].fill(0);
+        }
+        Ok(())
+    }
+}
+
+fn map(layout: &Layout, range: Range<u64>) -> Map {
+    pieces(range).map(|piece| (piece, layout.place(piece.index))).collect()
+}

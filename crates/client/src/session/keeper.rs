@@ -1,0 +1,207 @@
+//! The thread that keeps a session alive: it finds the leader, reclaims leases after a failover, renews
+//! the session, and hands out recalls. It never waits for a flush or for any caller.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use catena_types::{ClientId, Moment};
+use catena_wire::manager::{self, Manager};
+use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, VolumeId};
+use catena_wire::{Caller, Leader, runtime};
+
+use super::{Joined, Link, Session};
+use crate::client::Core;
+use crate::{Error, Result};
+
+/// Allows for a clock that runs slower than the leader's.
+const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
+const POLL_LIMIT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
+const JOIN_LIMIT: Duration = Duration::from_secs(5);
+/// Standbys come and go, and must be known before they are needed.
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
+const DISCOVERY_LIMIT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Keeper {
+    core: Arc<Core>,
+    session: Arc<Session>,
+    /// Its connections carry no calls, so a renewal never queues behind one.
+    servers: Leader<Meta>,
+    discovered: Moment,
+    client: ClientId,
+    received: Serial,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Join(Option<Serial>),
+    Poll(Serial),
+}
+
+impl Keeper {
+    pub fn new(core: Arc<Core>, session: Arc<Session>) -> Self {
+        let servers = Leader::new(&core.endpoint, &[]);
+        let client = ClientId(rand::random());
+        Self { core, session, servers, discovered: Moment::ZERO, client, received: Serial(0) }
+    }
+
+    pub fn run(mut self) {
+        let mut step = Step::Join(None);
+        while self.session.check_alive().is_ok() {
+            if let Err(error) = self.discover() {
+                return self.session.end(error);
+            }
+            let outcome = match step {
+                Step::Join(floor) => self.join(floor),
+                Step::Poll(joined) => self.poll(joined),
+            };
+            step = outcome.unwrap_or_else(|refusal| self.recover(step, refusal));
+        }
+    }
+
+    fn recover(&mut self, step: Step, refusal: meta::Error) -> Step {
+        let volume = self.session.volume.0;
+        if self.publish(Link::Searching, None) {
+            tracing::info!(volume, "calls wait for the meta leader: {refusal}");
+        }
+        match refusal {
+            meta::Error::Rejoin { floor } => Step::Join(Some(floor)),
+            meta::Error::Expired => {
+                tracing::warn!(volume, "starting a new session: {refusal}");
+                self.session.floor.store(u64::MAX, Ordering::Release);
+                self.core.cache.of(self.session.volume).iter().for_each(|inode| self.core.void(inode));
+                self.client = ClientId(rand::random());
+                Step::Join(None)
+            }
+            _ => {
+                self.discovered = Moment::ZERO;
+                std::thread::sleep(super::RETRY_PAUSE);
+                step
+            }
+        }
+    }
+
+    /// Waits for the manager only while it knows no meta server at all.
+    fn discover(&mut self) -> Result<()> {
+        if Moment::now() - self.discovered < DISCOVERY_INTERVAL {
+            return Ok(());
+        }
+        self.discovered = Moment::now();
+        let search =
+            find_servers(self.core.chunks.manager().clone(), self.session.volume, self.servers.clone());
+        if self.servers.addresses().is_empty() {
+            return runtime().block_on(search);
+        }
+        runtime().spawn(search);
+        Ok(())
+    }
+
+    fn join(&mut self, floor: Option<Serial>) -> Result<Step, meta::Error> {
+        if let Some(floor) = floor {
+            self.session.floor.store(floor.0, Ordering::Release);
+        }
+        let inodes = self.core.cache.of(self.session.volume);
+        let claims: Vec<Claim> =
+            inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)).collect();
+        let sent = Moment::now();
+        let joined = self.send_claims(floor, &claims)?;
+        // An earlier answer that told of a lapse may have been lost, so our own clock counts too.
+        if joined.lapsed || !self.session.is_valid() {
+            inodes.iter().for_each(|inode| self.core.lapse(inode));
+        }
+        joined.lost.iter().filter_map(|&id| self.core.cache.get(id)).for_each(|inode| self.core.void(&inode));
+        if floor.is_none() {
+            self.session.floor.store(joined.joined.0, Ordering::Release);
+        }
+        self.renew(joined.joined, sent);
+        Ok(Step::Poll(joined.joined))
+    }
+
+    fn send_claims(&self, floor: Option<Serial>, mut claims: &[Claim]) -> Result<meta::Joined, meta::Error> {
+        let mut lost = Vec::new();
+        loop {
+            let page;
+            (page, claims) = claims.split_at(claims.len().min(meta::PAGE_ITEMS_MAX));
+            let join = Join { client: self.client, floor, claims: page.to_vec(), last: claims.is_empty() };
+            let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_LIMIT)? else {
+                return Err(meta::Error::Invalid);
+            };
+            lost.extend(joined.lost);
+            if claims.is_empty() {
+                return Ok(meta::Joined { lost, ..joined });
+            }
+        }
+    }
+
+    fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
+        let sent = Moment::now();
+        let poll = Poll { client: self.client, joined, received: self.received };
+        let Reply::Notices(notices) = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
+            return Err(meta::Error::Invalid);
+        };
+        self.renew(joined, sent);
+        for notice in notices {
+            self.received = self.received.max(notice.serial());
+            self.core.heed(&self.session, notice);
+        }
+        Ok(Step::Poll(joined))
+    }
+
+    fn send(&self, request: &Request, limit: Duration) -> meta::Response {
+        if self.servers.addresses().is_empty() {
+            return Err(meta::Error::NotLeader);
+        }
+        self.servers.call_blocking(request, limit, Instant::now() + limit).unwrap_or_else(|error| {
+            tracing::debug!(%error, "no meta leader answered");
+            Err(meta::Error::NotLeader)
+        })
+    }
+
+    /// Sends calls to the server that has just answered a request that was `sent` at that moment.
+    fn renew(&self, serial: Serial, sent: Moment) {
+        let Some(&address) = self.servers.addresses().first() else { return };
+        let caller = Caller::new(&self.core.endpoint, address);
+        self.publish(Link::Joined(Joined { caller, client: self.client, serial }), Some(sent + LEASE));
+    }
+
+    /// Returns whether that was news.
+    fn publish(&self, new: Link, valid_until: Option<Moment>) -> bool {
+        self.session.link.send_if_modified(|link| {
+            let is_news = match (&*link, &new) {
+                (Link::Ended(_), _) => return false,
+                (Link::Searching, Link::Searching) => false,
+                (Link::Joined(old), Link::Joined(new)) => {
+                    (old.serial, old.caller.address()) != (new.serial, new.caller.address())
+                }
+                _ => true,
+            };
+            if let Some(until) = valid_until {
+                self.session.valid_until.store(until.0.as_nanos() as u64, Ordering::Release);
+            }
+            if is_news {
+                *link = new;
+            }
+            is_news
+        })
+    }
+}
+
+/// Fails only if waiting cannot help.
+async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: Leader<Meta>) -> Result<()> {
+    match managers.call(&manager::Request::Metas, DISCOVERY_LIMIT, Instant::now() + DISCOVERY_LIMIT).await {
+        Ok(manager::Response::Metas(metas)) => {
+            let of_volume = metas.iter().filter(|meta| meta.volume == u32::from(volume.0));
+            let addresses: Vec<_> = of_volume.clone().map(|meta| meta.address).collect();
+            // A manager that has only just taken over may not have heard from every server yet.
+            let known = if of_volume.clone().any(|meta| meta.term.is_some()) {
+                Vec::new()
+            } else {
+                servers.addresses()
+            };
+            servers.set_addresses(&[addresses, known].concat());
+            Ok(())
+        }
+        Err(error) if error.is_permanent() => Err(Error::io(error.to_string())),
+        _ => Ok(()),
+    }
+}

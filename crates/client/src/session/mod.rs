@@ -1,0 +1,261 @@
+//! This client's session with the leader of one volume.
+//!
+//! A [`keeper`] thread finds the leader, joins it and renews the lease. Callers only follow: a call goes to
+//! whichever server the keeper last heard from, under one sequence number until it is answered, so a
+//! failover is a stall and a retry takes effect once.
+
+mod keeper;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use catena_types::{ClientId, Moment};
+use catena_wire::meta::{self, Call, Meta, Operation, Release, Reply, Request, Serial, VolumeId};
+use catena_wire::{Caller, runtime};
+pub(crate) use keeper::Keeper;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::{Error, Result, interrupt};
+
+/// A call may wait behind a dead client's lease. The keeper notices a dead leader long before this.
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(60);
+const LEAVE_LIMIT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub(crate) struct Session {
+    pub volume: VolumeId,
+    link: watch::Sender<Link>,
+    /// Nanoseconds of [`Moment`]. Raised only after everything that a join voided has been dropped.
+    valid_until: AtomicU64,
+    /// Nodes with a lower serial were granted before the last join, and grant nothing.
+    floor: AtomicU64,
+    calls: Mutex<Calls>,
+}
+
+#[derive(Clone)]
+enum Link {
+    Searching,
+    Joined(Joined),
+    Ended(Error),
+}
+
+#[derive(Clone)]
+struct Joined {
+    caller: Caller<Meta>,
+    client: ClientId,
+    serial: Serial,
+}
+
+#[derive(Default)]
+struct Calls {
+    latest: u64,
+    in_flight: BTreeSet<u64>,
+}
+
+/// Keeps a call in flight, as far as [`Session::settled`] can tell, while its reply is being adopted.
+pub(crate) struct Ticket<'a> {
+    session: &'a Session,
+    sequence: u64,
+    pub sent: Moment,
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.session.calls.lock().in_flight.remove(&self.sequence);
+    }
+}
+
+impl Session {
+    pub fn new(volume: VolumeId) -> Self {
+        Self {
+            volume,
+            link: watch::Sender::new(Link::Searching),
+            valid_until: AtomicU64::new(0),
+            floor: AtomicU64::new(0),
+            calls: Mutex::default(),
+        }
+    }
+
+    /// Whether leases may be relied on at this moment. Ask while holding the lock of the inode in question.
+    pub fn is_valid(&self) -> bool {
+        Moment::now().0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
+    }
+
+    pub fn wait_until_valid(&self) -> Result<()> {
+        while !self.is_valid() {
+            self.check_alive()?;
+            interrupt::check()?;
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    pub fn floor(&self) -> Serial {
+        Serial(self.floor.load(Ordering::Acquire))
+    }
+
+    /// The sequence number of the latest call.
+    pub fn latest(&self) -> u64 {
+        self.calls.lock().latest
+    }
+
+    /// Every call below this sequence number is over.
+    pub fn settled(&self) -> u64 {
+        let calls = self.calls.lock();
+        calls.in_flight.first().copied().unwrap_or(calls.latest + 1)
+    }
+
+    pub fn check_alive(&self) -> Result<()> {
+        match &*self.link.borrow() {
+            Link::Ended(error) => Err(error.clone()),
+            Link::Searching | Link::Joined(_) => Ok(()),
+        }
+    }
+
+    /// Voids every lease, and fails every call from now on.
+    pub fn end(&self, error: Error) {
+        self.link.send_modify(|link| {
+            self.valid_until.store(0, Ordering::Release);
+            *link = Link::Ended(error);
+        });
+    }
+
+    /// Ends the session, and tells the leader if it can be reached. Otherwise the lease runs out by itself.
+    pub fn leave(&self) {
+        let link = self.link.borrow().clone();
+        self.end(Error::stopped());
+        if let Link::Joined(Joined { caller, client, serial: joined }) = link {
+            let (sequence, settled) = (self.ticket().sequence, self.settled());
+            let call = Call {
+                client,
+                joined,
+                sequence,
+                settled: settled.min(sequence),
+                releases: Vec::new(),
+                operation: Operation::Leave,
+            };
+            let _ = caller.call_blocking(&Request::Call(call), LEAVE_LIMIT);
+        }
+    }
+
+    pub fn call(&self, operation: Operation) -> Result<Reply> {
+        self.call_releasing(Vec::new(), operation).map(|(reply, _)| reply)
+    }
+
+    /// Gives rights back. It cannot fail in a way that matters: an ended session has no rights.
+    pub fn release(&self, releases: &[Release]) {
+        for page in releases.chunks(meta::PAGE_ITEMS_MAX) {
+            let _ = interrupt::shielded(|| self.call_releasing(page.to_vec(), Operation::Release));
+        }
+    }
+
+    pub fn call_releasing(
+        &self,
+        releases: Vec<Release>,
+        operation: Operation,
+    ) -> Result<(Reply, Ticket<'_>)> {
+        let ticket = self.ticket();
+        let (client, joined) = Default::default();
+        let call = Call { client, joined, sequence: ticket.sequence, settled: 0, releases, operation };
+        Ok((runtime().block_on(self.deliver(call))?, ticket))
+    }
+
+    /// Asks the leader something that needs no session.
+    pub fn ask(&self, request: &Request) -> Result<Reply> {
+        runtime().block_on(async {
+            let mut links = self.link.subscribe();
+            loop {
+                let joined = await_leader(&mut links, true).await?;
+                if let Some(response) = attempt(&joined, request, &mut links, true).await? {
+                    return Ok(response?);
+                }
+            }
+        })
+    }
+
+    fn ticket(&self) -> Ticket<'_> {
+        let mut calls = self.calls.lock();
+        calls.latest += 1;
+        let sequence = calls.latest;
+        calls.in_flight.insert(sequence);
+        Ticket { session: self, sequence, sent: Moment::now() }
+    }
+
+    async fn deliver(&self, mut call: Call) -> Result<Reply> {
+        let changes_nothing = changes_nothing(&call.operation);
+        let mut links = self.link.subscribe();
+        let mut in_doubt = false;
+        loop {
+            let joined = await_leader(&mut links, !in_doubt).await?;
+            if in_doubt && joined.client != call.client {
+                return Err(meta::Error::Expired.into());
+            }
+            (call.client, call.joined, call.settled) = (joined.client, joined.serial, self.settled());
+            in_doubt = !changes_nothing;
+            if let Some(response) =
+                attempt(&joined, &Request::Call(call.clone()), &mut links, !in_doubt).await?
+            {
+                return Ok(response?);
+            }
+        }
+    }
+}
+
+fn changes_nothing(operation: &Operation) -> bool {
+    use Operation::*;
+    matches!(
+        operation,
+        Lookup { .. } | Acquire { .. } | List { .. } | GetXattr { .. } | ListXattrs { .. } | TestLock { .. }
+    )
+}
+
+async fn await_leader(links: &mut watch::Receiver<Link>, interruptible: bool) -> Result<Joined> {
+    loop {
+        match &*links.borrow_and_update() {
+            Link::Joined(joined) => return Ok(joined.clone()),
+            Link::Ended(error) => return Err(error.clone()),
+            Link::Searching if interruptible => interrupt::check()?,
+            Link::Searching => {}
+        }
+        let _ = timeout(interrupt::POLL_INTERVAL, links.changed()).await;
+    }
+}
+
+/// `None` means: try again.
+async fn attempt(
+    joined: &Joined,
+    request: &Request,
+    links: &mut watch::Receiver<Link>,
+    interruptible: bool,
+) -> Result<Option<meta::Response>> {
+    use meta::Error::{Busy, Expired, NotLeader, Rejoin};
+    let outcome = tokio::select! {
+        biased;
+        outcome = joined.caller.call(request, ATTEMPT_LIMIT) => outcome,
+        _ = links.changed() => return Ok(None),
+        error = interruption(), if interruptible => return Err(error),
+    };
+    match outcome {
+        Err(error) if error.is_permanent() => return Err(Error::io(error.to_string())),
+        // The keeper meets the same trouble, and deals with it.
+        Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | Expired)) => {}
+        Ok(response) => return Ok(Some(response)),
+    }
+    let _ = timeout(RETRY_PAUSE, links.changed()).await;
+    if interruptible {
+        interrupt::check()?;
+    }
+    Ok(None)
+}
+
+async fn interruption() -> Error {
+    loop {
+        sleep(interrupt::POLL_INTERVAL).await;
+        if let Err(error) = interrupt::check() {
+            return error;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Background chores: nothing stays dirty, leased or cached for longer than it should.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::Moment;
+use catena_wire::meta::{self, Release, Tenure, VolumeId};
+
+use crate::client::Core;
+use crate::inode::{Inode, State};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// Writes that nobody syncs are made durable after this long.
+const UNSYNCED_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+enum Chore {
+    Sync,
+    StepDown,
+    LeaveSharing,
+    Forget,
+}
+
+impl Core {
+    pub fn keep_up(self: Arc<Self>) {
+        while !self.is_stopped() {
+            std::thread::sleep(INTERVAL);
+            let now = Moment::now();
+            self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
+            self.handles.all().iter().for_each(|file| file.stream.lock().trim(now));
+            self.give_back(self.cache.sweep());
+        }
+    }
+
+    pub fn watched_inodes(&self) -> Vec<Arc<Inode>> {
+        self.watched.lock().values().cloned().collect()
+    }
+
+    fn tend(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
+        let mut state = inode.state.lock();
+        if !state.needs_watching() {
+            self.watched.lock().remove(&inode.id);
+        } else if !state.has_chore && due_chore(&state, now).is_some() {
+            state.has_chore = true;
+            drop(state);
+            let core = self.clone();
+            self.chores.run(move || core.do_chore(&inode));
+        }
+    }
+
+    /// Errors go to the handles, or mean that the client has stopped.
+    fn do_chore(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let mut state = inode.state.lock();
+        let release = match due_chore(&state, Moment::now()) {
+            Some(Chore::Sync) => self.sync(inode, &mut state).ok().and(None),
+            Some(Chore::StepDown) => self.step_down(inode, &mut state).ok().and(None),
+            Some(Chore::LeaveSharing) => {
+                let release = self.surrender(inode, &mut state, Tenure::Release).ok();
+                self.drop_pages(inode.id, &state);
+                release
+            }
+            Some(Chore::Forget) => Some(self.cache.forget(inode, &mut state)),
+            None => None,
+        };
+        state.has_chore = false;
+        drop(state);
+        inode.session.release(release.as_slice());
+    }
+
+    fn give_back(self: &Arc<Self>, mut releases: Vec<Release>) {
+        releases.sort_unstable_by_key(|release| release.inode);
+        let volume = |release: &Release| VolumeId::of(release.inode);
+        for releases in releases.chunk_by(|one, other| volume(one) == volume(other)) {
+            if let Ok(session) = self.session(volume(&releases[0])) {
+                let releases = releases.to_vec();
+                self.chores.run(move || session.release(&releases));
+            }
+        }
+    }
+}
+
+fn due_chore(state: &State, now: Moment) -> Option<Chore> {
+    if state.surrendering {
+        return None;
+    }
+    match &state.owner {
+        Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Chore::StepDown),
+        Some(owner) => {
+            owner.unsynced_since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Chore::Sync)
+        }
+        None if state.is_shared() => {
+            let is_idle = state.shared_writers == 0 && now - state.shared.last_used > meta::SHARED_IDLE;
+            (is_idle || state.shared.in_doubt).then_some(Chore::LeaveSharing)
+        }
+        None => (state.unlinked && state.held && !state.is_in_use()).then_some(Chore::Forget),
+    }
+}

@@ -1,0 +1,359 @@
+//! A file that this client owns: its buffered writes, and the commits that publish them.
+//!
+//! - A chunk's contents are what its chain has, then what is being sent, then what is dirty. It has at most
+//!   one send in progress, and none begins while a read of it is in progress.
+//! - A commit is cut while writes are held back and everything has been sent, so its size never falls
+//!   inside a call, and never covers a byte that is not on its chain.
+//! - Once a send has failed nothing more is committed. The file goes back to its last commit, and every
+//!   handle that is open reports the failure, so a missing chunk never passes for a hole.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use catena_types::{CHUNK_BYTES, ChainId, Epoch, Layout, Moment, Refusal};
+use catena_wire::meta::{self, Commit, Mode, Operation, SetTime, Tenure, Timestamp};
+use parking_lot::Mutex;
+
+use super::dirty::{Dirty, Frozen, View};
+use super::placement::Striping;
+use crate::budget::Credit;
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+use crate::piece::{CHUNK, Piece, pieces};
+use crate::{Error, Result, interrupt};
+
+pub(crate) struct Owner {
+    pub epoch: Epoch,
+    pub since: Moment,
+    pub(super) sends: Arc<Sends>,
+    pub(super) slots: BTreeMap<u64, Slot>,
+    /// Since the last commit: the chunks created, the copies that lost, and when writing began.
+    pub(super) bound: Layout,
+    pub(super) discarded: Vec<(u64, ChainId)>,
+    pub unsynced_since: Option<Moment>,
+    /// Someone is preparing or making a commit, and while it drains, writes wait.
+    is_committing: bool,
+    pub(super) is_draining: bool,
+    pub has_failed: bool,
+}
+
+/// What an owner's sends share without the inode's lock.
+#[derive(Default)]
+pub(super) struct Sends {
+    pub cancelled: AtomicBool,
+    pub striping: Mutex<Striping>,
+}
+
+/// A chunk with something in progress.
+#[derive(Default)]
+pub(super) struct Slot {
+    pub dirty: Option<Dirty>,
+    /// The dirty bytes should be sent as soon as they may.
+    pub is_due: bool,
+    pub sending: Option<Arc<Frozen>>,
+    pub readers: u32,
+}
+
+impl Slot {
+    pub fn has_writes(&self) -> bool {
+        self.dirty.is_some() || self.sending.is_some()
+    }
+
+    /// Oldest first.
+    fn views(&self) -> impl Iterator<Item = View<'_>> {
+        self.sending.iter().map(|frozen| frozen.view()).chain(self.dirty.iter().map(Dirty::view))
+    }
+}
+
+impl Owner {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            since: Moment::now(),
+            sends: Arc::default(),
+            slots: BTreeMap::new(),
+            bound: Layout::default(),
+            discarded: Vec::new(),
+            unsynced_since: None,
+            is_committing: false,
+            is_draining: false,
+            has_failed: false,
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.unsynced_since.is_some()
+    }
+
+    fn cut(&mut self, inode: &Inode, attributes: &meta::Attributes, then: Tenure) -> Commit {
+        let (inode, epoch) = (inode.id, self.epoch);
+        let (bound, mut discarded) = (std::mem::take(&mut self.bound), std::mem::take(&mut self.discarded));
+        if self.has_failed {
+            discarded.extend(bound.places().map(|(index, place)| (index, place.chain)));
+            // A commit never lowers the size.
+            let (size, bound) = (0, Layout::default());
+            return Commit { inode, epoch, size, modified: None, bound, discarded, then: Tenure::Abandon };
+        }
+        let modified = self.unsynced_since.take().map(|_| attributes.modified);
+        Commit { inode, epoch, size: attributes.size, modified, bound, discarded, then }
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.sends.cancelled.store(true, Ordering::Relaxed);
+    }
+}
+
+impl State {
+    pub(super) fn owner_at(&mut self, epoch: Epoch) -> Option<&mut Owner> {
+        self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
+    }
+
+    /// For an owner whose change ends at the offset `end`.
+    pub(super) fn note_written(&mut self, end: u64) {
+        let now = Timestamp::now();
+        let attributes = &mut self.attributes;
+        attributes.size = attributes.size.max(end);
+        (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
+        if let Some(owner) = &mut self.owner {
+            owner.unsynced_since.get_or_insert_with(Moment::now);
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn buffer(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        piece: Piece,
+        bytes: &[u8],
+        credit: &mut Credit,
+    ) {
+        let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
+        let is_hole = state.layout.place(piece.index).is_none();
+        state.note_written(piece.start() + u64::from(piece.length));
+        let slot = state.owner.as_mut().expect("only an owner buffers").slots.entry(piece.index).or_default();
+        let is_new_chunk = is_hole && !slot.has_writes();
+        let dirty = match slot.dirty.take() {
+            Some(mut dirty) => {
+                dirty.write(piece.offset, bytes, credit);
+                dirty
+            }
+            None => Dirty::new(piece.offset, bytes, is_streaming, credit),
+        };
+        // A sequential writer has finished with a chunk once it reaches the end.
+        slot.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
+        slot.dirty = Some(dirty);
+        // `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
+        let chunks = state.attributes.allocated_bytes.div_ceil(CHUNK) + u64::from(is_new_chunk);
+        state.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(state.attributes.size);
+        self.advance(inode, state, piece.index);
+    }
+
+    pub fn read_owned(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        range: Range<u64>,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let Some(epoch) = state.mode.epoch() else { return Ok(()) };
+        pieces(range.clone()).try_for_each(|piece| {
+            self.read_owned_piece(inode, state, epoch, piece, &mut into[piece.in_buffer(range.start)])
+        })
+    }
+
+    /// Reads nothing once the ownership has ended, which the caller sees from the tenure.
+    fn read_owned_piece(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        epoch: Epoch,
+        piece: Piece,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let sending = loop {
+            let Some(owner) = state.owner_at(epoch) else { return Ok(()) };
+            let slot = owner.slots.entry(piece.index).or_default();
+            if slot.views().any(|view| view.covers(&piece.in_chunk())) {
+                slot.views().for_each(|view| view.overlay(piece.offset, into));
+                return Ok(());
+            }
+            // Otherwise a stream of readers could hold a send back for ever.
+            if !slot.is_due {
+                slot.readers += 1;
+                break slot.sending.clone();
+            }
+            interrupt::wait(&inode.changed, state)?;
+        };
+        let map = [(piece, state.layout.place(piece.index))];
+        let outcome = Guard::unlocked(state, || self.fetch(inode.id, &map, into));
+        if let Some(slot) = state.owner_at(epoch).and_then(|owner| owner.slots.get_mut(&piece.index)) {
+            // The send may have ended meanwhile, after the chain was read.
+            let views = sending.iter().map(|frozen| frozen.view()).chain(slot.dirty.iter().map(Dirty::view));
+            views.for_each(|view| view.overlay(piece.offset, into));
+            slot.readers -= 1;
+            self.advance(inode, state, piece.index);
+        }
+        outcome
+    }
+
+    /// Runs `work` with everything sent, and with writes and commits held back. `None` if the ownership
+    /// ended first.
+    pub(super) fn with_drained<T>(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        work: impl FnOnce(&mut Guard<'_>) -> T,
+    ) -> Result<Option<T>> {
+        inode.wait_while(state, |state| state.owner.as_ref().is_some_and(|owner| owner.is_committing))?;
+        let Some(owner) = &mut state.owner else { return Ok(None) };
+        (owner.is_committing, owner.is_draining) = (true, true);
+        let epoch = owner.epoch;
+        self.send_all(inode, state);
+        let is_sending = |state: &State| {
+            state
+                .owner
+                .as_ref()
+                .is_some_and(|owner| owner.epoch == epoch && owner.slots.values().any(Slot::has_writes))
+        };
+        let outcome = inode
+            .wait_while(state, is_sending)
+            .map(|()| state.owner_at(epoch).is_some().then(|| work(state)));
+        if let Some(owner) = state.owner_at(epoch) {
+            (owner.is_committing, owner.is_draining) = (false, false);
+        }
+        inode.changed.notify_all();
+        outcome
+    }
+
+    /// Returns once every write that this client has made to the file is durable, or has been added to the
+    /// inode's faults.
+    pub fn sync(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        inode.wait_while(state, State::is_in_flux)?;
+        let tenure = state.tenure;
+        if state.owner.as_ref().is_some_and(|owner| owner.has_changes() || owner.is_committing) {
+            self.with_drained(inode, state, |state| self.commit_and_keep(inode, state))?;
+            // Someone who began to give the file up meanwhile may have taken the writes into their commit.
+            inode.wait_while(state, |state| {
+                state.leaving.is_some() || (state.tenure == tenure && state.is_in_flux())
+            })?;
+        }
+        self.report_overwrites(inode, state);
+        Ok(())
+    }
+
+    fn commit_and_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
+        let attributes = state.attributes;
+        let Some(owner) = state.owner.as_mut().filter(|owner| owner.has_changes() && !owner.has_failed)
+        else {
+            return;
+        };
+        let (commit, epoch) = (owner.cut(inode, &attributes, Tenure::Keep), owner.epoch);
+        owner.is_draining = false;
+        inode.changed.notify_all();
+        if let Err(error) = send_commit(inode, state, commit) {
+            self.fail_owner(inode, state, epoch, error);
+        }
+    }
+
+    pub fn give_up_ownership(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        then: Tenure,
+    ) -> Result<()> {
+        self.with_drained(inode, state, |state| {
+            let attributes = state.attributes;
+            let commit = state.owner.as_mut().expect("drained").cut(inode, &attributes, then);
+            let then = commit.then;
+            state.leaving = Some(commit.epoch);
+            let (layout, tenure) = (state.end_mode(), state.tenure);
+            match send_commit(inode, state, commit) {
+                // A change of leader in between has raised the tenure.
+                Ok(()) if then == Tenure::Cache && state.tenure == tenure => {
+                    (state.mode, state.layout) = (Mode::Cached, layout)
+                }
+                Ok(()) => {}
+                Err(_) if then == Tenure::Abandon => {}
+                Err(error) => {
+                    note_failure(inode, state, error);
+                    let release = state.abandonment(inode.id);
+                    Guard::unlocked(state, || inode.session.release(&[release]));
+                }
+            }
+            state.leaving = None;
+        })
+        .map(drop)
+    }
+
+    /// Growing a file needs no new chunk, so its owner does not have to give it up for that.
+    pub fn grow_as_owner(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        changes: &meta::AttributeChanges,
+    ) -> Result<bool> {
+        let &meta::AttributeChanges {
+            size: Some(size),
+            permissions: None,
+            uid: None,
+            gid: None,
+            accessed: None,
+            modified: None | Some(SetTime::Now),
+            only_grow,
+        } = changes
+        else {
+            return Ok(false);
+        };
+        let is_owner = state.owner.is_some() && !state.is_in_flux() && inode.session.is_valid();
+        if !is_owner || size > catena_types::FILE_BYTES_MAX || (size < state.attributes.size && !only_grow) {
+            return Ok(false);
+        }
+        let faults = state.faults.clone();
+        state.note_written(size);
+        self.sync(inode, state)?;
+        state.faults.check_writes_since(&faults).map(|()| true)
+    }
+
+    /// Drops the owner's buffered writes, and has the file given back.
+    pub(super) fn fail_owner(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        epoch: Epoch,
+        error: Error,
+    ) {
+        let Some(owner) = state.owner_at(epoch).filter(|owner| !owner.has_failed) else { return };
+        owner.has_failed = true;
+        owner.sends.cancelled.store(true, Ordering::Relaxed);
+        owner.slots.values_mut().for_each(|slot| (slot.dirty, slot.is_due) = (None, false));
+        state.tenure += 1;
+        note_failure(inode, state, error);
+        inode.changed.notify_all();
+        let (core, inode) = (self.clone(), inode.clone());
+        self.recalls.run(move || {
+            let mut state = inode.state.lock();
+            let _ = core.step_down(&inode, &mut state);
+            core.drop_pages(inode.id, &state);
+        });
+    }
+}
+
+fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {
+    Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(Operation::Commit(commit)))).map(drop)
+}
+
+fn note_failure(inode: &Inode, state: &mut State, error: Error) {
+    tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
+    if error.is(meta::Error::Revoked) || error.is(meta::Error::Expired) || error.is_refusal(&Refusal::Fenced)
+    {
+        state.faults.lose();
+    } else {
+        state.faults.fail(error.for_open_file());
+    }
+}

@@ -1,0 +1,303 @@
+//! Binds a new chunk to a chain at the last moment, and to another if that one lags.
+//!
+//! A file is dealt over a stripe of chains that looked healthy when it was drawn, which keeps its layout
+//! to one run. A chunk whose chain has since turned bad, refuses it, or falls well behind the chunks sent
+//! with it is written to a second chain too. The first to acknowledge is final, and the others are
+//! reported to meta as garbage. Nobody can see any of the copies before the owner commits its choice.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering;
+use std::thread::Scope;
+use std::time::Duration;
+
+use catena_chunk_client::ChunkClient;
+use catena_types::{
+    CHUNK_BYTES, ChainId, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place, Refusal, Run, Stripe,
+};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use super::owner::Sends;
+use crate::client::Core;
+use crate::{Error, Result};
+
+const STRIPE_WIDTH: usize = 64;
+/// A stripe is drawn again once this many chunks have had to go around it.
+const DETOURS_MAX: u32 = 8;
+/// One that was drawn while few chains were healthy is drawn again after this many turns.
+const NARROW_TURNS_MAX: usize = 4;
+
+const COPIES_AT_ONCE_MAX: u32 = 3;
+/// When this many chains on different drives are full, so is the cluster.
+const CHAINS_TRIED_MAX: usize = 8;
+const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
+
+const PEERS_KEPT: usize = 32;
+const PEERS_NEEDED: usize = 3;
+/// Writes that ended this long before one began still count as its peers.
+const PEER_AGE_MAX: Duration = Duration::from_secs(1);
+const LAG_FACTOR: u32 = 3;
+const LAG_SLACK: Duration = Duration::from_millis(30);
+/// With no peers to compare it with, a write lags after this long.
+const LONE_LAG: Duration = Duration::from_millis(750);
+const HEDGES_FOR_EACH_WRITE: f64 = 0.025;
+const HEDGE_BURST: f64 = 4.0;
+/// A write that lags this many times over is hedged whatever the budget says.
+const HOPELESS_FACTOR: u32 = 2;
+
+/// One file's current stripe.
+#[derive(Default)]
+pub(super) struct Striping {
+    stripe: Option<Stripe>,
+    uses: usize,
+    detours: u32,
+}
+
+impl Striping {
+    /// The run of one chunk that `index` should be, if any chain takes writes.
+    fn choose(&mut self, chunks: &ChunkClient, chunk: ChunkId, length: usize) -> Option<Run> {
+        // Most files end within their first chunk, and need no stripe.
+        if chunk.index > 0 || length == CHUNK_BYTES as usize {
+            self.redraw_if_worn(chunks);
+            let run = Run {
+                indexes: chunk.index..chunk.index + 1,
+                generation: chunk.generation,
+                stripe: self.stripe.clone()?,
+            };
+            self.uses += 1;
+            if chunks.looks_healthy(run.place(chunk.index).chain) {
+                return Some(run);
+            }
+            self.detours += 1;
+        }
+        chunks.choose_chains(1, &[]).first().map(|&chain| exception(chunk, chain))
+    }
+
+    fn redraw_if_worn(&mut self, chunks: &ChunkClient) {
+        let full_width = STRIPE_WIDTH.min(chunks.chain_count() as usize);
+        let is_sound = |stripe: &Stripe| {
+            self.detours < DETOURS_MAX
+                && (stripe.len() >= full_width || self.uses < NARROW_TURNS_MAX * stripe.len())
+        };
+        if !self.stripe.as_ref().is_some_and(is_sound) {
+            let chains = chunks.choose_chains(STRIPE_WIDTH, &[]);
+            *self = Self { stripe: (!chains.is_empty()).then(|| chains.into()), uses: 0, detours: 0 };
+        }
+    }
+}
+
+fn exception(chunk: ChunkId, chain: ChainId) -> Run {
+    Run::single(chunk.index, Place { generation: chunk.generation, chain })
+}
+
+/// Decides when a write lags, by comparing it with those that this client has lately finished. When all
+/// are slow together, none lags.
+#[derive(Default)]
+pub(crate) struct Hedging {
+    finished: VecDeque<Finished>,
+    debt: f64,
+}
+
+struct Finished {
+    bytes: usize,
+    at: Moment,
+    took: Duration,
+}
+
+impl Hedging {
+    fn note_finished(&mut self, bytes: usize, began: Moment, now: Moment) {
+        if self.finished.len() == PEERS_KEPT {
+            self.finished.pop_front();
+        }
+        self.finished.push_back(Finished { bytes, at: now, took: now - began });
+        self.debt = (self.debt - HEDGES_FOR_EACH_WRITE).max(0.0);
+    }
+
+    /// A chain that `is_suspect` for other reasons too gets no benefit of the doubt.
+    fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, is_suspect: bool) -> bool {
+        let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= PEER_AGE_MAX;
+        let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
+        peers.sort_unstable();
+        let lag = if peers.len() < PEERS_NEEDED {
+            LONE_LAG
+        } else {
+            peers[peers.len() / 2] * LAG_FACTOR + LAG_SLACK
+        };
+        if now - began < lag {
+            return false;
+        }
+        let is_affordable = self.debt + 1.0 <= HEDGE_BURST;
+        self.debt += f64::from(is_affordable);
+        is_affordable || is_suspect || now - began >= lag * HOPELESS_FACTOR
+    }
+}
+
+pub(super) struct NewChunk<'a> {
+    pub chunk: ChunkId,
+    pub epoch: Epoch,
+    pub payload: Payload,
+    pub sends: &'a Sends,
+}
+
+pub(super) struct Placed {
+    pub run: Run,
+    /// Chains that may hold a copy too.
+    pub losers: Vec<ChainId>,
+}
+
+impl Core {
+    /// Stalls for as long as no chain takes writes.
+    pub(super) fn place(&self, new: &NewChunk<'_>) -> Result<Placed> {
+        let mut tried = Vec::new();
+        while !new.sends.cancelled.load(Ordering::Relaxed) && !self.is_stopped() {
+            let first = new.sends.striping.lock().choose(&self.chunks, new.chunk, new.payload.bytes().len());
+            if let Some(first) = first {
+                let chain = first.place(new.chunk.index).chain;
+                let race = Race {
+                    core: self,
+                    new,
+                    tried: Mutex::new(vec![chain]),
+                    winner: OnceLock::new(),
+                    error: OnceLock::new(),
+                };
+                std::thread::scope(|scope| race.run(scope, chain, 1));
+                tried.extend(race.tried.into_inner());
+                tried.sort_unstable();
+                tried.dedup();
+                if let Some(&winner) = race.winner.get() {
+                    tried.retain(|&chain| chain != winner);
+                    return Ok(Placed {
+                        run: if winner == chain { first } else { exception(new.chunk, winner) },
+                        losers: tried,
+                    });
+                }
+                race.error.into_inner().map_or(Ok(()), Err)?;
+            }
+            std::thread::sleep(PAUSE_WITHOUT_CHAINS);
+        }
+        Err(Error::stopped())
+    }
+}
+
+/// The attempts to write one chunk.
+struct Race<'a> {
+    core: &'a Core,
+    new: &'a NewChunk<'a>,
+    tried: Mutex<Vec<ChainId>>,
+    winner: OnceLock<ChainId>,
+    /// The first failure that waiting would not cure. It counts only if no chain takes the chunk.
+    error: OnceLock<Error>,
+}
+
+impl Race<'_> {
+    /// Tries one chain after another, as the `rank`th of the copies in flight.
+    fn run<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, first: ChainId, rank: u32) {
+        let has_hedged = Cell::new(rank == COPIES_AT_ONCE_MAX);
+        let mut next = Some(first);
+        while let Some(chain) = next.filter(|_| !self.is_over()) {
+            let began = Moment::now();
+            let while_waiting = || {
+                if !has_hedged.get() && !self.is_over() && self.lags(chain, began) {
+                    has_hedged.set(self.hedge(scope, rank + 1));
+                }
+                self.is_over()
+            };
+            match self.write(chain, &while_waiting) {
+                Ok(()) => {
+                    self.core.hedging.lock().note_finished(
+                        self.new.payload.bytes().len(),
+                        began,
+                        Moment::now(),
+                    );
+                    self.winner.get_or_init(|| chain);
+                }
+                Err(error) if error.is_errno(Errno::INTR) || error.is_refusal(&Refusal::TooFewCopies) => {}
+                Err(error) => drop(self.error.set(error)),
+            }
+            next = self.another_chain();
+        }
+    }
+
+    fn is_over(&self) -> bool {
+        self.winner.get().is_some() || self.new.sends.cancelled.load(Ordering::Relaxed)
+    }
+
+    fn lags(&self, chain: ChainId, began: Moment) -> bool {
+        let is_suspect = !self.core.chunks.looks_healthy(chain);
+        self.core.hedging.lock().should_hedge(
+            self.new.payload.bytes().len(),
+            began,
+            Moment::now(),
+            is_suspect,
+        )
+    }
+
+    /// Returns whether another copy is now on its way.
+    fn hedge<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rank: u32) -> bool {
+        self.another_chain().is_some_and(|chain| {
+            tracing::debug!(chunk = %self.new.chunk, %chain, "hedging a write that lags");
+            let thread = std::thread::Builder::new().name("hedge".into());
+            thread.spawn_scoped(scope, move || self.run(scope, chain, rank)).is_ok()
+        })
+    }
+
+    fn another_chain(&self) -> Option<ChainId> {
+        let mut tried = self.tried.lock();
+        if self.is_over() || tried.len() >= CHAINS_TRIED_MAX {
+            return None;
+        }
+        self.core.chunks.choose_chains(1, &tried).first().copied().inspect(|&chain| tried.push(chain))
+    }
+
+    fn write(&self, chain: ChainId, cancelled: &dyn Fn() -> bool) -> Result<()> {
+        let NewChunk { chunk, epoch, payload, .. } = self.new;
+        let patch = Patch { keep: 0, offset: payload.offset(), length: payload.bytes().len() as u32 };
+        let operation = Operation::Patch { patch, create: true };
+        self.core.patiently_unless(cancelled, |patience| {
+            self.core
+                .chunks
+                .write(chain, *chunk, *epoch, operation, payload, patience.without_waiting_for_copies())
+                .map(drop)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES: usize = CHUNK_BYTES as usize;
+
+    fn at(milliseconds: u64) -> Moment {
+        Moment(Duration::from_millis(milliseconds))
+    }
+
+    fn after_peers_that_took(milliseconds: u64) -> Hedging {
+        let mut hedging = Hedging::default();
+        (0..8).for_each(|_| hedging.note_finished(BYTES, at(0), at(milliseconds)));
+        hedging
+    }
+
+    #[test]
+    fn a_write_lags_only_when_its_peers_are_quicker() {
+        assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), false));
+        assert!(!after_peers_that_took(2000).should_hedge(BYTES, at(0), at(4000), false));
+    }
+
+    #[test]
+    fn small_writes_are_no_peers_for_a_large_one() {
+        let mut hedging = Hedging::default();
+        (0..8).for_each(|_| hedging.note_finished(100, at(0), at(1)));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(200), false));
+    }
+
+    #[test]
+    fn hedges_are_rationed_but_a_stalled_write_is_never_left_waiting() {
+        let mut hedging = after_peers_that_took(20);
+        let granted = (0..100).filter(|_| hedging.should_hedge(BYTES, at(0), at(100), false)).count();
+        assert_eq!(granted, HEDGE_BURST as usize);
+        assert!(hedging.should_hedge(BYTES, at(0), at(1000), false));
+    }
+}

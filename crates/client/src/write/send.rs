@@ -1,0 +1,154 @@
+//! Sends an owner's dirty chunks to the chains, many at once, each on a thread of the pool.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use catena_chunk_client::Patience;
+use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Operation, Patch, Payload, Place};
+
+use super::dirty::Frozen;
+use super::owner::Sends;
+use super::placement::{NewChunk, Placed};
+use crate::Result;
+use crate::client::Core;
+use crate::inode::{Inode, State};
+use crate::piece::Piece;
+
+/// Each patch of a chunk waits for the one before. Past this many, it is quicker to read what lies
+/// between the runs and send one.
+const PATCHES_MAX: usize = 3;
+
+struct Send {
+    inode: Arc<Inode>,
+    epoch: Epoch,
+    index: u64,
+    /// Where the chunk is, unless it is a hole.
+    place: Option<Place>,
+    bytes: Arc<Frozen>,
+    sends: Arc<Sends>,
+}
+
+impl Core {
+    /// Starts the chunk's next send if it is due and may begin, and forgets a chunk that is at rest.
+    pub(super) fn advance(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64) {
+        let Some(owner) = &mut state.owner else { return };
+        let Some(slot) =
+            owner.slots.get_mut(&index).filter(|slot| slot.readers == 0 && slot.sending.is_none())
+        else {
+            return;
+        };
+        if slot.dirty.is_none() {
+            owner.slots.remove(&index);
+        } else if let Some(mut dirty) = slot.dirty.take_if(|_| slot.is_due) {
+            let place = state.layout.place(index);
+            if place.is_none() {
+                dirty.join_with_zeros();
+            }
+            let bytes = Arc::new(dirty.freeze());
+            (slot.sending, slot.is_due) = (Some(bytes.clone()), false);
+            let send = Send {
+                inode: inode.clone(),
+                epoch: owner.epoch,
+                index,
+                place,
+                bytes,
+                sends: owner.sends.clone(),
+            };
+            self.sending_bytes.fetch_add(send.bytes.memory_bytes(), Ordering::Relaxed);
+            let core = self.clone();
+            self.senders.run(move || core.finish(&send, core.transfer(&send)));
+            inode.changed.notify_all();
+        }
+    }
+
+    pub(super) fn send_all(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
+        let Some(owner) = &mut state.owner else { return };
+        owner.slots.values_mut().for_each(|slot| slot.is_due = slot.dirty.is_some());
+        for index in Vec::from_iter(owner.slots.keys().copied()) {
+            self.advance(inode, state, index);
+        }
+    }
+
+    /// For a writer that is short of memory. While much is being sent it only has to wait, and chunks
+    /// that are still being filled are better left whole.
+    pub(super) fn make_room(self: &Arc<Self>) {
+        if self.sending_bytes.load(Ordering::Relaxed) < self.write_budget.limit_bytes() / 4 {
+            self.watched_inodes().iter().for_each(|inode| self.send_all(inode, &mut inode.state.lock()));
+        }
+    }
+
+    /// Returns where the chunk went, if it is a new one.
+    fn transfer(&self, send: &Send) -> Result<Option<Placed>> {
+        let run = &send.bytes.runs()[0];
+        // A whole chunk need not wait for a troubled chain, but an index is bound only once in an epoch.
+        let may_move = |place: &Place| run.len() == CHUNK_BYTES as usize && place.generation != send.epoch.0;
+        if let Some(place) =
+            send.place.filter(|place| !may_move(place) || self.chunks.looks_healthy(place.chain))
+        {
+            return self.overwrite(send, place).map(|()| None);
+        }
+        let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
+        let payload = Payload::seal(run.start, send.bytes.bytes(run));
+        self.place(&NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends }).map(Some)
+    }
+
+    fn overwrite(&self, send: &Send, place: Place) -> Result<()> {
+        let runs = send.bytes.runs();
+        let overwrite = |payload: Payload| {
+            let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
+            let chunk = place.chunk(send.inode.id, send.index);
+            let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
+            self.patiently_unless(&cancelled, |patience| {
+                self.patch(place, chunk, send.epoch, patch, &payload, patience)
+            })
+        };
+        if runs.len() <= PATCHES_MAX {
+            return runs
+                .iter()
+                .try_for_each(|run| overwrite(Payload::seal(run.start, send.bytes.bytes(run))));
+        }
+        let (offset, end) = (runs[0].start, runs[runs.len() - 1].end);
+        let mut merged = Buffer::new((end - offset) as usize);
+        self.fetch(
+            send.inode.id,
+            &[(Piece { index: send.index, offset, length: end - offset }, Some(place))],
+            &mut merged,
+        )?;
+        send.bytes.view().overlay(offset, &mut merged);
+        overwrite(Payload::seal(offset, merged.freeze()))
+    }
+
+    /// Changes a chunk that must exist already.
+    pub(super) fn patch(
+        &self,
+        place: Place,
+        chunk: ChunkId,
+        epoch: Epoch,
+        patch: Patch,
+        payload: &Payload,
+        patience: Patience<'_>,
+    ) -> Result<(), catena_chunk_client::Error> {
+        self.chunks
+            .write(place.chain, chunk, epoch, Operation::Patch { patch, create: false }, payload, patience)
+            .map(drop)
+    }
+
+    fn finish(self: &Arc<Self>, send: &Send, outcome: Result<Option<Placed>>) {
+        let Send { inode, epoch, index, .. } = send;
+        self.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
+        let mut state = inode.state.lock();
+        let Some(owner) = state.owner_at(*epoch) else { return };
+        owner.slots.get_mut(index).expect("a slot outlasts its send").sending = None;
+        match outcome {
+            Ok(Some(Placed { run, losers })) => {
+                owner.discarded.extend(losers.into_iter().map(|chain| (*index, chain)));
+                owner.bound.bind(run.clone());
+                state.layout.bind(run);
+            }
+            Ok(None) => {}
+            Err(error) => self.fail_owner(inode, &mut state, *epoch, error),
+        }
+        self.advance(inode, &mut state, *index);
+        inode.changed.notify_all();
+    }
+}

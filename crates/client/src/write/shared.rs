@@ -1,0 +1,172 @@
+//! Writes to a file that other hosts are using too. Nothing is buffered: the bytes are on their chains
+//! before the call returns, and meta hears only of holes, growth and appends.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Place, Refusal};
+use catena_wire::meta::{self, Mode, Operation, Reply, Tenure};
+
+use crate::client::Core;
+use crate::inode::{Guard, Inode};
+use crate::piece::{Piece, pieces, touches_hole};
+use crate::{Error, Result, interrupt};
+
+/// The chunks that a call has changed already. If the call is redone under another lease, changing them
+/// again could undo what someone else wrote in between.
+#[derive(Default)]
+pub(super) struct Progress(Vec<u64>);
+
+impl Progress {
+    pub fn remaining(&self, range: Range<u64>) -> impl Iterator<Item = Piece> {
+        pieces(range).filter(|piece| !self.0.contains(&piece.index))
+    }
+}
+
+impl Core {
+    /// `Recalled` and `NeedsOwnership` ask for the call to be redone under another lease.
+    pub(super) fn write_shared(
+        &self,
+        inode: &Inode,
+        state: &mut Guard<'_>,
+        offset: u64,
+        bytes: &[u8],
+        progress: &mut Progress,
+    ) -> Result<u64> {
+        let epoch = state.mode.epoch().expect("the caller has a lease to write");
+        state.shared_writers += 1;
+        let outcome = self.write_through(inode, state, epoch, offset, bytes, progress);
+        state.shared_writers -= 1;
+        state.shared.last_used = Moment::now();
+        inode.changed.notify_all();
+        outcome.map(|()| offset)
+    }
+
+    fn write_through(
+        &self,
+        inode: &Inode,
+        state: &mut Guard<'_>,
+        epoch: Epoch,
+        offset: u64,
+        bytes: &[u8],
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let range = offset..offset + bytes.len() as u64;
+        let extends = reserve(inode, state, epoch, &range)?;
+        let work =
+            progress.remaining(range.clone()).map(|piece| Some((piece, state.layout.place(piece.index)?)));
+        let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
+        let outcomes = Guard::unlocked(state, || {
+            in_parallel(&work, |&(piece, place)| {
+                self.write_piece(inode, epoch, piece, place, &bytes[piece.in_buffer(offset)])
+            })
+        });
+        if !extends {
+            progress.0.extend(
+                work.iter()
+                    .zip(&outcomes)
+                    .filter(|(_, outcome)| outcome.is_ok())
+                    .map(|(work, _)| work.0.index),
+            );
+        }
+        if let Some(error) = outcomes.into_iter().find_map(Result::err) {
+            // A chain that has been fenced is closed to this lease for good. Any other may yet take the write.
+            let is_fenced = error.is_refusal(&Refusal::Fenced);
+            state.shared.in_doubt |= !is_fenced || extends;
+            return Err(if is_fenced { meta::Error::Recalled.into() } else { error });
+        }
+        if !extends {
+            state.shared.overwritten = true;
+            return Ok(());
+        }
+        let wrote = Operation::Wrote { inode: inode.id, reserved: Some(range.clone()) };
+        Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(wrote)))?;
+        if state.mode == Mode::SharedWrite(epoch) {
+            state.attributes.size = state.attributes.size.max(range.end);
+        }
+        Ok(())
+    }
+
+    fn write_piece(
+        &self,
+        inode: &Inode,
+        epoch: Epoch,
+        piece: Piece,
+        place: Place,
+        bytes: &[u8],
+    ) -> Result<()> {
+        let payload = Payload::seal(piece.offset, Buffer::copy_of(bytes).freeze());
+        let (chunk, patch) =
+            (place.chunk(inode.id, piece.index), Patch::overwrite(piece.offset, piece.length));
+        self.patiently(|patience| self.patch(place, chunk, epoch, patch, &payload, patience))
+    }
+
+    pub(super) fn append_shared(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
+        if bytes.len() > meta::APPEND_BYTES_MAX {
+            return Err(meta::Error::NeedsOwnership.into());
+        }
+        state.shared.last_used = Moment::now();
+        let append = || {
+            inode.session.call(Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) })
+        };
+        match Guard::unlocked(state, append)? {
+            Reply::Appended { offset } => Ok(offset),
+            _ => Err(Error::unexpected_reply()),
+        }
+    }
+
+    /// Gives up a shared lease that meta or a chain no longer honours.
+    pub(super) fn leave_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        if state.is_shared() && !state.surrendering {
+            let release = self.surrender(inode, state, Tenure::Release)?;
+            Guard::unlocked(state, || inode.session.release(&[release]));
+        }
+        Ok(())
+    }
+
+    /// Has meta set the modification time, which overwrites alone do not.
+    pub fn report_overwrites(&self, inode: &Inode, state: &mut Guard<'_>) {
+        if std::mem::take(&mut state.shared.overwritten) {
+            let wrote = Operation::Wrote { inode: inode.id, reserved: None };
+            // The bytes are durable whatever becomes of this.
+            let _ = Guard::unlocked(state, || inode.session.call(wrote));
+        }
+    }
+}
+
+/// Sees to it that every chunk in `range` exists. Returns whether the write grows the file.
+fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64>) -> Result<bool> {
+    if range.end <= state.attributes.size && !touches_hole(&state.layout, range) {
+        return Ok(false);
+    }
+    let operation = Operation::Reserve { inode: inode.id, epoch, bytes: range.clone() };
+    let Reply::Reserved(reserved) = Guard::unlocked(state, || inode.session.call(operation))? else {
+        return Err(Error::unexpected_reply());
+    };
+    if state.mode != Mode::SharedWrite(epoch) {
+        return Err(meta::Error::Revoked.into());
+    }
+    state.layout.overlay(&reserved.bound);
+    state.attributes.size = state.attributes.size.max(reserved.size);
+    Ok(reserved.extends)
+}
+
+/// The last item, and so usually the only one, is done on this thread.
+fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
+    let Some((last, others)) = items.split_last() else { return Vec::new() };
+    std::thread::scope(|scope| {
+        let work = &work;
+        let start = |item| {
+            let interrupt = interrupt::current();
+            scope.spawn(move || interrupt.guard(|| work(item)))
+        };
+        let threads: Vec<_> = others.iter().map(start).collect();
+        let last = work(last);
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a write does not panic"))
+            .chain([last])
+            .collect()
+    })
+}
