@@ -1,0 +1,53 @@
+# Choosing replicas, and when to ask a second one
+
+**Problem.** A frozen server may stall a read for 250 ms at most. But in an overloaded cluster every read is that late, and
+hedging them all doubles the load. From the reader's seat the two look alike.
+
+| Option | Frozen server | Every drive slow |
+|---|---|---|
+| Hedge after a fixed delay | Fine | Every read is sent twice |
+| Hedge at a percentile, within a budget | Stalls once the budget is spent, or if the percentile is over 250 ms | Fine |
+| **That, and ping a server that has gone quiet** | Known within 150 ms, and then hedged outside the budget | Pings touch no drive, so they return, and the budget holds |
+
+The first two were ruled out by that argument, not built. A read is hedged:
+
+- at 1.5 times the 95th percentile for its size (10 ms at least), from a budget of 2% with a burst of 16;
+- freely, when its server has ignored a ping for 100 ms. The ping goes out after 50 ms of quiet, or when a hedge wins;
+- freely, at four times that delay and half a second at least: a stalled drive in a server that is well.
+
+Pings and TLS handshakes run in the background, because a frozen server's kernel accepts connections and then says nothing.
+Rival attempts race to the end, the second into scratch memory. Dropping the first when the second is sent would save that
+copy, but throws away progress just when the cluster is short of it.
+
+## Choosing
+
+The cost of a replica is the work ahead of the read (this client's bytes in progress, and the queue that the server last
+reported), times its slowness. Speeds within a factor of two count as equal, and equals take turns; otherwise noise becomes
+an uneven spread.
+
+**What failed.** An avoided target cannot show that it has recovered, so bad news fades. At first it faded with the seconds
+*for each MiB*. A small read that lost one hedge, 10 ms late, looked like a drive of a few MiB/s, and was shunned for over ten
+seconds. It showed as a slow test suite, which waits for recovered servers to be used again. Now news fades with the *time
+that was lost*, which is what another try would cost, and the suite went from 17.5 s to 7.9 s.
+
+## Measured
+
+`catena lab up DIR --chains-only` (6 servers of 2 drives, on tmpfs), then
+`cargo run --release -p catena-chunk-client --example stalls -- CREDENTIALS MANAGER SECONDS READERS WRITERS`. One client, 1 MiB
+chunks, one run each, on a machine at a load of about 30.
+
+| Fault in one server; 4 readers, 1 writer | Longest read | Longest write |
+|---|---|---|
+| `pause` | 12 ms | 2,086 ms |
+| `cut` | 11 ms | 2,075 ms; and 1,084 ms once, a second after `heal` |
+| `kill` | 12 ms | 2,072 ms |
+
+Writes wait out the 2 s lease and little more: a writer whose head is silent asks the manager for changes every 75 ms.
+
+| `--drive-mibps 100`; 32 readers | MiB/s | Of the drives' sum | Longest read in each second |
+|---|---|---|---|
+| Healthy | 1,136-1,196 | 95-100% | 41-106 ms |
+| One drive slowed to 10 MiB/s | 1,090-1,100 | 98-99% | 47-103 ms |
+
+That run sent 23 hedges for about 20,000 reads, 16 of them in its first second. The drive was back in full use within a second
+of recovering. A single busy client knows every queue exactly; many light ones must rely on reported queues, which was not measured.
