@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod model;
 mod power;
+mod scale;
 
 use std::path::Path;
 use std::sync::Arc;
