@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::{Errno, retry_on_intr};
 
 #[derive(Clone, Debug)]
@@ -95,6 +95,20 @@ impl DiskFile {
 
     pub fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(bytes, offset).map_err(at(&self.path))
+    }
+
+    /// Reads the whole file into zeroed memory. Reading its holes would fill the page cache with zeros.
+    pub fn read_around_holes(&self, bytes: &mut [u8]) -> io::Result<()> {
+        let mut end = 0;
+        loop {
+            let start = match seek(&self.file, SeekFrom::Data(end)) {
+                Err(Errno::NXIO) => return Ok(()),
+                start => start?,
+            };
+            end = seek(&self.file, SeekFrom::Hole(start))?;
+            let part = bytes.get_mut(start as usize..end as usize).ok_or(io::ErrorKind::InvalidData)?;
+            self.read(start, part)?;
+        }
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -82,9 +82,8 @@ impl Log {
 
     /// Every change after `start`, and the log's end.
     pub fn replay(&self, start: Position) -> Result<(Vec<(Key, Change)>, Position)> {
-        // Fresh zeroed memory and holes both cost nothing until they are touched.
         let mut ring = Ring(vec![0; self.pages as usize * PAGE_BYTES]);
-        self.file.read(0, &mut ring.0)?;
+        self.file.read_around_holes(&mut ring.0)?;
         let (mut changes, mut end) = (Vec::new(), start);
         while let Some((_, body)) = ring.batch(end.pages, |number| number == end.batches)? {
             let mut rest = &body[..];

@@ -32,7 +32,7 @@ pub struct Space {
     holes: Pool,
     /// Free when the drive was opened. The host may or may not still hold it.
     unswept: Vec<Run>,
-    /// Bytes that long writes took lately.
+    /// Bytes promised in this period.
     demand: u64,
     /// The least that was spare and unpromised in this period.
     untouched: u64,
@@ -86,7 +86,7 @@ impl Space {
             return Err(Shortage::Spare);
         }
         self.promised += bytes;
-        self.demand += if long { bytes } else { 0 };
+        self.demand += bytes;
         self.untouched = self.untouched.min(self.spare.bytes() - self.promised);
         Ok(())
     }

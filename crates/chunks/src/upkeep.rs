@@ -23,9 +23,10 @@ const REST: Duration = Duration::from_millis(500);
 const PERIOD: Duration = Duration::from_secs(2);
 /// Allocating and punching shut writers out of the file, so they go in steps.
 const STEP_BYTES: u64 = 64 << 20;
-/// Left in the host for the index and the log, so that a full drive can still delete.
+/// Left in the host for the index and the log, so that a full drive can still delete. The least is
+/// enough for a lab's dozen drives on one small file system.
 const MOST_SLACK_BYTES: u64 = 1 << 30;
-const LEAST_SLACK_BYTES: u64 = 16 << 20;
+const LEAST_SLACK_BYTES: u64 = 160 << 20;
 
 #[derive(Default)]
 pub struct Alarm {
@@ -165,7 +166,7 @@ impl Engine {
     /// What the drive may still take from the host.
     pub fn host_bytes(&self) -> Result<u64> {
         let (size, available) = self.vital(self.directory.host_space())?;
-        Ok(available.saturating_sub((size / 64).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES)))
+        Ok(available.saturating_sub((size / 64).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES).min(size / 4)))
     }
 
     pub fn reclaim(&self, retired_before: Instant) {
