@@ -25,6 +25,9 @@ const WRITE_OVERHEAD_BYTES: u64 = 256 << 10;
 /// The surveys in a row that must find it slow.
 const STRIKES: u32 = 3;
 const FEWEST_PEERS: usize = 2;
+/// A peer counts for this long after its last write. A stalled drive soon holds up every writer, and would
+/// otherwise have nobody to be compared with.
+const PEER_MEMORY: Duration = Duration::from_secs(60);
 /// At most one target in this many is demoted at a time.
 const BUDGET_DIVISOR: usize = 8;
 const FIRST_DEMOTION: Duration = Duration::from_secs(30);
@@ -37,6 +40,8 @@ pub(super) struct Pace {
     pub reason: Option<String>,
     /// The length and the end of its last demotion.
     last: Option<(Duration, Moment)>,
+    /// Its latest second of writing.
+    sample: Option<(Sample, Moment)>,
 }
 
 impl Pace {
@@ -47,12 +52,12 @@ impl Pace {
     fn demote(&mut self, reason: String, now: Moment) {
         let recent = self.last.filter(|&(_, end)| now - end < LONGEST_DEMOTION);
         let length = recent.map_or(FIRST_DEMOTION, |(length, _)| LONGEST_DEMOTION.min(length * 2));
-        *self = Self { strikes: 0, reason: Some(reason), last: Some((length, now + length)) };
+        *self = Self { strikes: 0, reason: Some(reason), last: Some((length, now + length)), sample: None };
     }
 }
 
 /// One second of a target that is writing.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Sample {
     target: TargetId,
     us_per_mib: u64,
@@ -92,11 +97,17 @@ impl Planner {
         });
         let mut samples: Vec<Sample> =
             writing.map(|target| Sample::new(target.record.id, &target.report.rates)).collect();
-        if samples.len() <= FEWEST_PEERS {
+        for &sample in &samples {
+            self.fleet.target_mut(sample.target).pace.sample = Some((sample, self.now));
+        }
+        let remembered = self.fleet.targets.values().filter_map(|target| target.pace.sample);
+        let peers: Vec<Sample> =
+            remembered.filter(|&(_, at)| self.now - at < PEER_MEMORY).map(|(sample, _)| sample).collect();
+        if peers.len() <= FEWEST_PEERS {
             return;
         }
-        let usual_us = median(&samples, |sample| sample.us_per_mib).max(1);
-        let usual_work = median(&samples, |sample| sample.work_bytes);
+        let usual_us = median(&peers, |sample| sample.us_per_mib).max(1);
+        let usual_work = median(&peers, |sample| sample.work_bytes);
 
         samples.sort_by_key(|sample| std::cmp::Reverse(sample.us_per_mib));
         for sample in samples {

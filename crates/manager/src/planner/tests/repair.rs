@@ -201,6 +201,19 @@ fn a_laggard_is_demoted_within_the_budget_and_returns_once_it_recovers() {
 }
 
 #[test]
+fn a_drive_that_stalls_every_writer_is_compared_with_how_its_peers_last_did() {
+    let mut cluster = Cluster::of(6);
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
+    cluster.run(seconds(3));
+    cluster.nodes.iter_mut().for_each(|node| node.writing = (0, ms(0)));
+    cluster.until(seconds(5), |cluster| {
+        cluster.nodes[3].heartbeat.targets[1].counters.write_us += 10_000;
+        cluster.drives(3)[1].chains == 0
+    });
+    assert_eq!(cluster.drives(3)[0].chains, 32);
+}
+
+#[test]
 fn a_laggard_stays_where_it_is_the_second_copy() {
     let mut cluster = Cluster::with(6, 1, Default::default());
     cluster.set([0], State::Killed);
