@@ -23,6 +23,8 @@ const REST: Duration = Duration::from_millis(500);
 const PERIOD: Duration = Duration::from_secs(2);
 /// Allocating and punching shut writers out of the file, so they go in steps.
 const STEP_BYTES: u64 = 64 << 20;
+/// Drives that share a host all see the same room in it, so each takes only a share at a time.
+const HOST_SHARES: u64 = 64;
 /// Left in the host for the index and the log, so that a full drive can still delete. The least is
 /// enough for a lab's dozen drives on one small file system.
 const MOST_SLACK_BYTES: u64 = 1 << 30;
@@ -183,7 +185,8 @@ impl Engine {
 
     /// Allocates up to `bytes` in the host, and says whether it got any. The caller holds `growing`.
     fn grow(&self, bytes: u64) -> Result<bool> {
-        let bytes = bytes.min(STEP_BYTES).min(self.host_bytes()? / GRAIN_BYTES * GRAIN_BYTES);
+        let grains = self.host_bytes()? / GRAIN_BYTES;
+        let bytes = bytes.min(STEP_BYTES).min(grains.div_ceil(HOST_SHARES) * GRAIN_BYTES);
         let Some(run) = (bytes > 0).then(|| self.space.lock().take_hole(bytes)).flatten() else {
             return Ok(false);
         };

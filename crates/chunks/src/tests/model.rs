@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use catena_types::heartbeat::Holding;
-use catena_types::{BLOCK_BYTES, ChainId, ChunkState, Patch, Payload};
+use catena_types::{BLOCK_BYTES, ChainId, ChunkState, ClientId, Patch, Payload, RequestId, Writer};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::{chunk, payload, state};
+use super::{chunk, payload, state, version};
 use crate::record::Key;
 use crate::{Drive, Plan, Result, Span};
 
@@ -185,7 +185,11 @@ impl Workload {
         bytes.truncate(patch.keep as usize);
         bytes.resize(bytes.len().max((patch.offset + patch.length) as usize), 0);
         bytes[patch.offset as usize..][..patch.length as usize].copy_from_slice(payload.bytes());
-        let state = ChunkState { deleted: kind == 0, ..state(self.sequence, bytes.len() as u32) };
+        // Long records span sectors and pages of the log, so they can tear.
+        let request = RequestId { client: ClientId(self.random.random()), sequence: self.sequence };
+        let writers =
+            vec![Writer { request, version: version(1) }; self.random.random_range(0..17usize).pow(2)];
+        let state = ChunkState { deleted: kind == 0, writers, ..state(self.sequence, bytes.len() as u32) };
         self.set(key, committed, Some(Copy { state: state.clone(), bytes: bytes.into() }));
         // Space is reused as early as the engine allows, which is when a mistake would show.
         drive.engine.reclaim(Instant::now());
