@@ -1,0 +1,53 @@
+# The chunk index: a log of our own in front of redb, with a checksum in every sector
+
+A drive holds 10 million chunks of 128 block checksums each: 6 GB of records, and 256 MiB of memory. It must open
+in 10 s after a crash and commit in about one sync. A flipped bit must give an error: a panic aborts the server
+with all its drives, and a silently older index breaks the promise that the manager relies on when it promotes.
+
+## The candidates as they come
+
+A throwaway probe, on ext4, with other work loading the machine (one run each, so trust only the large
+differences). It loaded 1 million records of 576 bytes into a store with a 48 MiB cache, made 300 durable commits of
+8 records, and exited without closing. For the flips it wrote 1,000 records in 100 commits, exited likewise, flipped
+one bit in a random non-zero byte of the files, reopened and read everything, 300 times.
+
+| | redb 5.0.1 | redb, quick repair | fjall 3.1.13 |
+|---|---|---|---|
+| Durable commit | 2.4 ms | 5.3 ms | 1.7 ms |
+| Open after a crash | 1.96 s | 0.015 s | 0.33 s |
+| Random lookup | 7.6 µs | 7.6 µs | 70 µs |
+| Peak memory | 53 MiB | 53 MiB | 107 MiB |
+| Flips: error / harmless | 272 / 13 | 0 / 23 | 294 / 1 |
+| Flips: **records silently gone** | **15** | 0 | **5** |
+| Flips: **wrong value / panic** | 0 | **275 / 2** | 0 |
+
+None is fit as it is. Plain redb walks the whole file after a crash (20 s at 10 million, by extrapolation), and
+otherwise checks no page that it reads. Both it and fjall sometimes opened without their latest records: a store
+that checksums a whole commit cannot tell a damaged last commit from a torn one. fjall also has no way for a test to
+supply the disk. RocksDB was not tried, for its C++ build.
+
+## What we built
+
+- **Each 512-byte sector carries its own CRC**, in the log and, through redb's storage backend, in the tree. A crash
+  leaves a sector old or new, and both pass; so a sector that fails is damage, never a tear. A 4 KiB page takes nine
+  sectors, 12.5% more. The price is an assumption: a disk that tears *within* a sector makes the drive start over.
+- **A ring of 8 MiB takes the commits**, and redb takes a quarter of the ring at a time in one quick-repair
+  transaction, in the background. The slow commit is paid once in 512 batches, and opening replays one ring at most.
+- **Used space is a table of joined runs**, so opening reads no chunk's record. A bitmap of 4 KiB units would be
+  1.3 GB for 42 TB.
+
+    TMPDIR=/dev/shm cargo test --release -p catena-chunks ten_million -- --ignored --nocapture
+
+With 10 million whole chunks, a gap after every fourth (2.5 million free runs), and the index never closed: open
+0.36 s, peak memory 184 MiB, 13 µs for `state` and `pin` of a random chunk (5.7 µs on a drive of 2,000), 24 ms for a
+checkpoint of 400 random changes. The index is 11 GiB. It was on tmpfs: opening and lookups from a cold disk have not
+been measured. Memory grows with the number of free runs, so twice this fragmentation would pass 256 MiB.
+
+## Wrong guesses and limits
+
+- We assumed that redb reports every failed write. With its cache set to zero, the test that fails each write in
+  turn found one that it swallows on purpose, while trimming the cache. Our backend now remembers it.
+- Damage is found when the sector is read from the file. While redb has the page cached, or the sector is in the
+  log, answers stay right but nobody notices until the next restart.
+- A disk that acknowledges and then loses its *last* writes looks like a crash. The mark that the manager keeps for
+  each target is what catches that. A batch lost from the middle of the log is caught here.
