@@ -224,3 +224,31 @@ fn the_old_tail_does_not_contradict_a_joiner_that_is_already_the_tail() {
     rig.grant(3);
     assert_eq!([3, 1, 0].map(|target| rig.read(target)), [data("new"), None, None]);
 }
+
+#[test]
+fn a_joiner_is_not_caught_up_while_a_whole_write_hides_a_stale_chunk() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::List { .. } | Message::Commit { .. });
+    rig.publish(&[0, 1], Some((3, Live)), &[]);
+    rig.put((1, 2), CHUNK, "new");
+    rig.hold = |envelope| matches!(envelope.message, Message::Commit { .. });
+    rig.run();
+    // As the tail it would find the chunk clean, and answer that there is none.
+    assert_eq!(rig.notes(3), []);
+    rig.release();
+    assert_eq!(rig.notes(3), [Note::CaughtUp]);
+    assert_eq!(rig.drives[3].copies_received, 0);
+}
+
+#[test]
+fn a_joiner_with_a_page_of_orphans_still_gets_the_heirs_dropped() {
+    let mut rig = Rig::new();
+    rig.hold = |envelope| matches!(envelope.message, Message::Commit { .. });
+    for index in 0..300 {
+        rig.put((1, 1), chunk(index), "staged");
+    }
+    (0..3).for_each(|target| rig.restart(target));
+    rig.publish(&[0], Some((1, Live)), &[1, 2]);
+    rig.release();
+    assert_eq!(rig.notes(0), [Note::BlockedByHeirs]);
+}
