@@ -94,7 +94,9 @@ impl Planner {
         let claim = Claim { heartbeat: heartbeat.clone(), first_at, last_at: self.now };
         self.claims.insert(heartbeat.server.clone(), claim);
 
-        let persists = |rival: &&Server| rival.heard_at > first_at + self.settings.lease;
+        // A run of heartbeats, since a single one may be a dead process's straggler.
+        let persists =
+            |rival: &&Server| rival.heard_at > first_at.max(rival.steady_since) + self.settings.lease;
         match self.rivals(heartbeat).filter(|rival| !rival.dead).find(persists) {
             Some(rival) => Response::Refused(format!(
                 "{} is running at {} with the same name or a copy of the same drive. Stop one of the two.",

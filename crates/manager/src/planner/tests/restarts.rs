@@ -171,3 +171,17 @@ fn a_manager_with_an_empty_store_does_not_form_a_new_cluster_over_old_data() {
     assert!(cluster.chains().is_empty() && cluster.nodes.iter().all(|node| node.discarded.is_empty()));
     assert!(cluster.status().warnings[0].contains("--store"));
 }
+
+#[test]
+fn one_straggling_heartbeat_does_not_make_a_wiped_server_an_impostor() {
+    let mut cluster = Cluster::of(6);
+    let straggler = cluster.compose(2);
+    cluster.restart_with_empty_drives(2);
+    for _ in 0..2 {
+        cluster.run(ms(1300));
+        cluster.planner.heartbeat(&straggler, cluster.now);
+        cluster.run(ms(150));
+        assert_eq!(cluster.nodes[2].last_answer, Some(Response::NotYet));
+    }
+    cluster.until_whole(seconds(10));
+}
