@@ -175,11 +175,12 @@ fn a_manager_with_an_empty_store_does_not_form_a_new_cluster_over_old_data() {
 #[test]
 fn one_straggling_heartbeat_does_not_make_a_wiped_server_an_impostor() {
     let mut cluster = Cluster::of(6);
-    let straggler = cluster.compose(2);
+    let mut straggler = cluster.compose(2);
     cluster.restart_with_empty_drives(2);
     for _ in 0..2 {
         cluster.run(ms(1300));
         cluster.planner.heartbeat(&straggler, cluster.now);
+        straggler.applied.as_mut().unwrap().serial += 1;
         cluster.run(ms(150));
         assert_eq!(cluster.nodes[2].last_answer, Some(Response::NotYet));
     }
