@@ -44,6 +44,22 @@ bugs! {
     CopyOvertakesWrite,
     /// The only member commits while the chain has heirs.
     CommitDespiteHeirs,
+    /// A joiner becomes a member after its background pass, without ever taking live writes.
+    EarlyPromotion,
+    /// A replica's report counts whatever chain version it names.
+    LateReportBelieved,
+    /// A silent member is evicted while its lease may still run.
+    EvictionWithinLease,
+    /// A new manager does not wait out the leases that its predecessor granted.
+    InheritedLeasesIgnored,
+    /// The manager takes every clock to run at its own rate.
+    NoDriftAllowance,
+    /// A restarted server keeps its place in its chains.
+    RestartUnnoticed,
+    /// A drive that comes back as an old copy is relied on.
+    OldCopyTrusted,
+    /// A member that was evicted while writes went on may take its chain over.
+    EvictedTakesOver,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

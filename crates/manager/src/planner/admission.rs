@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_types::sabotage::Bug;
 use catena_types::{Moment, TargetId};
 use catena_wire::manager::Response;
 use tracing::{info, warn};
@@ -181,8 +182,9 @@ impl Planner {
             intent: Intent::Serve,
         };
         if let Some(before) = self.fleet.targets.get(&report.id) {
-            let is_old_copy = report.mark_at_open < before.record.mark.max(before.report.mark);
-            record.life = before.record.life + 1;
+            let is_old_copy = report.mark_at_open < before.record.mark.max(before.report.mark)
+                && !Bug::OldCopyTrusted.is_on();
+            record.life = before.record.life + u32::from(!Bug::RestartUnnoticed.is_on());
             record.trusted_from = before.record.trusted_from;
             if is_old_copy {
                 warn!(target = %report.id, "a drive is an old copy of itself, and must join its chains afresh");

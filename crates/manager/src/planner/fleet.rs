@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::heartbeat::{Counters, GrantId, Holding, Note, ReplicaNote, TargetReport};
+use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, TargetId};
 use tracing::{info, warn};
 
@@ -204,8 +205,11 @@ impl Fleet {
 
     pub fn has_noted(&self, seat: Seat, chain: &ChainRecord, note: Note) -> bool {
         let target = &self.targets[&seat.target];
-        let note = ReplicaNote { chain: chain.id, version: chain.version, note };
-        seat.life == target.record.life && target.report.notes.contains(&note)
+        let is_current =
+            |noted: &ReplicaNote| noted.version == chain.version || Bug::LateReportBelieved.is_on();
+        let mut notes =
+            target.report.notes.iter().filter(|noted| (noted.chain, noted.note) == (chain.id, note));
+        seat.life == target.record.life && notes.any(is_current)
     }
 
     pub fn listen_until(&mut self, now: Moment) {
@@ -287,7 +291,11 @@ impl Fleet {
             revived_at: None,
             admitted_at: self.now,
             // An earlier leader may have granted one at the last instant of its term.
-            lease_until: self.now + with_drift(self.lease),
+            lease_until: if Bug::InheritedLeasesIgnored.is_on() {
+                self.now
+            } else {
+                self.now + with_drift(self.lease)
+            },
             granted: None,
             applied: None,
             reseated: false,

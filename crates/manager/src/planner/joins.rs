@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use catena_types::heartbeat::Note;
+use catena_types::sabotage::Bug;
 use catena_types::{JoinStage, TargetId};
 
 use super::Planner;
@@ -116,7 +117,7 @@ impl Planner {
     }
 
     fn advance_joiner(&self, chain: &mut ChainRecord, seat: Seat, stage: JoinStage) {
-        if stage == JoinStage::Copying {
+        if stage == JoinStage::Copying && !Bug::EarlyPromotion.is_on() {
             chain.joiner = Some((seat, JoinStage::Live));
             return;
         }

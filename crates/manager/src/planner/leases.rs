@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use catena_types::heartbeat::{Grant, GrantId, Heartbeat, Note, TargetReport};
+use catena_types::sabotage::Bug;
 use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::Response;
 
@@ -20,7 +21,7 @@ use super::record::{ChainRecord, Key, Seat, ServerId};
 const DRIFT_DIVISOR: u32 = 20;
 
 pub(super) fn with_drift(span: Duration) -> Duration {
-    span + span / DRIFT_DIVISOR
+    if Bug::NoDriftAllowance.is_on() { span } else { span + span / DRIFT_DIVISOR }
 }
 
 fn without_drift(span: Duration) -> Duration {
@@ -104,7 +105,8 @@ impl Planner {
         let server = self.fleet.server_mut(id);
         server.granted = Some(grant_id);
         let lease = if extend {
-            server.lease_until = self.now + with_drift(self.settings.lease);
+            let waited = if Bug::EvictionWithinLease.is_on() { Duration::ZERO } else { self.settings.lease };
+            server.lease_until = self.now + with_drift(waited);
             self.settings.lease
         } else {
             without_drift(server.lease_until - self.now)

@@ -10,6 +10,7 @@
 use std::cmp::Reverse;
 
 use catena_types::heartbeat::Note;
+use catena_types::sabotage::Bug;
 use catena_types::{Moment, TargetId};
 
 use super::Planner;
@@ -146,7 +147,8 @@ impl Planner {
     /// The holder that has seen the most, among those that are up. Any of them would be safe.
     fn successor(&self, chain: &ChainRecord, members: &[(Seat, Condition)]) -> Option<TargetId> {
         let restarted = members.iter().filter(|(_, condition)| *condition == Condition::Restarted);
-        let heirs = chain.heirs.iter().map(|seat| seat.target);
+        let evicted = chain.former.iter().copied().filter(|_| Bug::EvictedTakesOver.is_on());
+        let heirs = chain.heirs.iter().map(|seat| seat.target).chain(evicted);
         let heirs = heirs.filter(|target| self.fleet.is_up(&self.fleet.targets[target]));
         restarted.map(|(seat, _)| seat.target).chain(heirs).min_by_key(|target| {
             Reverse(self.fleet.targets[target].report.holding(chain.id).unwrap_or_default().highest)
