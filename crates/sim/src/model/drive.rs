@@ -1,0 +1,185 @@
+//! A drive that promises what the chunk engine promises and no more.
+//!
+//! A job is started, later *lands*, and later still is reported. A crash may come between any two of those.
+//! A commit is only a mark in memory until the next job on the same chunk lands: after a crash, the version
+//! may be found staged again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use catena_chain::Event;
+use catena_types::heartbeat::Holding;
+use catena_types::{ChainId, ChunkId, ChunkState, TargetId, Version};
+
+use super::{Content, Place};
+
+/// One version of a chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Copy {
+    pub state: ChunkState,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Slot {
+    committed: Option<Arc<Copy>>,
+    staged: Option<Arc<Copy>>,
+    /// The committed version by the marks on the disk.
+    marked: Option<Arc<Copy>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Work {
+    Stage(Arc<Copy>),
+    Abort,
+    Install(Option<Arc<Copy>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Job {
+    Started(Work),
+    Landed(Box<Event>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Drive {
+    pub id: TargetId,
+    /// How many jobs have landed.
+    pub mark: u64,
+    pub is_full: bool,
+    slots: BTreeMap<Place, Slot>,
+    jobs: BTreeMap<Place, Job>,
+    highest: BTreeMap<ChainId, Version>,
+}
+
+impl Drive {
+    pub fn new(id: TargetId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    pub fn committed(&self, place: Place) -> Option<&Arc<Copy>> {
+        self.slots.get(&place)?.committed.as_ref()
+    }
+
+    /// A version that is on the disk, committed or staged.
+    pub fn find(&self, place: Place, version: Version) -> Option<&Arc<Copy>> {
+        let slot = self.slots.get(&place)?;
+        slot.committed.iter().chain(&slot.staged).find(|copy| copy.state.version == version)
+    }
+
+    pub fn all_committed(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
+        self.slots_of(chain).filter_map(|(chunk, slot)| Some((chunk, slot.committed.as_ref()?)))
+    }
+
+    pub fn all_staged(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
+        self.slots_of(chain).filter_map(|(chunk, slot)| Some((chunk, slot.staged.as_ref()?)))
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        let holding = |(&chain, &highest)| {
+            let chunks = self.slots_of(chain).count() as u64;
+            // As if the chunks were large, so that the manager takes copying seriously.
+            (chunks > 0).then_some(Holding { chain, chunks, bytes: chunks << 28, highest })
+        };
+        self.highest.iter().filter_map(holding).collect()
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = Place> {
+        self.jobs.keys().copied()
+    }
+
+    pub(super) fn commit(&mut self, place: Place, version: Version) -> Result<Arc<Copy>, String> {
+        let slot = self.slots.entry(place).or_default();
+        let staged = slot.staged.take_if(|copy| copy.state.version == version);
+        let copy = staged.ok_or_else(|| format!("committed {version:?}, which is not staged"))?;
+        slot.committed = Some(copy.clone());
+        Ok(copy)
+    }
+
+    pub(super) fn start(&mut self, place: Place, work: Work) -> Result<(), String> {
+        let is_staged = self.slots.get(&place).is_some_and(|slot| slot.staged.is_some());
+        match work {
+            _ if self.jobs.contains_key(&place) => Err(format!("started {work:?} during another job")),
+            Work::Stage(_) if is_staged => Err(format!("started {work:?} over a staged version")),
+            Work::Abort if !is_staged => Err("aborted what is not staged".to_owned()),
+            _ => {
+                self.jobs.insert(place, Job::Started(work));
+                Ok(())
+            }
+        }
+    }
+
+    /// Makes a job durable, unless it is already.
+    pub fn land(&mut self, place: Place) {
+        let Some(Job::Started(work)) = self.jobs.get(&place).cloned() else { return };
+        let (chain, chunk) = place;
+        let slot = self.slots.entry(place).or_default();
+        let event = match work {
+            Work::Stage(copy) => {
+                slot.staged = Some(copy);
+                Event::Staged { chunk }
+            }
+            Work::Abort => {
+                slot.staged = None;
+                Event::Aborted { chunk }
+            }
+            Work::Install(Some(copy)) if self.is_full && copy.state.length > 0 => {
+                Event::Installed { chunk, fitted: false }
+            }
+            Work::Install(copy) => {
+                (slot.committed, slot.staged) = (copy, None);
+                Event::Installed { chunk, fitted: true }
+            }
+        };
+        slot.marked = slot.committed.clone();
+        match slot.committed.iter().chain(&slot.staged).map(|copy| copy.state.version).max() {
+            Some(version) => {
+                let highest = self.highest.entry(chain).or_default();
+                *highest = version.max(*highest);
+            }
+            None => drop(self.slots.remove(&place)),
+        }
+        self.mark += 1;
+        self.jobs.insert(place, Job::Landed(event.into()));
+    }
+
+    /// Ends a job, and returns what its replica must be told.
+    pub fn finish(&mut self, place: Place) -> Option<Event> {
+        self.land(place);
+        match self.jobs.remove(&place)? {
+            Job::Landed(event) => Some(*event),
+            Job::Started(_) => unreachable!("it has just landed"),
+        }
+    }
+
+    /// Keeps each unsynced job and commit mark that `survives`. Returns how many it lost.
+    pub fn crash(&mut self, mut survives: impl FnMut() -> bool) -> u64 {
+        let mut lost = 0;
+        for (place, job) in self.jobs.clone() {
+            match job {
+                Job::Started(_) if !survives() => lost += 1,
+                _ => self.land(place),
+            }
+        }
+        self.jobs.clear();
+        for slot in self.slots.values_mut().filter(|slot| slot.marked != slot.committed) {
+            if survives() {
+                slot.marked = slot.committed.clone();
+            } else {
+                slot.staged = std::mem::replace(&mut slot.committed, slot.marked.clone());
+                lost += 1;
+            }
+        }
+        lost
+    }
+
+    pub(super) fn discard(&mut self, chain: ChainId) {
+        self.slots.retain(|place, _| place.0 != chain);
+        self.highest.remove(&chain);
+    }
+
+    fn slots_of(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Slot)> {
+        let from_first = self.slots.range((chain, ChunkId::default())..);
+        from_first.take_while(move |(place, _)| place.0 == chain).map(|(place, slot)| (place.1, slot))
+    }
+}

@@ -1,0 +1,152 @@
+//! Drives production replicas over a model drive, as the storage server drives them over a real one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use catena_chain::{Action, Envelope, Event, Index, Limits, Replica, Ticket};
+use catena_types::{ChainId, ChunkId, ChunkState, Member, Moment, Patch, Payload, Refusal, Version};
+
+use super::drive::Work;
+use super::{Content, Copy, Drive, Ledger, Place};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Answer {
+    Served(Version, Content),
+    Written(Version),
+}
+
+pub type Reply = Result<Answer, Refusal>;
+
+#[derive(Debug)]
+pub enum Output {
+    Reply(Ticket, Reply),
+    Send(Member, Box<Envelope>, Payload),
+    /// The drive has a new job.
+    Job(Place),
+    /// The drive has committed a version.
+    Committed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Target {
+    pub drive: Drive,
+    pub replicas: BTreeMap<ChainId, Replica>,
+    limits: Limits,
+}
+
+impl Target {
+    pub fn new(drive: Drive, limits: Limits) -> Self {
+        Self { drive, replicas: BTreeMap::new(), limits }
+    }
+
+    /// An error is a broken promise, or something that no real drive could do.
+    pub fn step(
+        &mut self,
+        ledger: &mut Ledger,
+        now: Moment,
+        chain: ChainId,
+        event: Event,
+    ) -> Result<Vec<Output>, String> {
+        let Self { drive, replicas, limits } = self;
+        let id = drive.id;
+        let replica = replicas.entry(chain).or_insert_with(|| {
+            let staged = drive.all_staged(chain).map(|(chunk, copy)| (chunk, copy.state.clone()));
+            Replica::new(id, staged).with_limits(*limits)
+        });
+        let mut view = View { chain, drive, ledger, outputs: Vec::new() };
+        for action in replica.step(now, &mut view, event) {
+            let output = view.perform(action);
+            view.outputs.push(output);
+        }
+        view.outputs.into_iter().collect::<Result<_, _>>().map_err(|error| format!("{id} in {chain} {error}"))
+    }
+
+    /// Deletes the copy of `chain`, if the replica agrees that it has no part in it.
+    pub fn discard(&mut self, chain: ChainId) -> bool {
+        let id = self.drive.id;
+        let is_needed = self.replicas.get(&chain).is_some_and(|replica| {
+            let known = replica.chain();
+            let is_joiner = known.joiner.is_some_and(|joiner| joiner.member.target == id);
+            !replica.is_idle() || is_joiner || known.has_member(id) || known.heirs.contains(&id)
+        });
+        if !is_needed {
+            self.replicas.remove(&chain);
+            self.drive.discard(chain);
+        }
+        !is_needed
+    }
+
+    /// See [`Drive::crash`].
+    pub fn crash(&mut self, survives: impl FnMut() -> bool) -> u64 {
+        self.replicas.clear();
+        self.drive.crash(survives)
+    }
+}
+
+/// The drive as one replica sees it during one step.
+struct View<'a> {
+    chain: ChainId,
+    drive: &'a mut Drive,
+    ledger: &'a mut Ledger,
+    outputs: Vec<Result<Output, String>>,
+}
+
+impl View<'_> {
+    fn perform(&mut self, action: Action) -> Result<Output, String> {
+        match action {
+            Action::Serve { ticket, chunk, version } => {
+                Ok(Output::Reply(ticket, Ok(Answer::Served(version, self.read(chunk, version)?))))
+            }
+            Action::Written { ticket, version } => Ok(Output::Reply(ticket, Ok(Answer::Written(version)))),
+            Action::Refuse { ticket, refusal } => Ok(Output::Reply(ticket, Err(refusal))),
+            Action::Send { to, envelope, payload } => Ok(Output::Send(to, envelope.into(), payload)),
+            Action::SendCopy { to, envelope, chunk, version, .. } => {
+                Ok(Output::Send(to, envelope.into(), self.read(chunk, version)?.payload()))
+            }
+            Action::Stage { chunk, state, patch, payload } => {
+                let before = self.drive.committed((self.chain, chunk)).map(|copy| copy.content);
+                let content = before.unwrap_or_default().patched(patch, payload.bytes());
+                self.start(chunk, Work::Stage(Arc::new(Copy { state, content })))
+            }
+            Action::Abort { chunk, .. } => self.start(chunk, Work::Abort),
+            Action::Install { chunk, state, payload } => {
+                let copy = state.map(|state| Arc::new(Copy { state, content: Content::of(&payload) }));
+                self.start(chunk, Work::Install(copy))
+            }
+        }
+    }
+
+    fn read(&self, chunk: ChunkId, version: Version) -> Result<Content, String> {
+        let copy = self.drive.find((self.chain, chunk), version);
+        let copy = copy.ok_or_else(|| format!("read {version:?} of {chunk}, which it does not hold"))?;
+        self.ledger.check_committed((self.chain, chunk), copy)?;
+        Ok(copy.content)
+    }
+
+    fn start(&mut self, chunk: ChunkId, work: Work) -> Result<Output, String> {
+        self.drive.start((self.chain, chunk), work)?;
+        Ok(Output::Job((self.chain, chunk)))
+    }
+}
+
+impl Index for View<'_> {
+    fn state(&mut self, chunk: ChunkId) -> Option<ChunkState> {
+        self.drive.committed((self.chain, chunk)).map(|copy| copy.state.clone())
+    }
+
+    fn list(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Version)> {
+        let rest = self.drive.all_committed(self.chain).filter(|(chunk, _)| Some(*chunk) > after);
+        rest.map(|(chunk, copy)| (chunk, copy.state.version)).take(limit).collect()
+    }
+
+    fn reserve(&mut self, _: ChunkId, patch: Patch) -> bool {
+        !self.drive.is_full || patch.length == 0
+    }
+
+    fn commit(&mut self, chunk: ChunkId, version: Version) {
+        let place = (self.chain, chunk);
+        let recorded =
+            self.drive.commit(place, version).and_then(|copy| self.ledger.record_commit(place, &copy));
+        self.outputs.push(recorded.map(|()| Output::Committed));
+    }
+}

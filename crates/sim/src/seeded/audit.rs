@@ -1,0 +1,236 @@
+//! The checks that need to see the whole cluster: durability throughout, and recovery at the end.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_manager::planner::{Key, Record};
+use catena_types::heartbeat::Note;
+use catena_types::{Chain, ChainId, JoinStage, TargetId};
+
+use super::Cluster;
+use super::coverage::{Coverage, Path};
+use super::world::Node;
+use crate::model::Target;
+
+/// What the faults have destroyed, and so what the protocol cannot be blamed for.
+#[derive(Default)]
+pub struct Destruction {
+    targets: BTreeMap<TargetId, Destroyed>,
+    /// Chains that may have no copy left.
+    endangered: BTreeSet<ChainId>,
+}
+
+#[derive(Clone, Copy)]
+enum Destroyed {
+    /// The manager has admitted no process since this boot.
+    After { boot: u64 },
+    /// It has admitted one. Seats from before this life of the target are empty.
+    Before { life: u32 },
+}
+
+impl Destruction {
+    fn has_emptied(&self, target: TargetId, seat_life: u32) -> bool {
+        self.targets.get(&target).is_some_and(|destroyed| match *destroyed {
+            Destroyed::After { .. } => true,
+            Destroyed::Before { life } => seat_life < life,
+        })
+    }
+}
+
+impl Cluster {
+    pub(super) fn chain(&self, id: ChainId) -> Option<Chain> {
+        let Some(Record::Chain(record)) = self.store.records.get(&Key::Chain(id)) else { return None };
+        Some(record.chain())
+    }
+
+    pub(super) fn chains(&self) -> impl Iterator<Item = Chain> {
+        (0..).map_while(|id| self.chain(ChainId(id)))
+    }
+
+    /// Zero while an earlier old copy is yet to be admitted, which will lower the mark.
+    pub(super) fn recorded_mark(&self, target: TargetId) -> u64 {
+        let is_pending = matches!(self.destruction.targets.get(&target), Some(Destroyed::After { .. }));
+        match self.store.records.get(&Key::Target(target)) {
+            Some(Record::Target(record)) if !is_pending => record.mark,
+            _ => 0,
+        }
+    }
+
+    fn target(&self, id: TargetId) -> Option<&Target> {
+        self.servers.iter().flat_map(|server| &server.bays).find(|bay| bay.id() == id).map(|bay| &bay.target)
+    }
+
+    /// The members and heirs that have not been destroyed.
+    fn holders(&self, id: ChainId) -> impl Iterator<Item = TargetId> {
+        let seats = match self.store.records.get(&Key::Chain(id)) {
+            Some(Record::Chain(record)) => record.members.iter().chain(&record.heirs),
+            _ => [].iter().chain(&[]),
+        };
+        seats.filter(|seat| !self.destruction.has_emptied(seat.target, seat.life)).map(|seat| seat.target)
+    }
+
+    /// Notes that `targets` are destroyed, unless that could cost a chain its last copy in a run that is not
+    /// reckless. The manager may yet rely on one destroyed copy, not knowing better, so it takes one only.
+    pub(super) fn may_destroy(&mut self, targets: &[TargetId]) -> bool {
+        let is_endangered = |chain: &Chain| {
+            let intact: Vec<_> = self.holders(chain.id).filter(|holder| !targets.contains(holder)).collect();
+            let is_gone = |id| targets.contains(&id) || self.destruction.targets.contains_key(&id);
+            let gone_joiners = usize::from(chain.live_joiner().is_some_and(|joiner| is_gone(joiner.target)));
+            let gone = chain.members.len() + chain.heirs.len() - intact.len() + gone_joiners;
+            let has_intact_member = intact.iter().any(|&holder| chain.has_member(holder));
+            gone >= usize::from(chain.min_copies) || !has_intact_member
+        };
+        let endangered: Vec<_> = self.chains().filter(is_endangered).map(|chain| chain.id).collect();
+        let is_allowed = endangered.is_empty() || self.world.scenario.is_reckless;
+        if is_allowed {
+            let boot = self.world.next_number();
+            self.destruction.endangered.extend(endangered);
+            self.destruction
+                .targets
+                .extend(targets.iter().map(|&target| (target, Destroyed::After { boot })));
+        }
+        is_allowed
+    }
+
+    pub(super) fn check_durability(&self, chain: ChainId) -> Result<(), String> {
+        self.holders(chain).try_for_each(|holder| {
+            let target = self.target(holder).expect("a target that is not destroyed is in some server");
+            self.world.ledger.check_holder(chain, &target.drive)
+        })
+    }
+
+    /// Nobody outside the chain would still answer a client as stale as itself.
+    fn check_leases(&self, chain: &Chain) -> Result<(), String> {
+        for (index, server) in self.servers.iter().enumerate() {
+            let now = self.world.clock(Node::Server(index));
+            for bay in server.bays.iter().filter(|bay| !chain.has_member(bay.id())) {
+                let replica = bay.target.replicas.get(&chain.id);
+                if replica.is_some_and(|replica| replica.may_serve(now, replica.chain().version).is_ok()) {
+                    return Err(format!("{} still serves, and the chain has gone on as {chain:?}", bay.id()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The store has just replaced `before`. Returns whether a chain that holds a file has changed.
+    pub(super) fn audit_change(&mut self, key: Key, before: Option<Record>) -> Result<bool, String> {
+        match (self.store.records.get(&key), before) {
+            (Some(Record::Target(record)), _) => {
+                if let Some(destroyed) = self.destruction.targets.get_mut(&record.id)
+                    && matches!(*destroyed, Destroyed::After { boot } if record.incarnation > boot)
+                {
+                    *destroyed = Destroyed::Before { life: record.life };
+                }
+                Ok(false)
+            }
+            (Some(Record::Chain(after)), Some(Record::Chain(before))) => {
+                let is_reseated = after.members.len() == 1 && !before.members.contains(&after.members[0]);
+                let (before, after) = (before.chain(), after.chain());
+                self.world.trace(format_args!("CHAIN {after:?}"));
+                self.check_durability(after.id)?;
+                self.check_leases(&after)?;
+                if self.holders(after.id).next().is_none() && !self.destruction.endangered.contains(&after.id)
+                {
+                    return Err(format!("the manager gave up every good copy: {after:?}"));
+                }
+                let holds_file = self.files.iter().any(|file| file.chain == after.id);
+                if holds_file {
+                    let is_cut_off = self.has_evicted_for_a_cut(&before, &after);
+                    self.world.coverage.add(Path::CutOffEvicted, is_cut_off);
+                    count_change(&mut self.world.coverage, &before, &after, is_reseated);
+                }
+                Ok(holds_file)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn has_evicted_for_a_cut(&self, before: &Chain, after: &Chain) -> bool {
+        let replica = |id| self.target(id)?.replicas.get(&before.id);
+        let notes = before
+            .members
+            .iter()
+            .filter_map(|member| replica(member.target))
+            .flat_map(|replica| replica.notes());
+        notes.into_iter().any(|note| match note.note {
+            Note::Silent(accused) => {
+                !after.has_member(accused)
+                    && replica(accused).is_some_and(|replica| replica.chain() == before)
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether `target` still takes itself for a member of a chain that has gone on without it.
+    pub(super) fn is_unknowingly_evicted(&self, target: TargetId, chain: ChainId) -> bool {
+        let replica = self.target(target).and_then(|target| target.replicas.get(&chain));
+        replica.is_some_and(|replica| replica.chain().has_member(target))
+            && self.holders(chain).all(|holder| holder != target)
+    }
+
+    /// Returns what the cluster is still waiting for, if anything. Call it only once the storm is over.
+    pub(super) fn obstacle_to_recovery(&mut self) -> Option<String> {
+        let (lost, chains): (Vec<_>, Vec<_>) =
+            self.chains().partition(|chain| self.holders(chain.id).next().is_none());
+        for file in self.files.iter_mut().filter(|file| lost.iter().any(|chain| chain.id == file.chain)) {
+            self.world.coverage.add(Path::ChainLost, !std::mem::replace(&mut file.is_lost, true));
+        }
+        if let Some(chain) = chains.iter().find(|chain| !self.is_whole(chain)) {
+            return Some(format!("{chain:?} to be whole"));
+        }
+        self.clients.iter_mut().for_each(|client| client.wind_down(&self.world));
+        if let Some(client) = self.clients.iter().position(|client| !client.is_done()) {
+            return Some(format!("client {client} to finish"));
+        }
+        chains
+            .iter()
+            .find(|chain| !self.has_settled(chain))
+            .map(|chain| format!("the copies of {chain:?} to agree"))
+    }
+
+    fn is_whole(&self, chain: &Chain) -> bool {
+        let is_current = |id| {
+            let replica = self.target(id).and_then(|target| target.replicas.get(&chain.id));
+            replica.is_some_and(|replica| replica.chain() == chain)
+        };
+        chain.members.len() == usize::from(self.world.scenario.settings.copies)
+            && chain.joiner.is_none()
+            && chain.members.iter().all(|member| is_current(member.target))
+    }
+
+    /// Every member holds the newest version of each chunk, and nothing else.
+    fn has_settled(&self, chain: &Chain) -> bool {
+        chain.members.iter().filter_map(|member| self.target(member.target)).all(|target| {
+            target.replicas[&chain.id].is_idle()
+                && target.drive.all_staged(chain.id).next().is_none()
+                && target.drive.all_committed(chain.id).eq(self.world.ledger.newest(chain.id))
+        })
+    }
+}
+
+fn count_change(coverage: &mut Coverage, before: &Chain, after: &Chain, is_reseated: bool) {
+    for (position, _) in
+        before.members.iter().enumerate().filter(|(_, member)| !after.has_member(member.target))
+    {
+        let is_tail = position + 1 == before.members.len();
+        coverage.hit(if position == 0 {
+            Path::HeadEvicted
+        } else if is_tail {
+            Path::TailEvicted
+        } else {
+            Path::MiddleEvicted
+        });
+    }
+    let was_heir = after.head().is_some_and(|head| before.heirs.contains(&head.target));
+    let is_promotion = after.members.len() > before.members.len();
+    let begins_copying =
+        before.joiner.is_none() && after.joiner.is_some_and(|joiner| joiner.stage == JoinStage::Copying);
+    coverage.add(Path::HeirTookOver, is_reseated && was_heir);
+    coverage.add(Path::RestartedTookOver, is_reseated && !was_heir);
+    coverage.add(Path::Heirs, before.heirs.is_empty() && !after.heirs.is_empty());
+    coverage.add(Path::HeirsDropped, !before.heirs.is_empty() && after.heirs.is_empty() && !is_promotion);
+    coverage.add(Path::Promotion, is_promotion);
+    coverage.add(Path::Move, after.members.len() > 3);
+    coverage.add(Path::BackgroundJoin, begins_copying);
+    coverage.add(Path::JoinerDropped, before.joiner.is_some() && after.joiner.is_none() && !is_promotion);
+}

@@ -1,0 +1,95 @@
+//! Counts of what happened, to show that a run that passes has been somewhere.
+
+macro_rules! paths {
+    ($($name:ident $text:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Path {
+            $(#[doc = $text] $name,)*
+        }
+
+        impl Path {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            pub fn description(self) -> &'static str {
+                match self {
+                    $(Self::$name => $text,)*
+                }
+            }
+        }
+    };
+}
+
+paths! {
+    Read "reads answered",
+    Write "writes acknowledged",
+    Fence "fences acknowledged",
+    Fenced "writes refused by a fence",
+    RetryRecognised "retries answered without writing again",
+    Forgotten "writes that met a forgotten history",
+    Indeterminate "writes given up in doubt",
+    StaleClient "requests with an old chain version",
+    ReadAtEvicted "reads that reached an evicted member that did not know it yet",
+    Query "version queries",
+    ServedStaged "reads served from a version not yet committed locally",
+    Resend "stages reported missing",
+    RollForward "stages sent on from an earlier chain version",
+    Abort "writes dropped for want of room downstream",
+    Copy "chunks copied to a joiner",
+    UrgentCopy "copies that a live write waited for",
+    ExtraRemoved "chunks that a resync removed",
+    LaterPage "resync pages after the first",
+    Discard "copies discarded",
+    HeadEvicted "heads evicted",
+    MiddleEvicted "middles evicted",
+    TailEvicted "tails evicted",
+    CutOffEvicted "live members evicted for a cut between neighbours",
+    BackgroundJoin "joins that began in the background",
+    JoinerDropped "joiners dropped",
+    Promotion "joiners promoted",
+    Move "copies moved to drain or rebalance",
+    Heirs "chains frozen with heirs",
+    HeirsDropped "heirs dropped so that the only member could commit",
+    HeirTookOver "heirs that took a chain over",
+    RestartedTookOver "restarted members that took a chain over",
+    LeaseHandedBack "grants that withheld a lease",
+    Failover "manager failovers",
+    ValidityLapsed "heartbeats turned away by a leader whose validity had lapsed",
+    FencedCommit "commits of a deposed manager refused",
+    Crash "server crashes",
+    PowerLoss "power losses of the whole cluster",
+    UnsyncedLost "unsynced writes and commit marks lost",
+    OrphanRecovered "staged versions found after a restart",
+    Pause "pauses",
+    Partition "partitions and slow links",
+    DriveFailed "drives failed",
+    Wipe "drives wiped",
+    OldCopy "drives replaced by old copies",
+    ChainLost "chains whose last copies were destroyed, and that then served nothing",
+}
+
+#[derive(Clone, Debug)]
+pub struct Coverage([u64; Path::ALL.len()]);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self([0; Path::ALL.len()])
+    }
+}
+
+impl Coverage {
+    pub fn count(&self, path: Path) -> u64 {
+        self.0[path as usize]
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    }
+
+    pub(super) fn add(&mut self, path: Path, count: impl Into<u64>) {
+        self.0[path as usize] += count.into();
+    }
+
+    pub(super) fn hit(&mut self, path: Path) {
+        self.add(path, true);
+    }
+}

@@ -1,0 +1,244 @@
+//! What goes wrong, and how it ends.
+
+use std::time::Duration;
+
+use catena_wire::manager::{Admin, Drives};
+
+use super::Cluster;
+use super::coverage::Path;
+use super::manager::Manager;
+use super::server::{Bay, name_of};
+use super::world::{Happening, MANAGERS, Node};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    ManagerCrash,
+    /// Every server at once, and perhaps the managers. Each comes back in its own time.
+    PowerLoss,
+    Pause,
+    /// The nodes fall into two sides.
+    Split,
+    /// One server loses the managers, and nothing else.
+    Estrange,
+    /// Two nodes lose each other.
+    Sever,
+    FullDrive,
+    FailedDrive,
+    Wipe,
+    /// Puts back a copy of a drive that was taken at an earlier fault.
+    OldCopy,
+    /// A server is destroyed and never replaced.
+    Retire,
+    Drain,
+}
+
+impl Fault {
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::ManagerCrash,
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Split,
+        Self::Estrange,
+        Self::Sever,
+        Self::FullDrive,
+        Self::FailedDrive,
+        Self::Wipe,
+        Self::OldCopy,
+        Self::Retire,
+        Self::Drain,
+    ];
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Cure {
+    Start(Node),
+    Reboot(usize),
+    MakeRoom(usize),
+    Everything,
+}
+
+impl Cluster {
+    pub(super) fn strike(&mut self, is_ambush: bool) {
+        let world = &mut self.world;
+        if !world.is_stormy {
+            return;
+        }
+        if !is_ambush {
+            let gap = world.dice.up_to(world.scenario.fault_gap * 2);
+            world.schedule(gap, Happening::Fault { is_ambush });
+        }
+        let fault = world.dice.pick(&world.scenario.faults);
+        let (server, bay) =
+            (world.dice.below(self.servers.len()), world.dice.below(world.scenario.drives_per_server));
+        let span = self.draw_span();
+        self.world.trace(format_args!("FAULT {fault:?} for {span:?}, at server {server} if at one"));
+        match fault {
+            Fault::Crash => self.crash(Node::Server(server), span),
+            Fault::ManagerCrash => self.crash(Node::Manager(server % MANAGERS), span),
+            Fault::PowerLoss => self.lose_power(),
+            Fault::Pause => self.pause(span),
+            Fault::Split | Fault::Estrange | Fault::Sever => self.partition(fault, server, span),
+            Fault::FullDrive => {
+                self.servers[server].bays[bay].target.drive.is_full = true;
+                self.world.schedule(span, Happening::Cure(Cure::MakeRoom(server)));
+            }
+            Fault::FailedDrive => self.fail_drive(server, bay, span),
+            Fault::Wipe => self.wipe(server, bay, span),
+            Fault::OldCopy => self.restore_old_copy(server, bay, span),
+            Fault::Retire => self.retire(server),
+            Fault::Drain => self.drain(server),
+        }
+        for Bay { target, backup, .. } in self.servers.iter_mut().flat_map(|server| &mut server.bays) {
+            backup.get_or_insert_with(|| target.drive.clone());
+        }
+    }
+
+    pub(super) fn cure(&mut self, cure: Cure) {
+        match cure {
+            Cure::Start(Node::Server(server)) => self.servers[server].start(&mut self.world),
+            Cure::Start(node) if self.world.machine(node).boot == 0 => _ = self.world.boot(node),
+            Cure::Start(_) => {}
+            Cure::Reboot(server) if self.servers[server].bays.iter().any(|bay| bay.has_failed) => {
+                self.servers[server].crash(&mut self.world);
+                self.servers[server].start(&mut self.world);
+            }
+            Cure::Reboot(_) => {}
+            Cure::MakeRoom(server) => {
+                self.servers[server].bays.iter_mut().for_each(|bay| bay.target.drive.is_full = false);
+            }
+            Cure::Everything => {
+                self.world.calm();
+                (0..MANAGERS).for_each(|manager| self.cure(Cure::Start(Node::Manager(manager))));
+                for server in 0..self.servers.len() {
+                    for cure in
+                        [Cure::MakeRoom(server), Cure::Reboot(server), Cure::Start(Node::Server(server))]
+                    {
+                        self.cure(cure);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Unnoticed, or about a lease, or well beyond one.
+    fn draw_span(&mut self) -> Duration {
+        let dice = &mut self.world.dice;
+        let (least_ms, spread_ms) = dice.pick(&[(0, 200), (0, 1500), (1500, 1500), (2500, 4500)]);
+        Duration::from_millis(least_ms) + dice.up_to(Duration::from_millis(spread_ms))
+    }
+
+    fn crash(&mut self, node: Node, span: Duration) {
+        match node {
+            Node::Server(server) => {
+                self.world.coverage.hit(Path::Crash);
+                self.servers[server].crash(&mut self.world);
+            }
+            Node::Manager(manager) => {
+                self.world.machine(node).boot = 0;
+                self.managers[manager] = Manager::new(manager);
+            }
+            Node::Store | Node::Client(_) => return,
+        }
+        self.world.schedule(span, Happening::Cure(Cure::Start(node)));
+    }
+
+    fn lose_power(&mut self) {
+        self.world.coverage.hit(Path::PowerLoss);
+        let spares_managers = self.world.dice.percent(50);
+        for node in self.world.nodes() {
+            let span = self.draw_span();
+            if !(spares_managers && matches!(node, Node::Manager(_))) {
+                self.crash(node, span);
+            }
+        }
+    }
+
+    fn pause(&mut self, span: Duration) {
+        let world = &mut self.world;
+        let nodes: Vec<_> =
+            world.nodes().into_iter().filter(|node| !matches!(node, Node::Client(_))).collect();
+        let (node, until) = (world.dice.pick(&nodes), world.now + span);
+        world.trace(format_args!("FAULT pauses {node:?}"));
+        world.coverage.hit(Path::Pause);
+        world.machine(node).paused_until = until;
+    }
+
+    fn partition(&mut self, fault: Fault, server: usize, span: Duration) {
+        let world = &mut self.world;
+        let nodes = world.nodes();
+        let (near, far): (Vec<_>, Vec<_>) = match fault {
+            Fault::Estrange => (vec![Node::Server(server)], (0..MANAGERS).map(Node::Manager).collect()),
+            Fault::Sever => {
+                (vec![Node::Server(server)], vec![Node::Server(world.dice.below(self.servers.len()))])
+            }
+            _ => nodes.iter().partition(|_| world.dice.percent(30)),
+        };
+        let (outward, inward) = world.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let (is_held, until) = (world.dice.percent(40), world.now + span);
+        world.trace(format_args!(
+            "FAULT {near:?} | {far:?}, outward {outward}, inward {inward}, held {is_held}"
+        ));
+        world.coverage.hit(Path::Partition);
+        for (&one, &other) in near.iter().flat_map(|one| far.iter().map(move |other| (one, other))) {
+            for (_, from, to) in [(outward, one, other), (inward, other, one)].into_iter().filter(|way| way.0)
+            {
+                let link = world.link(from, to);
+                *(if is_held { &mut link.held_until } else { &mut link.cut_until }) = until;
+            }
+        }
+    }
+
+    fn fail_drive(&mut self, server: usize, bay: usize, span: Duration) {
+        let bay = &mut self.servers[server].bays[bay];
+        bay.crash(&mut self.world);
+        bay.has_failed = true;
+        self.world.coverage.hit(Path::DriveFailed);
+        self.world.schedule(span, Happening::Cure(Cure::Reboot(server)));
+    }
+
+    fn wipe(&mut self, server: usize, bay: usize, span: Duration) {
+        if self.may_destroy(&[self.servers[server].bays[bay].id()]) {
+            self.crash(Node::Server(server), span);
+            self.servers[server].bays[bay] = Bay::new(&mut self.world);
+            self.world.coverage.hit(Path::Wipe);
+        }
+    }
+
+    /// Only a copy from before the mark that the manager has on record: a later one it cannot tell from the
+    /// real drive, and that is safe only as long as the chain's other members stay up.
+    fn restore_old_copy(&mut self, server: usize, bay: usize, span: Duration) {
+        let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
+        let (id, backup_mark) = (target.drive.id, backup.as_ref().map_or(u64::MAX, |backup| backup.mark));
+        if self.recorded_mark(id) > backup_mark && self.may_destroy(&[id]) {
+            self.crash(Node::Server(server), span);
+            let bay = &mut self.servers[server].bays[bay];
+            bay.target.drive = bay.backup.take().expect("it has a mark");
+            bay.target.drive.is_full = false;
+            bay.crash(&mut self.world);
+            self.world.coverage.hit(Path::OldCopy);
+            // An old copy is dangerous when no member is left to compare it with.
+            if self.world.dice.percent(50) {
+                self.lose_power();
+            }
+        }
+    }
+
+    fn retire(&mut self, server: usize) {
+        let targets: Vec<_> = self.servers[server].bays.iter().map(Bay::id).collect();
+        if self.has_spare_server && self.may_destroy(&targets) {
+            self.has_spare_server = false;
+            self.servers[server].is_retired = true;
+            self.servers[server].crash(&mut self.world);
+        }
+    }
+
+    fn drain(&mut self, server: usize) {
+        let leader = self.managers.iter_mut().find_map(|manager| manager.leading(&self.world));
+        if let Some((planner, now)) = leader.filter(|_| self.has_spare_server) {
+            self.has_spare_server = false;
+            planner.admin(&Admin::Drain(Drives { server: name_of(server), slot: None }), now);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! A manager process around the production planner and election rules, and the store that it talks to.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catena_manager::planner::{Change, Key, Planner, Record};
+use catena_store::election::{RENEWAL_INTERVAL, Tenure, Watch};
+use catena_types::Moment;
+use catena_wire::manager::Response;
+
+use super::coverage::Path;
+use super::world::{Node, Packet, Timer, World};
+
+const PLAN_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub enum StoreRequest {
+    Look,
+    Claim { pulse: u64 },
+    Renew { term: u64, asked: Moment },
+    Commit { term: u64, serial: u64, changes: Vec<Change> },
+}
+
+#[derive(Clone, Debug)]
+pub enum StoreAnswer {
+    Pulse(u64),
+    Elected { term: u64, records: Vec<Record> },
+    Renewed { term: u64, asked: Moment },
+    Committed { term: u64, serial: u64 },
+    Deposed { term: u64 },
+}
+
+/// Linearizable and durable, as etcd is. Its failures are those of the network, and pauses.
+#[derive(Default)]
+pub struct Store {
+    pub records: BTreeMap<Key, Record>,
+    term: u64,
+    pulse: u64,
+    serial: u64,
+}
+
+impl Store {
+    /// Also returns the records that the request changed, as they were before.
+    pub fn answer(
+        &mut self,
+        world: &mut World,
+        request: StoreRequest,
+    ) -> (StoreAnswer, Vec<(Key, Option<Record>)>) {
+        let mut replaced = Vec::new();
+        let answer = match request {
+            StoreRequest::Claim { pulse } if pulse == self.pulse => {
+                world.coverage.add(Path::Failover, self.term > 0);
+                (self.term, self.pulse, self.serial) = (self.term + 1, pulse + 1, 0);
+                StoreAnswer::Elected { term: self.term, records: self.records.values().cloned().collect() }
+            }
+            StoreRequest::Look | StoreRequest::Claim { .. } => StoreAnswer::Pulse(self.pulse),
+            StoreRequest::Renew { term, asked } if term == self.term => {
+                self.pulse += 1;
+                StoreAnswer::Renewed { term, asked }
+            }
+            StoreRequest::Commit { term, serial, changes } if term == self.term => {
+                if serial == self.serial + 1 {
+                    self.serial = serial;
+                    replaced = changes.into_iter().map(|change| (change.key, self.apply(change))).collect();
+                }
+                StoreAnswer::Committed { term, serial }
+            }
+            StoreRequest::Renew { term, .. } => StoreAnswer::Deposed { term },
+            StoreRequest::Commit { term, .. } => {
+                world.coverage.hit(Path::FencedCommit);
+                StoreAnswer::Deposed { term }
+            }
+        };
+        (answer, replaced)
+    }
+
+    fn apply(&mut self, change: Change) -> Option<Record> {
+        match change.record {
+            Some(record) => self.records.insert(change.key, record),
+            None => self.records.remove(&change.key),
+        }
+    }
+}
+
+struct Office {
+    term: u64,
+    tenure: Tenure,
+    planner: Planner,
+    /// The number of the last batch, which is `uncommitted` until the store has confirmed it.
+    serial: u64,
+    uncommitted: Option<Vec<Change>>,
+}
+
+pub struct Manager {
+    node: Node,
+    watch: Watch,
+    office: Option<Office>,
+    last_term: u64,
+    store_due: Moment,
+}
+
+impl Manager {
+    pub fn new(index: usize) -> Self {
+        Self {
+            node: Node::Manager(index),
+            watch: Watch::default(),
+            office: None,
+            last_term: 0,
+            store_due: Moment::ZERO,
+        }
+    }
+
+    /// The planner and the time, if this manager may act.
+    pub fn leading(&mut self, world: &World) -> Option<(&mut Planner, Moment)> {
+        let now = world.clock(self.node);
+        self.office
+            .as_mut()
+            .filter(|office| office.tenure.is_valid(now))
+            .map(|office| (&mut office.planner, now))
+    }
+
+    pub fn tick(&mut self, world: &mut World) {
+        world.set_timer(self.node, PLAN_INTERVAL, Timer::Tick);
+        let now = world.clock(self.node);
+        if now >= self.store_due {
+            self.store_due = now + (RENEWAL_INTERVAL - PLAN_INTERVAL / 2);
+            let renewal =
+                self.office.as_ref().map(|office| StoreRequest::Renew { term: office.term, asked: now });
+            self.ask(world, renewal.unwrap_or(StoreRequest::Look));
+            self.send_batch(world);
+        }
+        self.plan(world);
+    }
+
+    pub fn on_packet(&mut self, world: &mut World, from: Node, packet: Packet) {
+        match packet {
+            Packet::Heartbeat(number, heartbeat) => {
+                let response = self.leading(world).map(|(planner, now)| planner.heartbeat(&heartbeat, now));
+                world.coverage.add(Path::ValidityLapsed, response.is_none() && self.office.is_some());
+                world.send(
+                    self.node,
+                    from,
+                    Packet::HeartbeatAnswer(number, response.unwrap_or(Response::NotLeader)),
+                );
+            }
+            Packet::TableSince(revision) => {
+                if let Some(table) = self.leading(world).map(|(planner, _)| planner.table(revision)) {
+                    world.send(self.node, from, Packet::Table(table));
+                }
+            }
+            Packet::StoreAnswer(boot, answer) if boot == world.machine(self.node).boot => {
+                self.take_answer(world, answer)
+            }
+            Packet::StoreAnswer(..) => {}
+            other => unreachable!("a manager is never sent {other:?}"),
+        }
+    }
+
+    fn take_answer(&mut self, world: &mut World, answer: StoreAnswer) {
+        let now = world.clock(self.node);
+        match (answer, &mut self.office) {
+            (StoreAnswer::Pulse(pulse), None) => {
+                let is_silent = self.watch.saw(pulse, now);
+                if is_silent || pulse == 0 {
+                    self.ask(world, StoreRequest::Claim { pulse });
+                }
+            }
+            (StoreAnswer::Elected { term, records }, _) if term > self.last_term => {
+                let planner = Planner::new(world.scenario.settings.clone(), term, records, now);
+                self.office =
+                    Some(Office { term, tenure: Tenure::default(), planner, serial: 0, uncommitted: None });
+                (self.last_term, self.store_due) = (term, Moment::ZERO);
+            }
+            (StoreAnswer::Renewed { term, asked }, Some(office)) if term == office.term => {
+                office.tenure.renewed(asked)
+            }
+            (StoreAnswer::Committed { term, serial }, Some(office))
+                if (term, serial) == (office.term, office.serial) && office.uncommitted.is_some() =>
+            {
+                office.uncommitted = None;
+                office.planner.committed(now);
+                self.plan(world);
+            }
+            (StoreAnswer::Deposed { term }, Some(office)) if term == office.term => self.office = None,
+            _ => {}
+        }
+    }
+
+    fn plan(&mut self, world: &mut World) {
+        let changes = self.leading(world).and_then(|(planner, now)| planner.plan(now));
+        if let (Some(changes), Some(office)) = (changes, &mut self.office) {
+            office.serial += 1;
+            office.uncommitted = Some(changes);
+            self.send_batch(world);
+        }
+    }
+
+    fn send_batch(&self, world: &mut World) {
+        if let Some(Office { term, serial, uncommitted: Some(changes), .. }) = &self.office {
+            self.ask(world, StoreRequest::Commit { term: *term, serial: *serial, changes: changes.clone() });
+        }
+    }
+
+    fn ask(&self, world: &mut World, request: StoreRequest) {
+        let boot = world.machine(self.node).boot;
+        world.send(self.node, Node::Store, Packet::StoreRequest(boot, request));
+    }
+}

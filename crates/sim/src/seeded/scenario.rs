@@ -1,0 +1,96 @@
+//! What a seed fixes before its run. Seeds differ in kind, not just in luck: each leaves out some faults and
+//! some operations, so that the rest come thick enough to combine.
+
+use std::time::Duration;
+
+use catena_chain::Limits;
+use catena_manager::planner::Settings;
+
+use super::dice::Dice;
+use super::faults::Fault;
+use super::history::MAX_CHUNKS;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub settings: Settings,
+    pub limits: Limits,
+    pub servers: usize,
+    /// The last server starts only once the cluster has formed.
+    pub has_latecomer: bool,
+    pub drives_per_server: usize,
+
+    pub clients: usize,
+    pub files: usize,
+    pub chunks_per_file: usize,
+    pub read_percent: usize,
+    pub delete_percent: usize,
+    pub fence_percent: usize,
+    pub think_time: Duration,
+    pub client_patience: Duration,
+
+    pub network_lag: Duration,
+    pub disk_lag: Duration,
+    pub loss_percent: usize,
+    pub duplicate_percent: usize,
+    /// In a thousand messages, how many are held back for up to several leases.
+    pub stragglers: usize,
+    /// One bit for each kind of message between replicas that often lags far behind the others.
+    pub slow_kinds: u64,
+
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    pub storm: Duration,
+    /// How likely a change to a chain is to be followed at once by another fault.
+    pub ambush_percent: usize,
+    /// Drives are destroyed even when that may leave a chain with no copy.
+    pub is_reckless: bool,
+}
+
+impl Scenario {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let (copies, min_copies) =
+            dice.pick(&[(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (3, 1), (2, 2), (2, 1)]);
+        let spares = dice.below(3);
+        let has_latecomer = spares > 0 && dice.percent(20);
+        let servers = usize::from(copies) + spares;
+        let mut faults: Vec<_> = Fault::ALL.iter().copied().filter(|_| dice.percent(45)).collect();
+        faults.push(dice.pick(&[Fault::Crash, Fault::Split, Fault::Pause]));
+        let ms = Duration::from_millis;
+        Self {
+            settings: Settings {
+                copies,
+                min_copies,
+                expect_servers: Some(servers - usize::from(has_latecomer)),
+                rebuild_after: ms(dice.pick(&[0, 1000, 4000])),
+                chains_per_target: if has_latecomer { 4 } else { dice.within(1..=2) },
+                ..Settings::default()
+            },
+            limits: Limits {
+                page_chunks: dice.pick(&[1, 2, 256]),
+                remembered_writers: dice.pick(&[1, 2, 256, 256]),
+            },
+            servers,
+            has_latecomer,
+            drives_per_server: dice.pick(&[1, 1, 1, 2]),
+            clients: dice.within(2..=4),
+            files: dice.within(1..=2),
+            chunks_per_file: dice.pick(&[1, 1, 2, 3, MAX_CHUNKS]),
+            read_percent: dice.pick(&[20, 50, 80]),
+            delete_percent: dice.pick(&[0, 5, 25]),
+            fence_percent: dice.pick(&[0, 0, 3, 15]),
+            think_time: ms(dice.pick(&[5, 20, 60, 300])),
+            client_patience: ms(dice.pick(&[60, 250, 700])),
+            network_lag: ms(dice.pick(&[2, 10, 25])),
+            disk_lag: ms(dice.pick(&[2, 20, 120])),
+            loss_percent: dice.pick(&[0, 0, 1, 5]),
+            duplicate_percent: dice.pick(&[0, 2, 15]),
+            stragglers: dice.pick(&[0, 2, 20]),
+            slow_kinds: if dice.percent(50) { dice.roll() } else { 0 },
+            faults,
+            fault_gap: ms(dice.pick(&[700, 2000, 5000])),
+            storm: ms(dice.pick(&[8000, 14_000, 20_000])),
+            ambush_percent: dice.pick(&[0, 10, 40]),
+            is_reckless: dice.percent(10),
+        }
+    }
+}

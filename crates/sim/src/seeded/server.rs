@@ -1,0 +1,309 @@
+//! A storage server: its targets, and the heartbeat that gets them their chains and leases.
+
+use std::time::Duration;
+
+use catena_chain::{Envelope, Event, Message, TICK};
+use catena_types::heartbeat::{Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, TargetReport};
+use catena_types::{Chain, ChainId, Moment, Refusal, TargetId};
+use catena_wire::manager::Response;
+
+use super::client::client_of;
+use super::coverage::Path;
+use super::world::{MANAGERS, Node, Packet, Timer, World, address_of};
+use crate::model::{Answer, Drive, Output, Target};
+
+const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(400);
+const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
+const CAPACITY_BYTES: u64 = 1 << 40;
+
+pub struct Bay {
+    pub target: Target,
+    /// Until the next restart.
+    pub has_failed: bool,
+    /// An earlier state of the drive, for a careless operator to put back.
+    pub backup: Option<Drive>,
+    mark_at_open: u64,
+}
+
+impl Bay {
+    pub fn new(world: &mut World) -> Self {
+        let drive = Drive::new(TargetId(world.next_number()));
+        Self {
+            target: Target::new(drive, world.scenario.limits),
+            has_failed: false,
+            backup: None,
+            mark_at_open: 0,
+        }
+    }
+
+    pub fn id(&self) -> TargetId {
+        self.target.drive.id
+    }
+
+    pub fn crash(&mut self, world: &mut World) {
+        let survival_percent = world.dice.pick(&[0, 50, 100]);
+        let lost = self.target.crash(|| world.dice.percent(survival_percent));
+        world.coverage.add(Path::UnsyncedLost, lost);
+    }
+
+    fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {
+        let drive = &self.target.drive;
+        TargetReport {
+            id: drive.id,
+            slot: slot as u16,
+            mark: drive.mark,
+            mark_at_open: self.mark_at_open,
+            capacity_bytes: CAPACITY_BYTES,
+            free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },
+            failure: self.has_failed.then(|| "a sync failed".to_owned()),
+            holdings: with_holdings.then(|| drive.holdings()),
+            notes: self.target.replicas.values().flat_map(|replica| replica.notes()).collect(),
+            ..TargetReport::default()
+        }
+    }
+}
+
+/// What a crash loses, apart from the replicas.
+#[derive(Default)]
+struct Memory {
+    incarnation: u64,
+    replaces: Option<u64>,
+    applied: Option<GrantId>,
+    manager: usize,
+    /// The heartbeat in flight, and when it was sent.
+    asking: Option<(u64, Moment)>,
+    heartbeat_due: Moment,
+    holdings_due: Moment,
+}
+
+pub struct Server {
+    index: usize,
+    pub bays: Vec<Bay>,
+    /// It will never start again.
+    pub is_retired: bool,
+    /// The chains in which a drive has changed since they were last audited.
+    pub changed: Vec<ChainId>,
+    memory: Memory,
+}
+
+pub fn name_of(server: usize) -> String {
+    format!("storage-{server}")
+}
+
+impl Server {
+    pub fn new(world: &mut World, index: usize) -> Self {
+        let bays = (0..world.scenario.drives_per_server).map(|_| Bay::new(world)).collect();
+        Self { index, bays, is_retired: false, changed: Vec::new(), memory: Memory::default() }
+    }
+
+    fn node(&self) -> Node {
+        Node::Server(self.index)
+    }
+
+    pub fn start(&mut self, world: &mut World) {
+        if self.is_retired || world.machine(self.node()).boot != 0 {
+            return;
+        }
+        let (incarnation, manager) = (world.boot(self.node()), world.dice.below(MANAGERS));
+        self.memory = Memory { incarnation, manager, ..Memory::default() };
+        for bay in &mut self.bays {
+            let drive = &bay.target.drive;
+            (bay.has_failed, bay.mark_at_open) = (false, drive.mark);
+            let staged = drive
+                .holdings()
+                .iter()
+                .map(|holding| drive.all_staged(holding.chain).count() as u64)
+                .sum::<u64>();
+            world.coverage.add(Path::OrphanRecovered, staged);
+        }
+    }
+
+    pub fn crash(&mut self, world: &mut World) {
+        world.machine(self.node()).boot = 0;
+        self.bays.iter_mut().for_each(|bay| bay.crash(world));
+    }
+
+    pub fn on_packet(&mut self, world: &mut World, packet: Packet) -> Result<(), String> {
+        match packet {
+            Packet::Peer(envelope, payload) => match self.bay_with(envelope.to, envelope.chain) {
+                Some(bay) => self.step(world, bay, envelope.chain, Event::Peer { envelope, payload }),
+                None => Ok(()),
+            },
+            Packet::Request(
+                target,
+                chain,
+                event @ (Event::Read { ticket, .. } | Event::Write { ticket, .. }),
+            ) => {
+                if let Some(bay) = self.bay_with(target, chain) {
+                    return self.step(world, bay, chain, event);
+                }
+                world.send(self.node(), client_of(ticket), Packet::Reply(ticket, Err(Refusal::Unavailable)));
+                Ok(())
+            }
+            Packet::HeartbeatAnswer(number, response) => {
+                match self.memory.asking.take_if(|asking| asking.0 == number) {
+                    Some((_, asked)) => self.take_answer(world, response, asked),
+                    None => Ok(()),
+                }
+            }
+            other => unreachable!("a server is never sent {other:?}"),
+        }
+    }
+
+    pub fn on_timer(&mut self, world: &mut World, timer: Timer) -> Result<(), String> {
+        let (Timer::Land(target, place) | Timer::Finish(target, place)) = timer else {
+            return self.tick(world);
+        };
+        let Some(bay) = self.bay_with(target, place.0) else { return Ok(()) };
+        let drive = &mut self.bays[bay].target.drive;
+        if matches!(timer, Timer::Land(..)) {
+            drive.land(place);
+            self.changed.push(place.0);
+            let lag = world.lag(world.scenario.disk_lag / 8);
+            world.set_timer(self.node(), lag, Timer::Finish(target, place));
+            return Ok(());
+        }
+        let event = drive.finish(place).expect("a job ends once");
+        world.coverage.add(Path::Abort, matches!(event, Event::Aborted { .. }));
+        self.step(world, bay, place.0, event)
+    }
+
+    fn bay_with(&self, target: TargetId, chain: ChainId) -> Option<usize> {
+        self.bays.iter().position(|bay| bay.id() == target && bay.target.replicas.contains_key(&chain))
+    }
+
+    fn tick(&mut self, world: &mut World) -> Result<(), String> {
+        world.set_timer(self.node(), TICK, Timer::Tick);
+        for bay in 0..self.bays.len() {
+            let busy = self.bays[bay].target.replicas.iter().filter(|(_, replica)| !replica.is_idle());
+            for chain in busy.map(|(&chain, _)| chain).collect::<Vec<_>>() {
+                self.step(world, bay, chain, Event::Tick)?;
+            }
+        }
+        let (now, memory) = (world.clock(self.node()), &mut self.memory);
+        if memory.asking.take_if(|(_, asked)| now - *asked >= HEARTBEAT_PATIENCE).is_some() {
+            memory.manager += 1;
+        }
+        if memory.asking.is_none() && now >= memory.heartbeat_due {
+            self.send_heartbeat(world, now);
+        }
+        Ok(())
+    }
+
+    fn send_heartbeat(&mut self, world: &mut World, now: Moment) {
+        let (node, memory) = (self.node(), &mut self.memory);
+        let with_holdings = memory.applied.is_none() || now >= memory.holdings_due;
+        if with_holdings {
+            memory.holdings_due = now + HOLDINGS_INTERVAL;
+        }
+        let heartbeat = Heartbeat {
+            server: name_of(self.index),
+            domain: name_of(self.index),
+            address: address_of(self.index),
+            incarnation: memory.incarnation,
+            replaces: memory.replaces,
+            applied: memory.applied,
+            targets: self
+                .bays
+                .iter()
+                .enumerate()
+                .map(|(slot, bay)| bay.report(slot, with_holdings))
+                .collect(),
+        };
+        let number = world.next_number();
+        memory.asking = Some((number, now));
+        // Ticks come by true time, which a slow clock must not turn into every third tick.
+        memory.heartbeat_due = now + (HEARTBEAT_INTERVAL - TICK / 2);
+        world.send(node, Node::Manager(memory.manager % MANAGERS), Packet::Heartbeat(number, heartbeat));
+    }
+
+    fn take_answer(&mut self, world: &mut World, response: Response, asked: Moment) -> Result<(), String> {
+        match response {
+            Response::Grant(grant) => {
+                self.memory.applied = Some(grant.id);
+                world.coverage.add(Path::LeaseHandedBack, !grant.withheld.is_empty());
+                return (0..self.bays.len())
+                    .try_for_each(|bay| self.apply(world, bay, &grant, asked + grant.lease));
+            }
+            Response::Incumbent(incarnation) if self.memory.applied.is_none() => {
+                self.memory.replaces = Some(incarnation)
+            }
+            Response::NotLeader => self.memory.manager += 1,
+            Response::NotYet => {}
+            other => return Err(format!("the manager answered {} with {other:?}", name_of(self.index))),
+        }
+        self.memory.heartbeat_due = Moment::ZERO;
+        Ok(())
+    }
+
+    fn apply(&mut self, world: &mut World, bay: usize, grant: &Grant, until: Moment) -> Result<(), String> {
+        let id = self.bays[bay].id();
+        if self.bays[bay].has_failed {
+            return Ok(());
+        }
+        for chain in &grant.chains {
+            if names(chain, id) || self.bay_with(id, chain.id).is_some() {
+                self.step(world, bay, chain.id, Event::Chain(chain.clone()))?;
+            }
+        }
+        for chain in self.bays[bay].target.replicas.keys().copied().collect::<Vec<_>>() {
+            let until = if grant.withheld.contains(&(id, chain)) { Moment::ZERO } else { until };
+            self.step(world, bay, chain, Event::Lease { until })?;
+        }
+        for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == id) {
+            world.coverage.add(Path::Discard, self.bays[bay].target.discard(chain));
+            self.changed.push(chain);
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, world: &mut World, bay: usize, chain: ChainId, event: Event) -> Result<(), String> {
+        let (node, target) = (self.node(), &mut self.bays[bay].target);
+        let (now, is_write) = (world.clock(node), matches!(event, Event::Write { .. }));
+        for output in target.step(&mut world.ledger, now, chain, event)? {
+            match output {
+                Output::Reply(ticket, reply) => {
+                    let is_staged = |version| {
+                        target.drive.all_staged(chain).any(|(_, copy)| copy.state.version == version)
+                    };
+                    match reply {
+                        Ok(Answer::Served(version, _)) => {
+                            world.coverage.add(Path::ServedStaged, is_staged(version))
+                        }
+                        Ok(Answer::Written(_)) => world.coverage.add(Path::RetryRecognised, is_write),
+                        Err(_) => {}
+                    }
+                    world.send(node, client_of(ticket), Packet::Reply(ticket, reply));
+                }
+                Output::Send(to, envelope, payload) => {
+                    path_of(&envelope).into_iter().for_each(|path| world.coverage.hit(path));
+                    world.send(node, Node::server_at(to.address), Packet::Peer(*envelope, payload));
+                }
+                Output::Job(place) => {
+                    let lag = world.lag(world.scenario.disk_lag);
+                    world.set_timer(node, lag, Timer::Land(target.drive.id, place));
+                }
+                Output::Committed => self.changed.push(chain),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn names(chain: &Chain, target: TargetId) -> bool {
+    let is_joiner = chain.joiner.is_some_and(|joiner| joiner.member.target == target);
+    is_joiner || chain.has_member(target) || chain.heirs.contains(&target)
+}
+
+fn path_of(envelope: &Envelope) -> Option<Path> {
+    match &envelope.message {
+        Message::Stage(stage) if stage.state.version.chain < envelope.version => Some(Path::RollForward),
+        Message::Missing { .. } => Some(Path::Resend),
+        Message::Query { .. } => Some(Path::Query),
+        Message::List { after: Some(_), .. } => Some(Path::LaterPage),
+        Message::Fetch { urgent: true, .. } => Some(Path::UrgentCopy),
+        Message::Copy { state: Some(_), .. } => Some(Path::Copy),
+        Message::Copy { state: None, .. } => Some(Path::ExtraRemoved),
+        _ => None,
+    }
+}

@@ -1,0 +1,281 @@
+//! Time, machines and the network: all that the simulated processes share.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use catena_chain::{Envelope, Event, Message, Ticket};
+use catena_types::heartbeat::Heartbeat;
+use catena_types::{ChainId, Moment, Payload, TargetId};
+use catena_wire::manager::{Response, Table};
+
+use super::coverage::Coverage;
+use super::dice::Dice;
+use super::faults::Cure;
+use super::manager::{StoreAnswer, StoreRequest};
+use super::scenario::Scenario;
+use crate::model::{Ledger, Place, Reply};
+
+pub const MANAGERS: usize = 2;
+const MAX_SERVERS: usize = 5;
+const MAX_CLIENTS: usize = 4;
+const MAX_NODES: usize = 1 + MANAGERS + MAX_SERVERS + MAX_CLIENTS;
+
+/// Clocks run this much slow or fast, in thousandths: the manager allows two to differ by a twentieth.
+const DRIFT: usize = 24;
+const SLOW_KIND_LAG: Duration = Duration::from_millis(250);
+const LONGEST_STRAGGLE: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Node {
+    Store,
+    Manager(usize),
+    Server(usize),
+    Client(usize),
+}
+
+impl Node {
+    fn index(self) -> usize {
+        match self {
+            Self::Store => 0,
+            Self::Manager(index) => 1 + index,
+            Self::Server(index) => 1 + MANAGERS + index,
+            Self::Client(index) => 1 + MANAGERS + MAX_SERVERS + index,
+        }
+    }
+
+    pub fn server_at(address: SocketAddr) -> Self {
+        Self::Server(address.port().into())
+    }
+}
+
+pub fn address_of(server: usize) -> SocketAddr {
+    SocketAddr::new(IpAddr::from([10, 0, 0, server as u8]), server as u16)
+}
+
+#[derive(Clone, Debug)]
+pub enum Packet {
+    Peer(Envelope, Payload),
+    /// A client's [`Event::Read`] or [`Event::Write`].
+    Request(TargetId, ChainId, Event),
+    Reply(Ticket, Reply),
+    /// The number matches an answer to its heartbeat, as a connection would.
+    Heartbeat(u64, Heartbeat),
+    HeartbeatAnswer(u64, Response),
+    TableSince(u64),
+    Table(Table),
+    /// The number is the asker's boot.
+    StoreRequest(u64, StoreRequest),
+    StoreAnswer(u64, StoreAnswer),
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum Timer {
+    Tick,
+    Land(TargetId, Place),
+    Finish(TargetId, Place),
+    /// For a client: this attempt has taken too long, or the pause after it is over.
+    Wake(Ticket),
+}
+
+#[derive(Debug)]
+pub enum Happening {
+    Arrival { from: Node, to: Node, packet: Box<Packet> },
+    Timer { node: Node, boot: u64, timer: Timer },
+    Fault { is_ambush: bool },
+    Cure(Cure),
+    Audit,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Machine {
+    /// Unique to each start of a process, and rising. Zero while it is down.
+    pub boot: u64,
+    pub paused_until: Duration,
+    clock_offset: Duration,
+    clock_thousandths: u32,
+}
+
+/// What the faults of the moment do to messages in one direction.
+#[derive(Clone, Copy, Default)]
+pub struct Link {
+    pub cut_until: Duration,
+    /// Messages wait until then, as they do in a TCP connection through a partition that heals.
+    pub held_until: Duration,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub dice: Dice,
+    pub scenario: Scenario,
+    pub coverage: Coverage,
+    pub ledger: Ledger,
+    /// Whether faults are on.
+    pub is_stormy: bool,
+    is_traced: bool,
+    machines: [Machine; MAX_NODES],
+    links: [[Link; MAX_NODES]; MAX_NODES],
+    last_number: u64,
+    /// By time, then by the order of scheduling, each with its place in `happenings`.
+    agenda: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    happenings: Vec<Option<Happening>>,
+    vacant: Vec<usize>,
+}
+
+impl World {
+    pub fn new(seed: u64, is_traced: bool) -> Self {
+        let mut dice = Dice(Dice(seed).roll());
+        Self {
+            now: Duration::ZERO,
+            scenario: Scenario::draw(&mut dice),
+            dice,
+            coverage: Coverage::default(),
+            ledger: Ledger::default(),
+            is_stormy: false,
+            is_traced,
+            machines: Default::default(),
+            links: Default::default(),
+            last_number: 0,
+            agenda: BinaryHeap::new(),
+            happenings: Vec::new(),
+            vacant: Vec::new(),
+        }
+    }
+
+    pub fn trace(&self, line: fmt::Arguments) {
+        if self.is_traced {
+            println!("{:10.6} {line}", self.now.as_secs_f64());
+        }
+    }
+
+    /// Never zero, and never the same twice.
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        let (servers, clients) = (0..self.scenario.servers, 0..self.scenario.clients);
+        let processes = (0..MANAGERS).map(Node::Manager).chain(servers.map(Node::Server));
+        processes.chain(clients.map(Node::Client)).chain([Node::Store]).collect()
+    }
+
+    pub fn machine(&mut self, node: Node) -> &mut Machine {
+        &mut self.machines[node.index()]
+    }
+
+    pub fn link(&mut self, from: Node, to: Node) -> &mut Link {
+        &mut self.links[from.index()][to.index()]
+    }
+
+    pub fn calm(&mut self) {
+        self.is_stormy = false;
+        self.links = Default::default();
+    }
+
+    /// Starts a machine, with a clock that has nothing to do with its last one.
+    pub fn boot(&mut self, node: Node) -> u64 {
+        let any = self.dice.below(2 * DRIFT + 1);
+        *self.machine(node) = Machine {
+            boot: self.next_number(),
+            paused_until: Duration::ZERO,
+            clock_offset: self.dice.up_to(Duration::from_secs(1000)),
+            clock_thousandths: (1000 - DRIFT + self.dice.pick(&[0, any, 2 * DRIFT])) as u32,
+        };
+        let first_tick = self.dice.up_to(catena_chain::TICK);
+        self.set_timer(node, first_tick, Timer::Tick);
+        self.machine(node).boot
+    }
+
+    pub fn clock(&self, node: Node) -> Moment {
+        let machine = &self.machines[node.index()];
+        let run_us = self.now.as_micros() as u64 * u64::from(machine.clock_thousandths) / 1000;
+        Moment(machine.clock_offset + Duration::from_micros(run_us))
+    }
+
+    pub fn schedule(&mut self, after: Duration, happening: Happening) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.happenings.push(None);
+            self.happenings.len() - 1
+        });
+        self.happenings[place] = Some(happening);
+        let order = self.next_number();
+        self.agenda.push(Reverse((self.now + after, order, place)));
+    }
+
+    pub fn set_timer(&mut self, node: Node, after: Duration, timer: Timer) {
+        let boot = self.machine(node).boot;
+        self.schedule(after, Happening::Timer { node, boot, timer });
+    }
+
+    pub fn send(&mut self, from: Node, to: Node, packet: Packet) {
+        let link = *self.link(from, to);
+        if self.now < link.cut_until || (self.is_stormy && self.dice.percent(self.scenario.loss_percent)) {
+            return;
+        }
+        // A client's request is duplicated only by its own retries, or it could never be sure of a refusal.
+        let may_repeat = self.is_stormy && !matches!(packet, Packet::Request(..));
+        let twin = (may_repeat && self.dice.percent(self.scenario.duplicate_percent)).then(|| packet.clone());
+        for packet in twin.into_iter().chain([packet]) {
+            let delay = link.held_until.saturating_sub(self.now) + self.delay(&packet);
+            self.schedule(delay, Happening::Arrival { from, to, packet: packet.into() });
+        }
+    }
+
+    /// Usually up to `usual`; in a storm, sometimes far more.
+    pub fn lag(&mut self, usual: Duration) -> Duration {
+        if self.is_stormy { self.dice.lag(usual) } else { self.dice.up_to(usual) }
+    }
+
+    fn delay(&mut self, packet: &Packet) -> Duration {
+        if self.is_stormy && self.dice.below(1000) < self.scenario.stragglers {
+            return self.dice.up_to(LONGEST_STRAGGLE);
+        }
+        if let Packet::Peer(envelope, _) = packet
+            && self.is_stormy
+            && self.scenario.slow_kinds >> kind_of(&envelope.message) & 1 == 1
+            && self.dice.percent(50)
+        {
+            return self.dice.up_to(SLOW_KIND_LAG);
+        }
+        self.lag(self.scenario.network_lag)
+    }
+
+    /// Moves time on to the next happening that has a running process to happen to.
+    pub fn advance(&mut self) -> Happening {
+        loop {
+            let Reverse((time, _, place)) = self.agenda.pop().expect("audits go on for ever");
+            self.now = time;
+            self.vacant.push(place);
+            let happening = self.happenings[place].take().expect("the agenda names it once");
+            let machine = match happening {
+                Happening::Arrival { to, .. } => *self.machine(to),
+                Happening::Timer { node, boot, .. } if self.machine(node).boot == boot => *self.machine(node),
+                Happening::Timer { .. } => continue,
+                _ => return happening,
+            };
+            if machine.paused_until > time {
+                let wait = machine.paused_until - time + self.dice.up_to(Duration::from_millis(5));
+                self.schedule(wait, happening);
+            } else if machine.boot != 0 {
+                return happening;
+            }
+        }
+    }
+}
+
+fn kind_of(message: &Message) -> u32 {
+    match message {
+        Message::Stage(_) => 0,
+        Message::Commit { .. } | Message::Probe { .. } => 1,
+        Message::Ack { .. } => 2,
+        Message::Query { .. } => 3,
+        Message::Answer { .. } => 4,
+        Message::List { .. } | Message::Fetch { .. } => 5,
+        Message::Page { .. } => 6,
+        Message::Copy { .. } | Message::Keep { .. } => 7,
+        _ => 8,
+    }
+}

@@ -1,0 +1,63 @@
+//! A short campaign, and the proof that the checks can fail.
+
+use catena_sim::exhaustive::{QUICK_SCENES, explore};
+use catena_sim::seeded::{Path, campaign, run};
+
+#[test]
+fn some_hundreds_of_seeds_pass_and_take_every_path() {
+    let sum = campaign(0..600, 2);
+    assert_eq!(sum.failures, []);
+    let untaken: Vec<_> = Path::ALL.iter().filter(|&&path| sum.coverage.count(path) == 0).collect();
+    assert!(untaken.is_empty(), "never reached: {untaken:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread() {
+    assert_eq!(campaign(0..20, 1).trace_hash, campaign(0..20, 3).trace_hash);
+    assert_ne!(run(0, false).unwrap().trace_hash, run(1, false).unwrap().trace_hash);
+}
+
+#[test]
+fn no_order_of_events_breaks_a_small_chain() {
+    for scene in QUICK_SCENES {
+        let explored = explore(scene).unwrap_or_else(|violation| panic!("{}: {violation}", scene.name));
+        assert!(explored.states > 1000, "{}: {explored:?}", scene.name);
+    }
+}
+
+/// A release build has no way to plant a bug.
+#[cfg(debug_assertions)]
+mod planted {
+    use catena_types::sabotage::Bug;
+
+    use super::*;
+
+    /// Planting lasts as long as the thread.
+    fn with<T: Send>(bug: Bug, search: impl FnOnce() -> T + Send) -> T {
+        let planted = || {
+            bug.plant();
+            search()
+        };
+        std::thread::scope(|scope| scope.spawn(planted).join().unwrap())
+    }
+
+    #[test]
+    fn some_seed_catches_each_bug() {
+        for &bug in Bug::ALL {
+            let caught = with(bug, || (0..10_000).find_map(|seed| Some((seed, run(seed, false).err()?))));
+            let (seed, violation) = caught.unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+            println!("{bug:?}: seed {seed}: {violation:.120}");
+            assert!(run(seed, false).is_ok(), "seed {seed} fails without {bug:?} too");
+        }
+    }
+
+    #[test]
+    fn the_exhaustive_search_catches_bugs_too() {
+        use Bug::*;
+        for bug in
+            [NoLeaseCheck, EarlyAcknowledgement, NoDuplicateCheck, SharedStaleQuery, CopyOvertakesWrite]
+        {
+            assert!(with(bug, || QUICK_SCENES.iter().any(|scene| explore(scene).is_err())), "{bug:?}");
+        }
+    }
+}
