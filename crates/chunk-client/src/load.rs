@@ -84,8 +84,18 @@ struct Target {
     /// Other clients' requests, as of the last answer.
     queue: Fading,
     read_pace: Fading,
+    /// Of the latest read alone.
+    latest_read_pace: f64,
     write_pace: Fading,
     last_chosen: u64,
+}
+
+impl Target {
+    /// A read counts as no slower than the one before it. Any server is late once in a while, when it is
+    /// descheduled, and to shun it for that would leave the reads of a healthy chain on one replica.
+    fn confirmed(&mut self, read_pace: f64) -> f64 {
+        std::mem::replace(&mut self.latest_read_pace, read_pace).min(read_pace)
+    }
 }
 
 #[derive(Default)]
@@ -135,14 +145,16 @@ impl Load {
         self.slow_read_pace.observe(pace, 0.95);
         self.hedge_debt = (self.hedge_debt - HEDGES_FOR_EACH_READ).max(0.0);
         let target = self.targets.entry(id).or_default();
+        let pace = target.confirmed(pace);
         target.read_pace.blend(pace, 0.25, read_units(bytes), now);
         target.queue = Fading::queue(queue.saturating_sub(target.reads.saturating_sub(1)), waited, now);
     }
 
     /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.
     pub fn read_overtaken(&mut self, id: TargetId, bytes: usize, waited: Duration, now: Instant) {
-        let pace = &mut self.targets.entry(id).or_default().read_pace;
-        let at_least = waited.as_secs_f64() / read_units(bytes);
+        let target = self.targets.entry(id).or_default();
+        let at_least = target.confirmed(waited.as_secs_f64() / read_units(bytes));
+        let pace = &mut target.read_pace;
         *pace = Fading::pace(2.0 * pace.value.clamp(at_least, 4.0 * at_least), read_units(bytes), now);
     }
 
@@ -237,6 +249,15 @@ mod tests {
     fn small_differences_in_speed_leave_the_spread_even() {
         let counts = spread(&mut Load::default(), &mut Instant::now(), |target| [0.3, 0.5, 0.9][target]);
         assert_eq!(counts, [1000; 3]);
+    }
+
+    #[test]
+    fn one_late_answer_leaves_the_spread_even() {
+        let (mut load, mut now) = (Load::default(), Instant::now());
+        spread(&mut load, &mut now, |_| 0.1);
+        load.read_overtaken(TARGETS[1], BYTES, Duration::from_millis(20), now);
+        load.read_answered(TARGETS[2], BYTES, Duration::from_millis(40), 0, now);
+        assert_eq!(spread(&mut load, &mut now, |_| 0.1), [1000; 3]);
     }
 
     #[test]

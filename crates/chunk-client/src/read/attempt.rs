@@ -109,7 +109,10 @@ impl<'a> Attempt<'a> {
     /// Ends an attempt that a later one has beaten.
     pub fn overtaken(self) {
         let Claim { shared, member, bytes } = self.claim;
-        shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
+        // One that was still shaking hands had not reached the drive.
+        if self.call.has_begun() {
+            shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
+        }
         self.call.cast_doubt();
     }
 }
