@@ -45,12 +45,8 @@ impl Fading {
     }
 
     /// A queue is remembered for about as long as it took to get through it.
-    fn queue(depth: u32, waited: Duration, now: Instant) -> Self {
-        Self {
-            value: depth.into(),
-            half_life_seconds: SLACK_SECONDS + waited.as_secs_f64(),
-            since: Some(now),
-        }
+    fn queue(depth: u32, waited_seconds: f64, now: Instant) -> Self {
+        Self { value: depth.into(), half_life_seconds: waited_seconds.max(1e-5), since: Some(now) }
     }
 
     fn at(self, now: Instant) -> f64 {
@@ -147,7 +143,8 @@ impl Load {
         let target = self.targets.entry(id).or_default();
         let pace = target.confirmed(pace);
         target.read_pace.blend(pace, 0.25, read_units(bytes), now);
-        target.queue = Fading::queue(queue.saturating_sub(target.reads.saturating_sub(1)), waited, now);
+        let others = queue.saturating_sub(target.reads.saturating_sub(1));
+        target.queue = Fading::queue(others, pace * read_units(bytes), now);
     }
 
     /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.

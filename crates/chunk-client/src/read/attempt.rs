@@ -109,10 +109,11 @@ impl<'a> Attempt<'a> {
     /// Ends an attempt that a later one has beaten.
     pub fn overtaken(self) {
         let Claim { shared, member, bytes } = self.claim;
-        // One that was still shaking hands had not reached the drive.
+        // A handshake loses to any open lane, which says nothing against its server. One that never ends
+        // is found out when the hedges have run out, and a read waits on it long enough to have it probed.
         if self.call.has_begun() {
             shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
+            self.call.cast_doubt();
         }
-        self.call.cast_doubt();
     }
 }
