@@ -207,6 +207,8 @@ pub struct TargetStatus {
     /// The number of chains that it is a member of.
     pub chains: u32,
     pub joining: u32,
+    /// The bytes of its chunks, as of a few seconds ago.
+    pub stored_bytes: u64,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub counters: Counters,

@@ -37,14 +37,15 @@ fn summary(Report { health, status, .. }: &Report) -> String {
         Health::Degraded => "DEGRADED: some chains are short of copies",
         Health::Unavailable => "UNAVAILABLE: some chains serve nothing",
     };
-    let space = status.space;
-    let used = space.capacity_bytes.saturating_sub(space.free_bytes);
+    let (free, capacity) = (bytes(status.space.free_bytes), bytes(status.space.capacity_bytes));
+    let targets = status.servers.iter().flat_map(|server| &server.targets);
+    let stored = bytes(targets.clone().map(|target| target.stored_bytes).sum());
     let up = status.servers.iter().filter(|server| server.up).count();
-    let (reads, writes) = rates(status.servers.iter().flat_map(|server| &server.targets));
+    let (reads, writes) = rates(targets);
     let rows = [
         ("Health", verdict.into()),
         ("Chains", chains(status)),
-        ("Space", format!("{} used, {} free for files", bytes(used), bytes(space.free_bytes))),
+        ("Space", format!("{free} of {capacity} free for files; {stored} stored, counting every copy")),
         ("Servers", format!("{up} of {} up; reading {reads}, writing {writes}", status.servers.len())),
         ("Manager", format!("{} leads in term {}", status.leader, status.term)),
         ("Meta", metas(status)),
@@ -167,7 +168,7 @@ fn drives(status: &Status) -> String {
     table(&["SERVER", "DRIVE", "TARGET", "STATE"], rows)
 }
 
-const FIGURES: [&str; 6] = ["CHAINS", "JOINING", "USED", "SIZE", "READING", "WRITING"];
+const FIGURES: [&str; 6] = ["CHAINS", "JOINING", "STORED", "FREE", "READING", "WRITING"];
 
 fn figures(targets: &[TargetStatus]) -> Vec<String> {
     let sum = |figure: fn(&TargetStatus) -> u64| targets.iter().map(figure).sum::<u64>();
@@ -175,8 +176,8 @@ fn figures(targets: &[TargetStatus]) -> Vec<String> {
     vec![
         sum(|target| target.chains.into()).to_string(),
         sum(|target| target.joining.into()).to_string(),
-        bytes(sum(|target| target.capacity_bytes.saturating_sub(target.free_bytes))),
-        bytes(sum(|target| target.capacity_bytes)),
+        bytes(sum(|target| target.stored_bytes)),
+        bytes(sum(|target| target.free_bytes)),
         reads,
         writes,
     ]

@@ -196,6 +196,7 @@ impl Planner {
 
     fn target_status(&self, target: &Target) -> TargetStatus {
         let (state, reason) = self.state_of(target);
+        let holdings = target.report.holdings.iter().flat_map(BTreeMap::values);
         TargetStatus {
             id: target.record.id,
             slot: target.record.slot,
@@ -203,6 +204,7 @@ impl Planner {
             reason,
             chains: target.usage.memberships as u32,
             joining: target.usage.inbound.all as u32,
+            stored_bytes: holdings.map(|holding| holding.bytes).fold(0, u64::saturating_add),
             capacity_bytes: target.record.capacity_bytes,
             free_bytes: target.report.free_bytes,
             counters: target.report.counters,
