@@ -9,9 +9,9 @@ use catena_lab::Lab;
 use catena_wire::manager::{Admin, Manager, Request, Response, Status};
 use catena_wire::{Credentials, Endpoint, Leader, Role};
 
-/// Long enough to sit out a manager's failover.
-const PATIENCE: Duration = Duration::from_secs(5);
-const ATTEMPT: Duration = Duration::from_secs(1);
+/// Long enough to sit out a leader's failover.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+pub const ATTEMPT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Address {
@@ -34,7 +34,11 @@ pub struct Cluster {
 impl Address {
     pub fn connect(&self) -> Result<Cluster> {
         match (&self.lab, &self.credentials) {
-            (Some(directory), _) => Cluster::of_lab(&Lab::open(directory, &std::env::current_exe()?)?),
+            (Some(directory), _) => {
+                let lab = Lab::open(directory, &std::env::current_exe()?)?;
+                lab.check_managed()?;
+                Cluster::new(&lab.credentials(Role::Admin), &lab.plan().managers())
+            }
             (None, Some(credentials)) if !self.managers.is_empty() => {
                 Cluster::new(credentials, &self.managers)
             }
@@ -44,10 +48,6 @@ impl Address {
 }
 
 impl Cluster {
-    pub fn of_lab(lab: &Lab) -> Result<Self> {
-        Self::new(&lab.credentials(Role::Admin), &lab.plan().managers())
-    }
-
     fn new(credentials: &Path, managers: &[SocketAddr]) -> Result<Self> {
         let endpoint = Endpoint::new(Credentials::load(credentials)?);
         Ok(Self { manager: Leader::new(&endpoint, managers), endpoint })

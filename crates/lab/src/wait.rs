@@ -151,8 +151,12 @@ impl Lab {
         self.process_id(node).map_or_else(|| self.blame(node, "has stopped"), |_| Ok(()))
     }
 
-    fn check_managed(&self) -> Result<()> {
+    /// An error if there is no point in waiting for a manager to answer.
+    pub fn check_managed(&self) -> Result<()> {
+        let root = self.directory.root().display();
         if self.processes(&self.plan().nodes(Kind::Manager)).is_empty() {
+            let is_down = self.processes(&self.plan().all_nodes()).is_empty();
+            ensure!(!is_down, "the lab is down; 'catena lab up {root}' starts it");
             return self.check_alive(Kind::Manager.node(0)).context("no manager is running");
         }
         Ok(())

@@ -2,13 +2,22 @@
 
 mod render;
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use catena_wire::Leader;
 use catena_wire::manager::Status;
+use catena_wire::meta::{Meta, Reply, Request};
 pub use render::progress;
 use serde::Serialize;
 
-use crate::cluster::{Address, Cluster};
+use crate::cluster::{ATTEMPT, Address, Cluster, PATIENCE};
 use crate::terminal::say;
+
+const SEARCH: Duration = Duration::from_secs(60);
+/// Files at risk beyond these are only counted.
+const MAX_PATHS: usize = 100_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -74,11 +83,27 @@ impl Report {
     }
 }
 
+/// Searches the namespace of every volume, and gives up after [`SEARCH`].
 fn files_at_risk(cluster: &Cluster, status: &Status) -> Result<FilesAtRisk> {
-    anyhow::ensure!(
-        status.metas.is_empty(),
-        "{:?} cannot ask a meta server yet",
-        cluster.endpoint.credentials
-    );
-    Ok(FilesAtRisk::Known { count: 0, paths: Vec::new() })
+    let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
+    let volumes: BTreeSet<_> = status.metas.iter().map(|meta| meta.volume).collect();
+    ensure!(!volumes.is_empty(), "no meta server has announced itself");
+    let (deadline, mut count, mut paths) = (Instant::now() + SEARCH, 0, Vec::new());
+    for volume in volumes {
+        let metas = status.metas.iter().filter(|meta| meta.volume == volume).map(|meta| meta.address);
+        let leader = Leader::<Meta>::new(&cluster.endpoint, &metas.collect::<Vec<_>>());
+        let prefix = if volume == 0 { String::new() } else { format!("volume {volume}: ") };
+        let mut page = Some(None);
+        while let Some(after) = page {
+            let request = Request::Survey { chains: chains.clone(), after };
+            let reply =
+                leader.call_blocking(&request, ATTEMPT, deadline.min(Instant::now() + PATIENCE))??;
+            let Reply::Survey { paths: found, next } = reply else { bail!("the meta answered {reply:?}") };
+            count += found.len() as u64;
+            let named = found.iter().take(MAX_PATHS - paths.len());
+            paths.extend(named.map(|path| format!("{prefix}{}", String::from_utf8_lossy(path))));
+            page = next.map(Some);
+        }
+    }
+    Ok(FilesAtRisk::Known { count, paths })
 }
