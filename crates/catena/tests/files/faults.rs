@@ -1,0 +1,166 @@
+//! Servers and hosts that die, freeze, fill up or are cut off.
+
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+use catena_client::{Kind as FileKind, OpenOptions, ROOT, RenameMode};
+use catena_lab::{Cut, Kind, Options};
+
+use crate::cluster::{CHUNK, CREATOR, Cluster, File, assert_same, errno, eventually, load, pattern, store};
+use crate::leases::Chains;
+use crate::sharing::{Register, Tail, record, while_watching};
+
+#[test]
+fn the_meta_leader_dying_or_freezing_causes_no_error_no_stale_answer_and_no_repeat() {
+    let cluster = Cluster::up_for_faults();
+    let clients = cluster.clients::<3>();
+    let [hot, logs] = ["hot", "log"].map(|name| clients.each_ref().map(|client| File::open(client, name)));
+    let (register, mut tail) = (Register::new(0, 4096), Tail::new(File::open(&clients[2], "log")));
+    register.advance(&hot[0]);
+    let counts: [AtomicU32; 5] = Default::default();
+    let append = |writer: usize| {
+        let record = record(writer as u8, counts[writer].load(SeqCst));
+        clients[writer].append(logs[writer].handle, &record).unwrap();
+        counts[writer].fetch_add(1, SeqCst);
+    };
+    let publish = || {
+        let bytes = pattern(counts[2].load(SeqCst).into(), 10_000);
+        clients[0].mknod(ROOT, b"next", FileKind::File, 0, CREATOR).unwrap();
+        store(&clients[0], "next", &bytes);
+        clients[0].rename(ROOT, b"next", ROOT, b"latest", RenameMode::Replace).unwrap();
+        assert_same(&load(&clients[1], "latest"), &bytes);
+        counts[2].fetch_add(1, SeqCst);
+    };
+    let await_progress = || {
+        let before = counts.each_ref().map(|count| count.load(SeqCst));
+        eventually("every caller gets on", || {
+            counts.iter().zip(before).all(|(count, before)| count.load(SeqCst) > before + 10)
+        });
+    };
+    let callers: Vec<Box<dyn FnMut() + Send>> = vec![
+        Box::new(|| append(0)),
+        Box::new(|| append(1)),
+        Box::new(publish),
+        Box::new(|| (register.advance(&hot[0]), counts[3].fetch_add(1, SeqCst)).0),
+        Box::new(|| (register.check(&hot[1]), counts[4].fetch_add(1, SeqCst)).0),
+        Box::new(|| tail.catch_up()),
+    ];
+    while_watching(callers, || {
+        for freezes in [false, true, false] {
+            await_progress();
+            let leader = cluster.leader(Kind::Meta).unwrap();
+            if freezes { cluster.pause(leader) } else { cluster.kill(leader) }.unwrap();
+            await_progress();
+            if freezes { cluster.resume(leader) } else { cluster.start(leader) }.unwrap();
+        }
+    });
+    tail.catch_up();
+    assert_eq!(tail.counts[..2], [counts[0].load(SeqCst), counts[1].load(SeqCst)]);
+}
+
+#[test]
+fn a_cached_file_is_found_opened_and_read_without_meta_and_an_owner_outlasts_a_restart() {
+    let cluster = Cluster::up();
+    let [writer, reader] = cluster.clients();
+    store(&writer, "file", b"cached");
+    let owned = File::open(&writer, "owned");
+    owned.write(0, b"before, ");
+    reader.lookup(ROOT, b"file").unwrap();
+    cluster.kill(Kind::Meta.node(0)).unwrap();
+
+    let inode = reader.lookup(ROOT, b"file").unwrap().inode;
+    let handle = reader.open(inode, OpenOptions::default()).unwrap();
+    assert_eq!(File { client: reader.clone(), inode, handle }.contents(), b"cached");
+    owned.write(8, b"during");
+    cluster.start(Kind::Meta.node(0)).unwrap();
+    assert_eq!(load(&reader, "owned"), b"before, during");
+}
+
+#[test]
+fn a_checkpoint_goes_around_a_frozen_server_and_the_losing_copies_are_collected() {
+    let cluster = Cluster::up_for_faults();
+    let (client, chains) = (cluster.client(), Chains::of(&cluster));
+    let bytes = pattern(1, 16 * CHUNK);
+    store(&client, "warm", &bytes);
+    cluster.pause(Kind::Storage.node(0)).unwrap();
+    store(&client, "checkpoint", &bytes);
+    assert_same(&load(&cluster.client(), "checkpoint"), &bytes);
+
+    cluster.resume(Kind::Storage.node(0)).unwrap();
+    let inode = client.lookup(ROOT, b"checkpoint").unwrap().inode;
+    eventually("one copy of each chunk is left", || chains.chunks_of(inode).len() == 16);
+}
+
+#[test]
+fn what_was_synced_closed_or_renamed_survives_the_death_of_everything() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    let bytes = pattern(1, CHUNK + 77);
+    let [synced, renamed] = ["synced", "temporary"].map(|name| File::open(&client, name));
+    [&synced, &renamed].iter().for_each(|file| file.write(0, &bytes));
+    synced.sync();
+    store(&client, "closed", &bytes);
+    client.rename(ROOT, b"temporary", ROOT, b"renamed", RenameMode::Replace).unwrap();
+
+    drop((client, synced, renamed));
+    cluster.plan().all_nodes().into_iter().for_each(|node| cluster.kill(node).unwrap());
+    catena_lab::Lab::up(&cluster).unwrap();
+    let client = cluster.client();
+    ["synced", "closed", "renamed"].iter().for_each(|name| assert_same(&load(&client, name), &bytes));
+}
+
+#[test]
+fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
+    if !rustix::process::geteuid().is_root() {
+        assert!(std::env::var_os("CI").is_none(), "cutting hosts off takes root");
+        return eprintln!("SKIPPED: cutting hosts off takes root");
+    }
+    let cluster = Cluster::up_for_faults();
+    // The host shares its address with a server that the cluster can spare, and is cut off with it.
+    let neighbour = Kind::Storage.node(5);
+    let (silent, other) = (cluster.client_at(cluster.plan().address(neighbour).ip()), cluster.client());
+    store(&other, "read", b"old");
+    let [wanted, unwanted, read] = ["wanted", "unwanted", "read"].map(|name| File::open(&silent, name));
+    wanted.write(0, &pattern(1, CHUNK));
+    wanted.sync();
+    assert_eq!(read.contents(), b"old");
+
+    cluster.cut(Cut::off(neighbour)).unwrap();
+    wanted.write(0, &pattern(2, CHUNK));
+    unwanted.write(0, b"only stalled");
+    store(&other, "wanted", &pattern(3, CHUNK));
+    store(&other, "read", b"new");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(read.contents(), b"new"));
+        scope.spawn(|| assert_eq!(errno(silent.write(wanted.handle, 0, b"late")), Some(libc::EIO)));
+        cluster.heal(neighbour, None).unwrap();
+    });
+    assert_eq!(errno(silent.fsync(wanted.handle)), Some(libc::EIO));
+    assert_eq!(wanted.try_read(0, 1), Err(libc::EIO));
+    unwanted.close();
+    assert_eq!(load(&other, "unwanted"), b"only stalled");
+    [&other, &silent].iter().for_each(|client| assert_same(&load(client, "wanted"), &pattern(3, CHUNK)));
+}
+
+#[test]
+fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
+    let options = Options { servers: Some(1), drives: Some(1), drive_gib: Some(1), ..Options::default() };
+    let cluster = Cluster::with(options);
+    let client = cluster.client();
+    let (file, bytes) = (File::open(&client, "large"), pattern(1, CHUNK));
+    file.write(0, &bytes);
+    file.sync();
+    let written = (1..400).try_for_each(|index| client.write(file.handle, (index * CHUNK) as u64, &bytes));
+    assert_eq!(errno(written.and_then(|()| client.fsync(file.handle))), Some(libc::ENOSPC));
+    assert_eq!(errno(client.write(file.handle, 0, b"sticky")), Some(libc::ENOSPC));
+    assert_eq!(errno(client.flush(file.handle, 0)), Some(libc::ENOSPC));
+
+    let survivor = File::open(&cluster.client(), "large");
+    assert!(survivor.size() >= CHUNK);
+    (0..survivor.size()).step_by(CHUNK).for_each(|offset| assert_same(&survivor.read(offset, CHUNK), &bytes));
+    survivor.close();
+    assert_eq!(errno(client.release(file.handle)), Some(libc::ENOSPC));
+    client.unlink(ROOT, b"large").unwrap();
+    let chains = Chains::of(&cluster);
+    eventually("the space comes back", || chains.chunks_of(file.inode).is_empty());
+    store(&client, "again", &pattern(2, 8 * CHUNK));
+}

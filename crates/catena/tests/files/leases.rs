@@ -1,0 +1,181 @@
+//! What a lease lets a host do by itself, and what others see meanwhile.
+
+use std::process::{Child, Command, Stdio};
+
+use catena_chunk_client::{ChunkClient, Patience};
+use catena_client::{Interrupt, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId};
+use catena_types::{ChainId, ChunkId, Epoch, InodeId};
+use catena_wire::Role;
+
+use crate::cluster::{
+    CHUNK, CREATOR, Cluster, File, WRITE, assert_same, errno, eventually, load, pattern, store,
+};
+use crate::model::list;
+
+/// Looks behind the file layer.
+pub struct Chains(ChunkClient);
+
+impl Chains {
+    pub fn of(cluster: &Cluster) -> Self {
+        let chunks = ChunkClient::new(&cluster.endpoint(Role::Admin).unwrap(), &cluster.plan().managers());
+        chunks.wait_for_table(Patience::default()).unwrap();
+        Self(chunks)
+    }
+
+    pub fn chunks_of(&self, inode: InodeId) -> Vec<(ChainId, ChunkId)> {
+        let on_chain = |chain| {
+            let chunks = self.0.list(chain, None, 10_000, Patience::default()).unwrap();
+            chunks
+                .into_iter()
+                .filter(|chunk| chunk.inode == inode && !chunk.is_fence())
+                .map(move |chunk| (chain, chunk))
+        };
+        (0..self.0.chain_count()).map(ChainId).flat_map(on_chain).collect()
+    }
+}
+
+#[test]
+fn stat_sees_buffered_writes_and_rename_and_time_make_them_durable() {
+    let cluster = Cluster::up();
+    let [writer, other] = cluster.clients();
+    let (renamed, forgotten) = (File::open(&writer, "next"), File::open(&writer, "forgotten"));
+    renamed.write(0, b"checkpoint");
+    assert_eq!(other.getattr(renamed.inode).unwrap().size, 10);
+    writer.rename(ROOT, b"next", ROOT, b"latest", RenameMode::Replace).unwrap();
+    assert_eq!(Chains::of(&cluster).chunks_of(renamed.inode).len(), 1);
+
+    forgotten.write(0, b"never synced");
+    eventually("the write is committed", || cluster.client().lookup(ROOT, b"forgotten").unwrap().size == 12);
+    drop((writer, renamed, forgotten));
+    assert_eq!(load(&other, "latest"), b"checkpoint");
+    assert_eq!(load(&other, "forgotten"), b"never synced");
+}
+
+#[test]
+fn an_open_file_outlives_its_name_and_then_its_space_comes_back() {
+    let cluster = Cluster::up();
+    let ([reader, other], chains) = (cluster.clients(), Chains::of(&cluster));
+    let bytes = pattern(1, CHUNK + 5);
+    store(&other, "open", &bytes);
+    store(&other, "closed", &bytes);
+    let (file, closed) = (File::open(&reader, "open"), reader.lookup(ROOT, b"closed").unwrap().inode);
+    other.unlink(ROOT, b"open").unwrap();
+    other.unlink(ROOT, b"closed").unwrap();
+
+    eventually("the closed file is collected", || chains.chunks_of(closed).is_empty());
+    assert_same(&file.contents(), &bytes);
+    assert_eq!(reader.getattr(file.inode).unwrap().links, 0);
+    let inode = file.inode;
+    file.close();
+    eventually("the open file is collected too", || chains.chunks_of(inode).is_empty());
+}
+
+#[test]
+fn a_hole_is_zeros_but_a_missing_chunk_is_an_error() {
+    let cluster = Cluster::up();
+    let (client, chains) = (cluster.client(), Chains::of(&cluster));
+    let file = File::open(&client, "sparse");
+    file.write(10 << 40, b"far");
+    file.sync();
+    assert_eq!(file.read((10 << 40) - 2, 10), b"\0\0far");
+    assert_same(&file.read(5 << 40, CHUNK), &vec![0; CHUNK]);
+
+    let [(chain, chunk)] = chains.chunks_of(file.inode)[..] else { panic!("a hole takes no chunks") };
+    chains.0.delete(chain, chunk, Epoch(u64::MAX), Patience::default()).unwrap();
+    assert_eq!(file.try_read(10 << 40, 3), Err(libc::EIO));
+    file.write(10 << 40, b"F");
+    assert_eq!(errno(client.fsync(file.handle)), Some(libc::EIO));
+    assert_eq!(errno(client.write(file.handle, 0, b"sticky")), Some(libc::EIO));
+    assert_eq!(errno(client.flush(file.handle, 0)), Some(libc::EIO));
+}
+
+#[test]
+fn only_sequential_reads_are_read_ahead_and_a_write_ends_that() {
+    let cluster = Cluster::up();
+    let [writer, reader] = cluster.clients();
+    let mut bytes = pattern(1, 3 * CHUNK);
+    store(&writer, "file", &bytes);
+    let file = File::open(&reader, "file");
+    (0..20).for_each(|turn| drop(file.read(turn * 7 % 20 * 300_000, 100_000)));
+    assert_eq!(reader.counters().read_bytes, 2_000_000);
+
+    (0..80).for_each(|turn| {
+        assert_same(&file.read(turn * 100_000, 100_000), &bytes[turn * 100_000..][..100_000])
+    });
+    assert!(reader.counters().reads < 20 + 60, "{:?}", reader.counters());
+    bytes[8_000_000] ^= 1;
+    store(&writer, "file", &bytes);
+    assert_same(&file.read(8_000_000, 100_000), &bytes[8_000_000..8_100_000]);
+}
+
+#[test]
+fn locks_hold_across_hosts_until_their_files_are_closed() {
+    let cluster = Cluster::up();
+    let [first, second] = cluster.clients().map(|client| File::open(&client, "file"));
+    for family in [LockFamily::Posix, LockFamily::Flock] {
+        let lock = Lock { family, kind: LockKind::Write, owner: 7, pid: 1, start: 0, end: u64::MAX };
+        let holder = first.client.open(first.inode, WRITE).unwrap();
+        first.client.lock(holder, lock, false).unwrap();
+        assert_eq!(errno(second.client.lock(second.handle, lock, false)), Some(libc::EAGAIN));
+        assert!(second.client.test_lock(second.handle, lock).unwrap().is_some());
+        let interrupt = Interrupt::default();
+        interrupt.raise();
+        assert_eq!(
+            errno(interrupt.guard(|| second.client.lock(second.handle, lock, true))),
+            Some(libc::EINTR)
+        );
+
+        std::thread::scope(|scope| {
+            scope.spawn(|| second.client.lock(second.handle, lock, true).unwrap());
+            match family {
+                LockFamily::Posix => first.client.flush(holder, lock.owner).unwrap(),
+                LockFamily::Flock => first.client.release(holder).unwrap(),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_listing_of_many_pages_has_each_entry_once() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    let names = Vec::from_iter((0..2500).map(|number| format!("{number:04}").into_bytes()));
+    std::thread::scope(|scope| {
+        for names in names.chunks(100) {
+            scope.spawn(|| names.iter().for_each(|name| _ = client.mkdir(ROOT, name, CREATOR).unwrap()));
+        }
+    });
+    let mut listed = Vec::from_iter(list(&client, ROOT, 77).into_iter().map(|(name, _)| name));
+    listed.sort();
+    assert_eq!(listed, [vec![b".".to_vec(), b"..".to_vec()], names].concat());
+}
+
+struct Killed(Child);
+
+impl Drop for Killed {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_grafted_volume_is_a_directory_that_renames_cannot_leave() {
+    let cluster = Cluster::up();
+    let (managers, store) = (cluster.plan().managers()[0], cluster.directory().root().join("volume-1"));
+    let mut meta = Command::new(env!("CARGO_BIN_EXE_catena"));
+    meta.args(["meta", "--volume", "1", "--managers", &managers.to_string()]).stderr(Stdio::null());
+    meta.args(["--listen", &format!("{}:{}", managers.ip(), managers.port() + 1), "--store"]).arg(store);
+    let _meta = Killed(meta.arg("--credentials").arg(cluster.credentials(Role::Server)).spawn().unwrap());
+
+    let [writer, reader] = cluster.clients();
+    writer.graft(ROOT, b"other", VolumeId(1)).unwrap();
+    let root = writer.lookup(ROOT, b"other").unwrap().inode;
+    let (file, handle) = writer.create(root, b"file", CREATOR, WRITE).unwrap();
+    writer.write(handle, 0, b"elsewhere").unwrap();
+    assert_eq!(VolumeId::of(file.inode), VolumeId(1));
+    assert_eq!(errno(writer.rename(root, b"file", ROOT, b"file", RenameMode::Replace)), Some(libc::EXDEV));
+
+    let inode = reader.lookup(reader.lookup(ROOT, b"other").unwrap().inode, b"file").unwrap().inode;
+    let handle = reader.open(inode, OpenOptions::default()).unwrap();
+    assert_eq!(File { client: reader, inode, handle }.contents(), b"elsewhere");
+}

@@ -1,0 +1,7 @@
+//! The file layer, unmounted, on real processes. Each client stands for one host.
+
+mod cluster;
+mod faults;
+mod leases;
+mod model;
+mod sharing;

@@ -1,0 +1,200 @@
+//! Hosts that use one file at the same time.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread::scope;
+
+use catena_client::{Client, OpenOptions, ROOT, RenameMode};
+
+use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, load, pattern, store};
+
+/// Runs `watch` again and again until `work` is done, or has panicked.
+pub fn while_watching(watchers: Vec<Box<dyn FnMut() + Send + '_>>, work: impl FnOnce()) {
+    struct Finish<'a>(&'a AtomicBool);
+    impl Drop for Finish<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let finished = &AtomicBool::new(false);
+    scope(|scope| {
+        let _finish = Finish(finished);
+        for mut watch in watchers {
+            scope.spawn(move || {
+                while !finished.load(SeqCst) {
+                    watch();
+                }
+                watch();
+            });
+        }
+        work();
+    });
+}
+
+/// A range of a file that is rewritten with ever higher numbers.
+pub struct Register {
+    offset: usize,
+    length: usize,
+    /// The highest number that a finished call has written or read.
+    floor: AtomicU64,
+}
+
+impl Register {
+    pub fn new(offset: usize, length: usize) -> Self {
+        Self { offset, length, floor: AtomicU64::new(0) }
+    }
+
+    /// For one writer at a time.
+    pub fn advance(&self, file: &File) {
+        let number = self.floor.load(SeqCst) + 1;
+        file.write(self.offset, &number.to_le_bytes().repeat(self.length / 8));
+        self.floor.fetch_max(number, SeqCst);
+    }
+
+    pub fn check(&self, file: &File) {
+        let floor = self.floor.load(SeqCst);
+        let bytes = file.read(self.offset, self.length);
+        assert_eq!(bytes.len(), self.length);
+        let number = u64::from_le_bytes(bytes[..8].try_into().unwrap());
+        assert!(bytes[8..] == bytes[..self.length - 8], "a torn read, beginning with write {number}");
+        assert!(number >= floor, "read write {number} after write {floor}");
+        self.floor.fetch_max(number, SeqCst);
+    }
+}
+
+#[test]
+fn reads_on_other_hosts_are_never_torn_or_stale() {
+    let cluster = Cluster::up();
+    let files = cluster.clients::<3>().map(|client| File::open(&client, "file"));
+    for (register, writes) in [(Register::new(CHUNK - 4099, 4096), 300), (Register::new(CHUNK, CHUNK), 30)] {
+        register.advance(&files[0]);
+        let register = &register;
+        let watch = |file| Box::new(move || register.check(file)) as Box<dyn FnMut() + Send>;
+        while_watching(files.iter().map(watch).collect(), || {
+            (0..writes).for_each(|turn| register.advance(&files[turn / 10 % 2]))
+        });
+    }
+}
+
+#[test]
+fn an_owners_reads_are_never_torn_or_stale_while_it_flushes() {
+    let cluster = Cluster::up();
+    let file = File::open(&cluster.client(), "file");
+    file.write(0, &vec![0; CHUNK]);
+    // Written in order, so a read of the whole chunk must never find a later range ahead of an earlier one.
+    let ranges = [3 * MIB, 0, 2 * MIB];
+    let latest = AtomicU64::new(0);
+    let read = || {
+        let floor = latest.load(SeqCst);
+        let bytes = file.read(0, CHUNK);
+        let numbers = ranges.map(|at| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap()));
+        assert!(ranges.iter().all(|&at| bytes[at..at + 40_000] == bytes[at + 8..at + 40_008]), "torn");
+        assert!(
+            numbers.is_sorted_by(|a, b| a >= b) && numbers[0] <= numbers[2] + 1,
+            "no moment had {numbers:?}"
+        );
+        assert!(numbers[2] >= floor, "read {numbers:?} after write {floor}");
+    };
+    let reads = AtomicU64::new(0);
+    let counted = || (read(), reads.fetch_add(1, SeqCst)).0;
+    while_watching(vec![Box::new(counted), Box::new(counted), Box::new(|| file.sync())], || {
+        for number in (1_u64..).take_while(|_| reads.load(SeqCst) < 400) {
+            ranges.iter().for_each(|&at| file.write(at, &number.to_le_bytes().repeat(5001)));
+            latest.store(number, SeqCst);
+        }
+    });
+}
+
+pub fn record(writer: u8, sequence: u32) -> Vec<u8> {
+    let length = match sequence % 40 {
+        7 => MIB,
+        23 if writer == 0 => 2 * MIB,
+        turn => 100 + turn as usize * 331,
+    };
+    [
+        &[writer][..],
+        &sequence.to_le_bytes(),
+        &pattern(u64::from(sequence) << 8 | u64::from(writer), length - 5),
+    ]
+    .concat()
+}
+
+/// Follows a file of records, and checks that each is whole and the next of its writer.
+pub struct Tail {
+    file: File,
+    offset: usize,
+    pub counts: [u32; 8],
+}
+
+impl Tail {
+    pub fn new(file: File) -> Self {
+        Self { file, offset: 0, counts: [0; 8] }
+    }
+
+    pub fn catch_up(&mut self) {
+        while let Some(&writer) = self.file.read(self.offset, 1).first() {
+            let expected = record(writer, self.counts[usize::from(writer)]);
+            assert_same(&self.file.read(self.offset, expected.len()), &expected);
+            self.offset += expected.len();
+            self.counts[usize::from(writer)] += 1;
+        }
+    }
+}
+
+#[test]
+fn appends_from_many_hosts_are_whole_in_order_and_leave_no_holes() {
+    let cluster = Cluster::up();
+    let files = cluster.clients::<8>().map(|client| File::open(&client, "log"));
+    let mut tail = Tail::new(File::open(&cluster.client(), "log"));
+    while_watching(vec![Box::new(|| tail.catch_up())], || {
+        scope(|scope| {
+            for (writer, file) in (0..).zip(&files) {
+                scope.spawn(move || {
+                    (0..80).for_each(|sequence| {
+                        file.client.append(file.handle, &record(writer, sequence)).unwrap();
+                    })
+                });
+            }
+        });
+    });
+    assert_eq!(tail.counts, [80; 8]);
+}
+
+#[test]
+fn hosts_writing_unaligned_slices_of_one_file_lose_none() {
+    let cluster = Cluster::up();
+    let clients = cluster.clients::<4>();
+    let (expected, slice) = (pattern(1, 6 * CHUNK), 300_007);
+    scope(|scope| {
+        for (rank, client) in clients.iter().enumerate() {
+            let slices = expected.chunks(slice).enumerate().skip(rank).step_by(clients.len());
+            scope.spawn(move || {
+                let file = File::open(client, "file");
+                slices.for_each(|(index, bytes)| file.write(index * slice, bytes));
+                file.close();
+            });
+        }
+    });
+    assert_same(&load(&cluster.client(), "file"), &expected);
+}
+
+#[test]
+fn an_open_that_races_a_rename_gets_the_old_file_or_the_new() {
+    let cluster = Cluster::up();
+    let [publisher, reader] = cluster.clients();
+    let publish = |version: u8| {
+        store(&publisher, "next", &[version; 50_000]);
+        publisher.rename(ROOT, b"next", ROOT, b"latest", RenameMode::Replace).unwrap();
+    };
+    let read = |client: &Client| {
+        let inode = client.lookup(ROOT, b"latest").unwrap().inode;
+        let handle = client.open(inode, OpenOptions::default()).unwrap();
+        let file = File { client: client.clone(), inode, handle };
+        let bytes = file.contents();
+        assert_same(&bytes, &[bytes[0]; 50_000]);
+        file.close();
+    };
+    publish(0);
+    while_watching(vec![Box::new(|| read(&reader)), Box::new(|| read(&publisher))], || {
+        (1..100).for_each(publish)
+    });
+}
