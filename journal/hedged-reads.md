@@ -12,7 +12,7 @@ hedging them all doubles the load. From the reader's seat the two look alike.
 The first two were ruled out by that argument, not built. A read is hedged:
 
 - at 1.5 times the 95th percentile for its size (10 ms at least), from a budget of 2% with a burst of 16;
-- freely, when its server has ignored a ping for 100 ms. The ping goes out after 50 ms of quiet, or when a hedge wins;
+- freely, when its server has ignored a ping for 100 ms. The ping goes out after 50 ms of quiet, or when a hedge beats a request that was sent;
 - freely, at four times that delay and half a second at least: a stalled drive in a server that is well.
 
 Pings and TLS handshakes run in the background, because a frozen server's kernel accepts connections and then says nothing.
@@ -29,6 +29,24 @@ an uneven spread.
 *for each MiB*. A small read that lost one hedge, 10 ms late, looked like a drive of a few MiB/s, and was shunned for over ten
 seconds. It showed as a slow test suite, which waits for recovered servers to be used again. Now news fades with the *time
 that was lost*, which is what another try would cost, and the suite went from 17.5 s to 7.9 s.
+
+**The spread was still uneven on real servers**, by their own counters. Six fresh clients read one clean 64 KiB chunk 3,000
+times (`cargo test -p catena --test chains spread`), on a machine at a load of 20 to 40. Each row adds to those above it, and
+gives the least-used replica's share in the worst of six runs; 33% is even.
+
+| Change | All cores | Two cores |
+|---|---|---|
+| None | 0% | 0% |
+| (Tried alone, and dropped: forget reported queues sooner. That was the first guess) | 0% | 0% |
+| A request that lost while still shaking hands is not held against the drive | 0% | 0% |
+| A read counts as no slower than the one before it, so one hiccup is ignored | 22% | 1% |
+| Nor does a lost handshake get the server probed | 30% | 23% |
+| A reported queue fades in the time that it takes to drain, with no 2 ms floor (twelve runs) | 31% | 14% |
+
+Guessing stopped at the fourth row: a trace of one client's choices showed the cause. On busy cores the first handshake takes
+over 10 ms, so it was hedged; the losers were probed; each probe needed another handshake; and the client had finished before
+they ended. What skew remains on two cores is probably right: a server starved of CPU twice in a row is avoided for half a second,
+and these runs last less than that. So the test now reads 120,000 times, within the same bounds: 33% and 31%.
 
 ## Measured
 
