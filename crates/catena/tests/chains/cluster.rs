@@ -1,0 +1,182 @@
+//! A lab that runs only the chains, and ways to reach one server without a client's help.
+
+use std::io::{self, Write as _};
+use std::ops::Deref;
+use std::time::{Duration, Instant};
+
+use catena_lab::{Goal, Kind, Node, Options, ScratchLab};
+use catena_types::{
+    CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, InodeId, Member, Operation, Patch, Payload,
+    Refusal, RequestId, Version, Write,
+};
+use catena_wire::manager::{self, Manager};
+use catena_wire::storage::{Read, Request, Response, Route};
+use catena_wire::{Lane, LanePool, Leader, Role};
+
+/// For anything that should take seconds. It only keeps a broken test from hanging.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// The chain that the tests aim at.
+pub const CHAIN: ChainId = ChainId(0);
+
+pub struct Cluster {
+    lab: ScratchLab,
+}
+
+impl Cluster {
+    pub fn up() -> Self {
+        let options = Options { etcd: true, chains_only: true, ..Options::default() };
+        Self { lab: ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &options).unwrap() }
+    }
+
+    /// None, with a word of warning, on a machine that does not let this user filter packets.
+    pub fn up_for_cuts() -> Option<Self> {
+        if rustix::process::geteuid().is_root() {
+            return Some(Self::up());
+        }
+        assert!(std::env::var_os("CI").is_none(), "cutting nodes off takes root");
+        report("SKIPPED: cutting nodes off takes root".into());
+        None
+    }
+
+    pub fn ask_manager(&self, role: Role, request: &manager::Request) -> manager::Response {
+        let leader = Leader::<Manager>::new(&self.endpoint(role).unwrap(), &self.plan().managers());
+        leader.call_blocking(request, Duration::from_secs(1), Instant::now() + PATIENCE).unwrap()
+    }
+
+    /// [`CHAIN`], as the manager has it now.
+    pub fn chain(&self) -> Chain {
+        let response = self.ask_manager(Role::Admin, &manager::Request::Table { since: 0 });
+        let manager::Response::Table(table) = response else { panic!("{response:?}") };
+        table.chains.into_iter().find(|chain| chain.id == CHAIN).expect("the table fits one page")
+    }
+
+    pub fn node_of(&self, member: Member) -> Node {
+        self.plan().node_at(member.address).unwrap()
+    }
+
+    /// Waits until nothing is left to repair, and checks that no node has died on the way.
+    pub fn settle(&self) {
+        self.wait(Goal::Settled, PATIENCE).unwrap();
+        self.plan().all_nodes().into_iter().for_each(|node| self.check_alive(node).unwrap());
+    }
+
+    pub fn managers(&self) -> Vec<Node> {
+        self.plan().nodes(Kind::Manager)
+    }
+
+    /// Replaces a chunk of [`CHAIN`], whatever it takes.
+    pub fn store(&self, chunk: ChunkId, bytes: &[u8]) -> Version {
+        let mut version = None;
+        eventually("the chain takes a write", || {
+            let chain = self.chain();
+            version = write_head(&mut self.lane(Role::Client, chain.members[0]), &chain, chunk, bytes).ok();
+            version.is_some()
+        });
+        version.unwrap()
+    }
+
+    /// What each member of [`CHAIN`] has of a chunk, head first.
+    pub fn copies(&self, chunk: ChunkId) -> Vec<Option<Vec<u8>>> {
+        let mut copies = None;
+        eventually("every member answers", || {
+            let chain = self.chain();
+            let read = |member: &Member| match read_replica(
+                &mut self.lane(Role::Client, *member),
+                route(&chain, *member),
+                chunk,
+            ) {
+                Err(Refusal::Absent) => Some(None),
+                outcome => outcome.ok().map(Some),
+            };
+            copies = chain.members.iter().map(read).collect();
+            copies.is_some()
+        });
+        copies.unwrap()
+    }
+
+    /// For a cluster that has settled.
+    pub fn assert_every_copy_holds(&self, chunks: impl Iterator<Item = (ChunkId, Vec<u8>)>) {
+        let chain = self.chain();
+        let mut lanes: Vec<_> = chain.members.iter().map(|member| self.lane(Role::Client, *member)).collect();
+        assert_eq!(lanes.len(), 3);
+        for (chunk, bytes) in chunks {
+            for (lane, member) in lanes.iter_mut().zip(&chain.members) {
+                match read_replica(lane, route(&chain, *member), chunk) {
+                    Ok(copy) => assert_eq!(copy, bytes, "chunk {chunk} on {member:?}"),
+                    Err(_) => assert_eq!(self.copies(chunk), vec![Some(bytes.clone()); 3], "chunk {chunk}"),
+                }
+            }
+        }
+    }
+
+    pub fn lane(&self, role: Role, member: Member) -> Lane {
+        let deadline = Instant::now() + PATIENCE;
+        let mut lane = LanePool::new(&self.endpoint(role).unwrap()).get(member.address, deadline).unwrap();
+        lane.set_deadline(deadline);
+        lane
+    }
+}
+
+impl Deref for Cluster {
+    type Target = ScratchLab;
+
+    fn deref(&self) -> &ScratchLab {
+        &self.lab
+    }
+}
+
+pub fn chunk(index: u64) -> ChunkId {
+    ChunkId { inode: InodeId(7), generation: 1, index }
+}
+
+pub fn route(chain: &Chain, member: Member) -> Route {
+    Route { chain: chain.id, version: chain.version, target: member.target }
+}
+
+pub fn whole_chunk(route: Route, chunk: ChunkId) -> Request {
+    Request::Read(Read { route, chunk, offset: 0, length: CHUNK_BYTES, known: None, verify: false })
+}
+
+/// Reads a whole chunk from one replica, once.
+pub fn read_replica(lane: &mut Lane, route: Route, chunk: ChunkId) -> Result<Vec<u8>, Refusal> {
+    lane.send(&whole_chunk(route, chunk)).unwrap();
+    match lane.receive().unwrap() {
+        Response::Data(data) => {
+            let mut bytes = vec![0; data.length as usize];
+            lane.receive_bytes(&mut bytes).unwrap();
+            Ok(Payload::verify(0, bytes.into(), &data.checksums).unwrap().bytes().to_vec())
+        }
+        Response::Refused(refusal) => Err(refusal),
+        other => panic!("a read was answered with {other:?}"),
+    }
+}
+
+/// As from a client that has never written before.
+pub fn first_write(chunk: ChunkId, patch: Patch) -> Write {
+    let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
+    let operation = Operation::Patch { patch, create: true };
+    Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation }
+}
+
+/// Replaces a chunk through the head of `chain`, with one attempt.
+pub fn write_head(lane: &mut Lane, chain: &Chain, chunk: ChunkId, bytes: &[u8]) -> Result<Version, Refusal> {
+    let write = first_write(chunk, Patch::replace(bytes.len() as u32));
+    let checksums = Payload::seal(0, bytes.to_vec().into()).checksums().to_vec();
+    lane.queue(&Request::Write { route: route(chain, chain.members[0]), write, checksums }).unwrap();
+    lane.send_bytes(bytes).unwrap();
+    match lane.receive().unwrap() {
+        Response::Written { version } => Ok(version),
+        Response::Refused(refusal) => Err(refusal),
+        other => panic!("a write was answered with {other:?}"),
+    }
+}
+
+pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
+    assert!(catena_lab::poll(PATIENCE, || Ok(done())).unwrap(), "gave up waiting until {what}");
+}
+
+/// Prints a finding even if the test passes.
+pub fn report(line: String) {
+    io::stderr().write_all((line + "\n").as_bytes()).unwrap();
+}

@@ -1,0 +1,8 @@
+//! The chains on real processes: storage servers, two managers and three members of etcd.
+
+mod checker;
+mod cluster;
+mod faults;
+mod intruders;
+mod replicas;
+mod workload;
