@@ -126,6 +126,11 @@ impl Reader {
         Ok(())
     }
 
+    #[cfg(test)]
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
         let live_bytes = self.tree.inodes.len() as u64 * BYTES_PER_INODE;
         let writer = Writer { extent: self.extent, live_bytes, slack_bytes, pass: None, obsolete: 0 };

@@ -14,6 +14,7 @@ use crate::tree::{Change, Garbage};
 
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 const REAPED_PER_TICK_MAX: usize = 4096;
 
 /// A position among the chunks that wait to be deleted.
@@ -102,6 +103,20 @@ impl Volume {
     pub(super) fn doom_if_unused(&mut self, inode: InodeId) {
         if self.is_unused(inode) {
             self.doomed.push_back((self.now.moment, inode));
+        }
+    }
+
+    /// A hold can outlive what its client knows of it, when the reply that made it was lost or overtaken.
+    pub(super) fn remind_of_orphans(&mut self) {
+        if self.now.moment - self.reminded < REMINDER_INTERVAL {
+            return;
+        }
+        self.reminded = self.now.moment;
+        let holds = |&inode: &InodeId| self.leases.holders(inode).map(move |client| (inode, client));
+        for (inode, client) in self.tree.orphans.iter().flat_map(holds).collect::<Vec<_>>() {
+            if !self.is_lapsed(client) {
+                self.tell_unlinked(inode, client);
+            }
         }
     }
 

@@ -24,6 +24,8 @@ mod locks;
 mod namespace;
 mod sessions;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -109,6 +111,7 @@ pub struct Volume {
     now: Time,
     began: Moment,
     ticked: Moment,
+    reminded: Moment,
     serial: u64,
     /// Inodes below this may be under an earlier leader's leases.
     first_own_inode: InodeId,
@@ -152,6 +155,7 @@ impl Volume {
             now,
             began: now.moment,
             ticked: now.moment,
+            reminded: now.moment,
             serial: term << TERM_SHIFT,
             sessions: BTreeMap::new(),
             unreclaimed: BTreeSet::new(),
@@ -198,6 +202,7 @@ impl Volume {
         self.tick_sessions();
         self.heat.retain(|_, heat| heat.is_warm(now.moment));
         self.drift();
+        self.remind_of_orphans();
         self.reap();
         // Whatever waits for time to pass is simply attempted again.
         self.woken.extend(self.waiters.keys());

@@ -209,9 +209,15 @@ impl Volume {
         let unlinked = inode.record.links == 0;
         let valid = !lapsed && self.stands(client, &claim);
         self.edit_hold(claim.inode, client, |hold| {
-            hold.names.held |= valid && claim.names;
+            hold.described = claim.serial;
+            if valid && claim.names {
+                (hold.names.held, hold.names.granted) = (true, claim.serial);
+            }
             if valid && hold.mode == Mode::None && claim.mode.epoch().is_none() {
                 hold.mode = claim.mode;
+            }
+            if hold.mode == claim.mode {
+                hold.mode_granted = claim.serial;
             }
         });
         if unlinked {

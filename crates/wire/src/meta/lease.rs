@@ -135,6 +135,9 @@ pub struct Release {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub inode: InodeId,
+    /// The highest serial that the client has seen for the inode, so that an older release that is still
+    /// being retried does not end what was granted after it.
+    pub serial: Serial,
     pub names: bool,
     pub mode: Mode,
     /// The client has a lock on the inode, and no call in flight that would drop it.

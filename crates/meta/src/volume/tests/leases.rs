@@ -1,0 +1,209 @@
+use super::*;
+use crate::volume::grants::CONTENTION;
+use crate::volume::sessions::{EXPIRE_AFTER, LAPSE_AFTER};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn lock(inode: InodeId, kind: LockKind, bytes: (u64, u64), wait: bool) -> Operation {
+    Operation::Lock {
+        inode,
+        lock: Lock { flock: false, owner: 1, kind, first: bytes.0, last: bytes.1, pid: 9 },
+        wait,
+    }
+}
+
+#[test]
+fn opening_a_quiet_file_takes_one_lookup_and_no_commit() {
+    let mut rig = Rig::new();
+    rig.make_written("shard", 5 * CHUNK);
+    let node = rig.node(B, Operation::Lookup { parent: ROOT, name: "shard".into(), want: Want::Name });
+    rig.store_is_up = false;
+    let again = rig.node(C, Operation::Lookup { parent: ROOT, name: "shard".into(), want: Want::Name });
+    assert!(again.names && again.grant == node.grant && mode(&again) == Mode::Cached);
+    assert!(!rig.volume.wants_commit());
+}
+
+#[test]
+fn a_change_waits_for_the_holder_and_later_readers_wait_behind_it() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.node(B, acquire(inode, Want::Read));
+    rig.peer(B).manner = Manner::Manual;
+    let cut = rig.send(A, truncate(inode, 0));
+    let read = rig.send(C, acquire(inode, Want::Read));
+    assert_eq!((rig.wait(cut, 30 * SECOND), rig.answer(read)), (None, None));
+    let [recall] = rig.notices(B)[..] else { panic!("one recall is enough") };
+    rig.oblige(B, recall);
+    assert!(rig.answer(cut).is_some());
+    assert_eq!(node(rig.answer(read).unwrap()).attributes.size, 0);
+}
+
+#[test]
+fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    let serial = rig.node(B, acquire(inode, Want::Read)).serial;
+    rig.node(B, acquire(inode, Want::Read));
+    rig.release(B, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
+    rig.call(A, truncate(inode, 0)).unwrap();
+    assert_eq!(rig.notices(B).len(), 1);
+}
+
+#[test]
+fn creates_in_one_directory_recall_each_watcher_once() {
+    let mut rig = Rig::new();
+    for number in 0..50 {
+        assert!(rig.node(B, acquire(ROOT, Want::Status)).names);
+        rig.make(ROOT, &number.to_string(), Kind::File);
+    }
+    assert_eq!(rig.notices(B).len(), 1);
+}
+
+#[test]
+fn a_dead_client_holds_up_a_create_for_a_second_at_most() {
+    let mut rig = Rig::new();
+    assert_eq!(mode(&rig.node(B, acquire(ROOT, Want::Status))), Mode::Cached);
+    rig.peer(B).manner = Manner::Silent;
+    let ticket = rig.send(A, create(ROOT, "file", new_inode(Kind::File)));
+    assert_eq!(rig.wait(ticket, DIRECTORY_LEASE), None);
+    assert!(rig.wait(ticket, DIRECTORY_LEASE / 10).is_some());
+}
+
+#[test]
+fn stat_asks_the_owner_afresh_and_recalls_nothing() {
+    let mut rig = Rig::new();
+    let inode = rig.make_owned(A, "checkpoint").inode;
+    rig.peer(A).manner = Manner::Manual;
+    let early = rig.send(B, acquire(inode, Want::Status));
+    rig.settle();
+    let late = rig.send(C, acquire(inode, Want::Status));
+    for (ticket, size) in [(early, 100), (late, 200)] {
+        let [Notice::Query { serial, .. }] = rig.notices(A)[..] else { panic!("one query, and no recall") };
+        assert_eq!(rig.answer(ticket), None);
+        rig.call(A, Operation::Report { inode, query: serial, status: Some((size, Timestamp::default())) })
+            .unwrap();
+        assert_eq!(node(rig.answer(ticket).unwrap()).attributes.size, size);
+    }
+}
+
+#[test]
+fn a_silent_owner_keeps_a_file_that_nobody_wants() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    rig.peer(A).manner = Manner::Silent;
+    rig.pass(60 * SECOND);
+    let joined = rig.rejoin(
+        A,
+        vec![Claim { inode: owned.inode, serial: Serial(0), names: true, mode: mode(&owned), locked: false }],
+    );
+    assert!(joined.lapsed && joined.lost.is_empty());
+    rig.call(A, commit(&owned, 10, Tenure::Cache)).unwrap();
+}
+
+#[test]
+fn a_session_that_never_returns_ends() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.peer(A).manner = Manner::Manual;
+    rig.release(
+        A,
+        Release { inode, serial: Serial(u64::MAX), names: true, mode: true, forget: false, abandon: false },
+    );
+    rig.call(B, unlink("file")).unwrap();
+    rig.peer(A).manner = Manner::Silent;
+    rig.pass(EXPIRE_AFTER - SECOND);
+    assert!(rig.garbage().is_empty(), "it still has the file open");
+    rig.pass(3 * SECOND);
+    assert_eq!((rig.garbage(), rig.call(A, Operation::Release)), (vec![0], Err(Error::Expired)));
+}
+
+#[test]
+fn a_leader_that_stood_still_blames_no_client() {
+    let mut rig = Rig::new();
+    rig.now = later(rig.now, 60 * SECOND);
+    rig.volume.tick(rig.now);
+    rig.call(A, Operation::Release).unwrap();
+}
+
+#[test]
+fn a_contended_file_becomes_shared_and_drifts_back() {
+    let mut rig = Rig::new();
+    let inode = rig.make_owned(A, "file").inode;
+    assert!(matches!(mode(&rig.node(B, acquire(inode, Want::Write))), Mode::Owned(_)));
+    let shared = rig.node(A, acquire(inode, Want::Write));
+    assert!(matches!(mode(&shared), Mode::SharedWrite(_)));
+    assert_eq!(mode(&rig.node(C, acquire(inode, Want::Read))), Mode::SharedRead);
+
+    rig.release(
+        A,
+        Release { inode, serial: shared.serial, names: false, mode: true, forget: false, abandon: false },
+    );
+    rig.pass(CONTENTION + SECOND);
+    assert_eq!(mode(&rig.node(C, acquire(inode, Want::Read))), Mode::Cached);
+    assert!(rig.volume.shared.is_empty() && rig.volume.tree.periods.is_empty());
+}
+
+#[test]
+fn the_last_writer_of_a_shared_file_comes_to_own_it() {
+    let mut rig = Rig::new();
+    let inode = rig.make_owned(A, "file").inode;
+    rig.node(B, acquire(inode, Want::Write));
+    rig.node(A, acquire(inode, Want::Write));
+    rig.pass(CONTENTION + SECOND);
+    assert!(matches!(mode(&rig.node(A, acquire(inode, Want::Write))), Mode::Owned(_)));
+}
+
+#[test]
+fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 2 * CHUNK);
+    rig.call(A, unlink("file")).unwrap();
+    rig.pass(SECOND / 2);
+    let opened = rig.node(B, acquire(inode, Want::Read));
+    rig.peer(B).manner = Manner::Manual;
+    rig.pass(30 * SECOND);
+    assert!(opened.attributes.links == 0 && rig.garbage().is_empty());
+    rig.release(
+        B,
+        Release { inode, serial: opened.serial, names: true, mode: true, forget: true, abandon: false },
+    );
+    rig.pass(2 * SECOND);
+    assert_eq!((rig.garbage(), rig.call(B, acquire(inode, Want::Read))), (vec![0, 1], Err(Error::Stale)));
+}
+
+#[test]
+fn byte_range_locks_split_merge_and_wait() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "file", Kind::File);
+    rig.call(A, lock(inode, LockKind::Write, (0, u64::MAX), false)).unwrap();
+    rig.call(A, lock(inode, LockKind::Read, (10, 19), false)).unwrap();
+    rig.call(B, lock(inode, LockKind::Read, (10, 19), false)).unwrap();
+    assert_eq!(rig.call(B, lock(inode, LockKind::Read, (10, 20), false)), Err(Error::WouldBlock));
+    let waiting = rig.send(A, lock(inode, LockKind::Write, (10, 19), true));
+    assert_eq!(rig.wait(waiting, SECOND / 2), None);
+    rig.call(B, lock(inode, LockKind::Unlock, (0, u64::MAX), false)).unwrap();
+    assert_eq!((rig.answer(waiting), rig.volume.tree.locks[&inode].len()), (Some(Ok(Reply::Done)), 1));
+
+    let whole = Lock { flock: true, owner: 1, kind: LockKind::Write, first: 0, last: u64::MAX, pid: 9 };
+    rig.call(B, Operation::Lock { inode, lock: whole, wait: false }).unwrap();
+    let test = Operation::TestLock { inode, lock: whole };
+    assert_eq!(rig.call(C, test), Ok(Reply::Conflict(Some(Lock { pid: 0, ..whole }))));
+}
+
+#[test]
+fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "file", Kind::File);
+    rig.call(A, lock(inode, LockKind::Write, (0, 9), false)).unwrap();
+    rig.fail_over();
+    rig.rejoin(B, vec![]);
+    rig.pass(SESSION_LEASE);
+    assert_eq!(rig.call(B, lock(inode, LockKind::Write, (0, 9), false)), Err(Error::WouldBlock));
+    rig.pass(LAPSE_AFTER - SESSION_LEASE);
+    rig.call(B, lock(inode, LockKind::Write, (0, 9), false)).unwrap();
+    assert_eq!(
+        rig.rejoin(A, vec![Claim { inode, serial: Serial(0), names: false, mode: Mode::None, locked: true }])
+            .lost,
+        [inode]
+    );
+}

@@ -1,0 +1,161 @@
+use bytes::Bytes;
+
+use super::*;
+
+fn rename(from: (InodeId, &str), to: (InodeId, &str), how: RenameMode) -> Operation {
+    Operation::Rename { parent: from.0, name: from.1.into(), new_parent: to.0, new_name: to.1.into(), how }
+}
+
+fn list(rig: &mut Rig, after: u64, limit: u32) -> Listing {
+    let Ok(Reply::Listing(listing)) = rig.call(A, Operation::List { directory: ROOT, after, limit }) else {
+        panic!()
+    };
+    listing
+}
+
+#[test]
+fn a_rename_refuses_what_posix_refuses() {
+    let mut rig = Rig::new();
+    let outer = rig.make(ROOT, "outer", Kind::Directory);
+    let inner = rig.make(outer, "inner", Kind::Directory);
+    rig.make(ROOT, "empty", Kind::Directory);
+    rig.make(ROOT, "file", Kind::File);
+    for (from, to, how, error) in [
+        ((ROOT, "outer"), (inner, "x"), RenameMode::Replace, Error::Invalid),
+        ((ROOT, "outer"), (outer, "x"), RenameMode::Replace, Error::Invalid),
+        ((outer, "inner"), (ROOT, "outer"), RenameMode::Exchange, Error::Invalid),
+        ((ROOT, "empty"), (ROOT, "outer"), RenameMode::Replace, Error::NotEmpty),
+        ((ROOT, "file"), (ROOT, "empty"), RenameMode::Replace, Error::IsDirectory),
+        ((ROOT, "empty"), (ROOT, "file"), RenameMode::Replace, Error::NotDirectory),
+        ((ROOT, "file"), (ROOT, "empty"), RenameMode::NoReplace, Error::Exists),
+        ((ROOT, "file"), (ROOT, "x"), RenameMode::Exchange, Error::NotFound),
+        ((ROOT, "x"), (ROOT, "file"), RenameMode::Replace, Error::NotFound),
+        ((ROOT, "file"), (ROOT, &*"x".repeat(256)), RenameMode::Replace, Error::NameTooLong),
+        ((ROOT, "file"), (ROOT, "a/b"), RenameMode::Replace, Error::Invalid),
+        ((ROOT, "file"), (VolumeId(1).root(), "x"), RenameMode::Replace, Error::CrossVolume),
+    ] {
+        assert_eq!(rig.call(A, rename(from, to, how)), Err(error), "{from:?} to {to:?}");
+    }
+}
+
+#[test]
+fn exchanging_a_directory_with_a_file_moves_its_link_and_its_parent() {
+    let mut rig = Rig::new();
+    let outer = rig.make(ROOT, "outer", Kind::Directory);
+    let inner = rig.make(outer, "inner", Kind::Directory);
+    let file = rig.make(ROOT, "file", Kind::File);
+    rig.call(B, rename((ROOT, "file"), (outer, "inner"), RenameMode::Exchange)).unwrap();
+    assert_eq!((rig.lookup(ROOT, "file"), rig.lookup(outer, "inner")), (Ok(inner), Ok(file)));
+    assert_eq!(rig.lookup(inner, ".."), Ok(ROOT));
+    assert_eq!((rig.stat(ROOT).links, rig.stat(outer).links), (4, 2));
+}
+
+#[test]
+fn renaming_one_link_onto_another_of_the_same_file_does_nothing() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "one", Kind::File);
+    rig.node(A, Operation::Link { inode, parent: ROOT, name: "two".into() });
+    rig.call(A, rename((ROOT, "one"), (ROOT, "two"), RenameMode::Replace)).unwrap();
+    assert_eq!((rig.lookup(ROOT, "one"), rig.stat(inode).links), (Ok(inode), 2));
+}
+
+#[test]
+fn a_listing_meets_each_lasting_name_once_whatever_changes_around_it() {
+    let mut rig = Rig::new();
+    (0..100).for_each(|number| _ = rig.make(ROOT, &format!("kept-{number}"), Kind::File));
+    let (mut after, mut seen) = (0, Vec::new());
+    for round in 0.. {
+        let listing = list(&mut rig, after, 7);
+        after = listing.entries.last().unwrap().cookie;
+        seen.extend(listing.entries.into_iter().map(|entry| String::from_utf8(entry.name).unwrap()));
+        if listing.end {
+            break;
+        }
+        for victim in [round, 99 - round] {
+            rig.make(ROOT, "new", Kind::File);
+            rig.call(A, rename((ROOT, "new"), (ROOT, &format!("kept-{victim}")), RenameMode::Replace))
+                .unwrap();
+        }
+    }
+    assert_eq!(seen, (0..100).map(|number| format!("kept-{number}")).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_set_group_id_directory_passes_on_its_group_and_its_bit() {
+    let mut rig = Rig::new();
+    let shared = NewInode { permissions: 0o2775, gid: 77, ..new_inode(Kind::Directory) };
+    let shared = rig.node(A, create(ROOT, "shared", shared)).inode;
+    for (kind, permissions) in [(Kind::File, 0o644), (Kind::Directory, 0o2644)] {
+        let attributes = rig.node(A, create(shared, &format!("{kind:?}"), new_inode(kind))).attributes;
+        assert_eq!((attributes.uid, attributes.gid, attributes.permissions), (5, 77, permissions));
+    }
+}
+
+#[test]
+fn nothing_can_be_created_in_a_removed_directory() {
+    let mut rig = Rig::new();
+    let directory = rig.make(ROOT, "gone", Kind::Directory);
+    rig.call(A, Operation::Remove { parent: ROOT, name: "gone".into(), directory: true }).unwrap();
+    assert_eq!(rig.call(B, create(directory, "x", new_inode(Kind::File))), Err(Error::NotFound));
+}
+
+#[test]
+fn extended_attributes_obey_their_flags_and_limits() {
+    let mut rig = Rig::new();
+    let inode = rig.make(ROOT, "file", Kind::File);
+    let set = |length, how| Operation::SetXattr {
+        inode,
+        name: "user.x".into(),
+        value: vec![7; length].into(),
+        how,
+    };
+    assert_eq!(rig.call(A, set(1, XattrMode::Replace)), Err(Error::NoXattr));
+    assert_eq!(rig.call(A, set(70_000, XattrMode::Any)), Err(Error::NoSpace));
+    rig.call(A, set(1, XattrMode::Create)).unwrap();
+    assert_eq!(rig.call(A, set(1, XattrMode::Create)), Err(Error::Exists));
+    assert_eq!(
+        rig.call(B, Operation::GetXattr { inode, name: "user.x".into() }),
+        Ok(Reply::Bytes(Bytes::from(vec![7])))
+    );
+    assert!(rig.stat(inode).has_xattrs);
+    rig.call(A, Operation::RemoveXattr { inode, name: "user.x".into() }).unwrap();
+    assert!(!rig.stat(inode).has_xattrs);
+}
+
+#[test]
+fn a_graft_leads_to_its_volume_and_stays_put() {
+    let mut rig = Rig::new();
+    let graft = |volume| Operation::Graft { parent: ROOT, name: "data".into(), volume: VolumeId(volume) };
+    assert_eq!(rig.call(A, graft(0)), Err(Error::Invalid));
+    rig.call(A, graft(2)).unwrap();
+    let lookup = Operation::Lookup { parent: ROOT, name: "data".into(), want: Want::Name };
+    assert_eq!(rig.call(B, lookup), Ok(Reply::Volume(VolumeId(2))));
+    assert_eq!(rig.call(A, rename((ROOT, "data"), (ROOT, "x"), RenameMode::Replace)), Err(Error::VolumeRoot));
+
+    let mut second = Rig::with(Settings { volume: VolumeId(2), ..Settings::default() });
+    assert_eq!(VolumeId::of(second.make(VolumeId(2).root(), "file", Kind::File)), VolumeId(2));
+}
+
+#[test]
+fn a_full_volume_refuses_creates_until_something_is_deleted() {
+    let mut rig = Rig::with(Settings { inodes_max: 2, ..Settings::default() });
+    rig.make(ROOT, "one", Kind::File);
+    assert_eq!(rig.call(A, create(ROOT, "two", new_inode(Kind::File))), Err(Error::VolumeFull));
+    rig.call(A, unlink("one")).unwrap();
+    rig.pass(Duration::from_secs(2));
+    rig.make(ROOT, "two", Kind::File);
+}
+
+#[test]
+fn a_survey_names_the_files_on_a_chain() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("long", 3 * CHUNK);
+    rig.make_written("short", 2 * CHUNK);
+    let directory = rig.make(ROOT, "directory", Kind::Directory);
+    rig.node(A, Operation::Link { inode, parent: directory, name: "link".into() });
+    let paths = vec!["/long".into(), "/directory/link".into()];
+    assert_eq!(
+        rig.ask(Request::Survey { chains: vec![ChainId(2)], after: None }),
+        Ok(Reply::Survey { paths, next: None })
+    );
+}

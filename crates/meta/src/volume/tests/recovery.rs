@@ -1,0 +1,209 @@
+use super::*;
+use crate::volume::sessions::LAPSE_AFTER;
+
+#[test]
+fn nothing_is_said_of_a_change_until_it_is_durable() {
+    let mut rig = Rig::new();
+    let (doomed, bystander) = (rig.make(ROOT, "doomed", Kind::File), rig.make(ROOT, "bystander", Kind::File));
+    let before = rig.stat(ROOT);
+    rig.pass(TICK);
+    rig.store_is_up = false;
+    let changes = [rig.send(A, create(ROOT, "new", new_inode(Kind::File))), rig.send(A, unlink("doomed"))];
+    rig.pass(2 * TICK);
+    let lookup = |name: &str| Operation::Lookup { parent: ROOT, name: name.into(), want: Want::Name };
+    let list = Operation::List { directory: ROOT, after: 0, limit: 9 };
+    let again = create(ROOT, "new", new_inode(Kind::File));
+    let reads = [lookup("new"), lookup("doomed"), acquire(doomed, Want::Name), list, again]
+        .map(|read| rig.send(B, read));
+    assert!(changes.into_iter().chain(reads).all(|ticket| rig.answer(ticket).is_none()));
+
+    assert_eq!(rig.lookup(ROOT, "bystander"), Ok(bystander));
+    assert_eq!(rig.stat(ROOT), before, "a busy directory shows its durable attributes without waiting");
+    rig.store_is_up = true;
+    assert!(changes.into_iter().chain(reads).all(|ticket| rig.answer(ticket).is_some()));
+}
+
+#[test]
+fn a_retry_takes_effect_once_through_a_new_leader() {
+    let mut rig = Rig::new();
+    let make = create(ROOT, "file", new_inode(Kind::File));
+    let inode = rig.node(A, make.clone()).inode;
+    let sequence = rig.peer(A).sequence;
+    let away = Operation::Rename {
+        parent: ROOT,
+        name: "file".into(),
+        new_parent: ROOT,
+        new_name: "moved".into(),
+        how: RenameMode::Replace,
+    };
+    rig.call(B, away).unwrap();
+    rig.fail_over();
+    rig.rejoin(A, vec![]);
+    let retry = rig.post_call(A, sequence, vec![], make);
+    let retried = node(rig.answer(retry).unwrap());
+    assert_eq!(
+        (retried.inode, retried.names, rig.lookup(ROOT, "file")),
+        (inode, false, Err(Error::NotFound))
+    );
+}
+
+#[test]
+fn a_delayed_copy_of_a_failed_call_fails_too() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.call(A, unlink("file")), Err(Error::NotFound));
+    let sequence = rig.peer(A).sequence;
+    rig.make(ROOT, "file", Kind::File);
+    let copy = rig.post_call(A, sequence, vec![], unlink("file"));
+    assert_eq!(rig.wait(copy, TICK), Some(Err(Error::NotFound)));
+}
+
+#[test]
+fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.node(B, acquire(inode, Want::Read));
+    rig.fail_over();
+    [A, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    assert_eq!(
+        mode(&rig.node(C, acquire(inode, Want::Read))),
+        Mode::Cached,
+        "reading conflicts with nothing unknown"
+    );
+    let cut = rig.send(A, truncate(inode, 0));
+    assert_eq!(rig.wait(cut, Duration::from_secs(5)), None);
+    assert!(
+        !rig.rejoin(
+            B,
+            vec![Claim { inode, serial: Serial(0), names: true, mode: Mode::Cached, locked: false }]
+        )
+        .lapsed
+    );
+    assert!(rig.answer(cut).is_some());
+    assert_eq!(rig.notices(B).len(), 1);
+}
+
+#[test]
+fn a_new_leader_does_not_wait_for_a_session_that_had_lapsed() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.peer(C).manner = Manner::Silent;
+    rig.pass(LAPSE_AFTER + TICK);
+    rig.fail_over();
+    [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    rig.call(A, truncate(inode, 0)).unwrap();
+}
+
+#[test]
+fn a_lapse_is_repeated_until_the_client_has_heard_of_it() {
+    let mut rig = Rig::new();
+    rig.peer(C).manner = Manner::Silent;
+    rig.pass(LAPSE_AFTER + TICK);
+    let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
+    rig.ask(Request::Join(Join { client: C, floor: Some(floor), claims: vec![], last: true })).unwrap();
+    rig.fail_over();
+    assert!(rig.rejoin(C, vec![]).lapsed);
+}
+
+#[test]
+fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.call(A, unlink("file")).unwrap();
+    rig.fail_over();
+    [A, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    rig.pass(Duration::from_secs(5));
+    assert!(
+        rig.rejoin(
+            B,
+            vec![Claim { inode, serial: Serial(0), names: false, mode: Mode::Cached, locked: false }]
+        )
+        .lost
+        .is_empty()
+    );
+    assert!(matches!(rig.notices(B)[..], [Notice::Recall(Recall { unlinked: true, .. })]));
+}
+
+#[test]
+fn churn_does_not_grow_the_log_and_a_standby_that_fell_behind_recovers() {
+    let mut rig = Rig::new();
+    (0..20).for_each(|number| _ = rig.make_written(&number.to_string(), CHUNK));
+    let mut standby = rig.store.load();
+    for _ in 0..500 {
+        rig.make(ROOT, "churn", Kind::File);
+        rig.call(A, unlink("churn")).unwrap();
+        rig.pass(4 * TICK);
+        let Peer { joined, sequence, .. } = *rig.peer(A);
+        let settled = Call {
+            client: A,
+            joined,
+            sequence,
+            settled: sequence,
+            releases: vec![],
+            operation: Operation::Release,
+        };
+        rig.ask(Request::Call(settled)).unwrap();
+        assert!(rig.store.0.len() < 60, "{} segments", rig.store.0.len());
+    }
+    rig.store.follow(&mut standby);
+    assert_eq!(standby.tree(), &rig.volume.tree);
+}
+
+#[test]
+fn a_commit_larger_than_a_transaction_is_still_atomic() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
+    let stripe = |index: u64| (0..4).map(|turn| ChainId((index * 4 + turn) as u32)).collect();
+    let bound: Layout = (0..100_000)
+        .map(|index| Run { indexes: index..index + 1, generation: epoch.0, stripe: stripe(index) })
+        .collect();
+    rig.send(
+        A,
+        Operation::Commit(Commit {
+            inode,
+            epoch,
+            size: 9,
+            modified: None,
+            bound: bound.clone(),
+            discarded: vec![],
+            then: Tenure::Keep,
+        }),
+    );
+    let batches = rig.volume.seal();
+    let (last, earlier) = batches.split_last().unwrap();
+    assert!(!earlier.is_empty());
+    earlier.iter().for_each(|batch| rig.store.apply(batch));
+
+    let mut whole = Store(rig.store.0.clone());
+    whole.apply(last);
+    assert_eq!(whole.load().tree().inodes[&inode].layout, bound);
+    rig.fail_over();
+    rig.rejoin(B, vec![]);
+    assert_eq!(rig.store.load().tree(), &rig.volume.tree);
+    assert!(rig.volume.tree.inodes[&inode].layout.is_empty());
+}
+
+#[test]
+fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    let old = rig.node(A, acquire(inode, Want::Read)).serial;
+    let owned = rig.node(A, acquire(inode, Want::Write));
+    rig.fail_over();
+    rig.rejoin(
+        A,
+        vec![Claim { inode, serial: owned.serial, names: true, mode: mode(&owned), locked: false }],
+    );
+    rig.release(A, Release { inode, serial: old, names: true, mode: true, forget: true, abandon: false });
+    rig.call(A, commit(&owned, 20, Tenure::Keep)).unwrap();
+}
+
+#[test]
+fn a_hold_that_its_client_never_heard_of_does_not_keep_an_unlinked_file() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.call(A, unlink("file")).unwrap();
+    rig.send(B, acquire(inode, Want::Name));
+    rig.pass(Duration::from_secs(8));
+    assert_eq!(rig.garbage(), [0]);
+}

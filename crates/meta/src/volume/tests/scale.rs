@@ -1,0 +1,70 @@
+//! Measures a large volume, without a network or a store. To run it:
+//!
+//! `FILES=10000000 cargo test --release -p catena-meta scale -- --ignored --nocapture`
+
+use std::time::Instant;
+
+use super::*;
+
+const FILES_PER_GROUP: u64 = 50;
+
+fn resident_bytes() -> u64 {
+    let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
+    pages.split(' ').nth(1).unwrap().parse::<u64>().unwrap() * 4096
+}
+
+/// Creates, writes and forgets files, each in two calls.
+fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
+    let (joined, settled) = (rig.peer(A).joined, 2 * numbers.start);
+    let call = |sequence, operation| {
+        Request::Call(Call { client: A, joined, sequence, settled, releases: vec![], operation })
+    };
+    let new = NewInode { own: true, ..new_inode(Kind::File) };
+    let creates = numbers.clone().map(|number| {
+        rig.post(call(2 * number, create(ROOT, &format!("shard-{number:010}.tar"), new.clone())))
+    });
+    for (number, ticket) in numbers.zip(creates.collect::<Vec<_>>()) {
+        let Node { inode, serial, .. } = *match rig.replies.remove(&ticket).or_else(|| rig.answer(ticket)) {
+            Some(Ok(Reply::Node(node))) => {
+                rig.post(call(2 * number + 1, commit(&node, 100_000, Tenure::Cache)));
+                node
+            }
+            other => panic!("{other:?}"),
+        };
+        rig.release(A, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
+    }
+    rig.settle();
+    rig.replies.clear();
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_large_volume() {
+    let files: u64 = std::env::var("FILES").map_or(1_000_000, |text| text.parse().unwrap());
+    let mut rig = Rig::with(Settings { inodes_max: u64::MAX, ..Settings::default() });
+    let began = Instant::now();
+    (0..files)
+        .step_by(FILES_PER_GROUP as usize)
+        .for_each(|first| add_files(&mut rig, first..first + FILES_PER_GROUP));
+    println!("{:.0} files created and closed a second", files as f64 / began.elapsed().as_secs_f64());
+    let stored: usize = rig.store.0.values().map(Vec::len).sum();
+    println!("log: {} B a file, in {} keys", stored as u64 / files, rig.store.0.len());
+
+    let (before, began) = (resident_bytes(), Instant::now());
+    let standby = rig.store.load();
+    println!("load: {:.1?}; memory: {} B a file", began.elapsed(), (resident_bytes() - before) / files);
+    let began = Instant::now();
+    let (tree, log) = standby.into_writer(SLACK_BYTES);
+    let successor = Volume::new(Settings::default(), 2, tree, log, rig.now);
+    println!("takeover: {:.1?}", began.elapsed());
+    assert!(successor.tree == rig.volume.tree);
+
+    let began = Instant::now();
+    for number in 0..1_000_000 {
+        let name = format!("shard-{:010}.tar", number * 7_919_113 % files).into();
+        let ticket = rig.send(B, Operation::Lookup { parent: ROOT, name, want: Want::Read });
+        let Some(Output::Reply(answered, response)) = rig.volume.take_outputs().pop() else { panic!() };
+        assert!(answered == ticket && mode(&node(response)) == Mode::Cached);
+    }
+    println!("{:.0} shuffled opens a second", 1e6 / began.elapsed().as_secs_f64());
+}

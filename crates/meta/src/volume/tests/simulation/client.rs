@@ -1,0 +1,501 @@
+//! The least client that keeps its side of the protocol, written from the protocol's description.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use catena_types::{Moment, Place};
+
+use super::chains::Contents;
+use super::*;
+
+/// Only ever appended to, and never renamed or removed.
+const LOG: &str = "log";
+const NAMES: [&str; 3] = ["a", "b", "c"];
+const RECORD_BYTES: usize = 3;
+
+#[derive(Debug, Default)]
+struct Known {
+    seen: Serial,
+    held: bool,
+    names: Option<(Attributes, BTreeSet<Name>)>,
+    mode: Mode,
+    size: u64,
+    layout: Layout,
+    /// What the first look under a `Cached` lease found.
+    cached: Option<Contents>,
+    given_up: Mode,
+    recalled: bool,
+}
+
+/// The one write in progress. From its reservation or patch on, it pins its lease.
+#[derive(Clone, Debug)]
+struct Writing {
+    inode: InodeId,
+    bytes: Range<u64>,
+    mode: Mode,
+    created: Option<Place>,
+    extends: bool,
+}
+
+#[derive(Debug)]
+pub struct Client {
+    index: usize,
+    id: ClientId,
+    random: StdRng,
+    /// How likely each kind of action is. It differs between seeds, so that some dwell on rare states.
+    weights: [u32; 9],
+    floor: Option<Serial>,
+    joined: Option<Serial>,
+    /// The join or poll in flight, and when the first copy of it was sent.
+    keeper: Option<(Request, Moment)>,
+    valid_until: Moment,
+    received: Serial,
+    sequence: u64,
+    calls: BTreeMap<u64, Call>,
+    unsent: Vec<u64>,
+    known: BTreeMap<InodeId, Known>,
+    log: Option<InodeId>,
+    writing: Option<Writing>,
+    appended: Vec<(u64, Vec<u8>)>,
+    pub outbox: Vec<Event>,
+}
+
+impl Client {
+    pub fn new(index: usize, own_seed: u64, world_seed: u64) -> Self {
+        let mut shared = StdRng::seed_from_u64(world_seed);
+        Self {
+            index,
+            id: ClientId(index as u64),
+            random: StdRng::seed_from_u64(own_seed),
+            weights: std::array::from_fn(|_| 1 << shared.random_range(0..6)),
+            floor: None,
+            joined: None,
+            keeper: None,
+            valid_until: Moment::ZERO,
+            received: Serial::default(),
+            sequence: 0,
+            calls: BTreeMap::new(),
+            unsent: Vec::new(),
+            known: BTreeMap::new(),
+            log: None,
+            writing: None,
+            appended: Vec::new(),
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.joined.is_some() && self.calls.is_empty() && self.writing.is_none()
+    }
+
+    pub fn act(&mut self, now: Moment, busy: bool) {
+        self.keep_alive(now);
+        if self.joined.is_none() {
+            return;
+        }
+        std::mem::take(&mut self.unsent).into_iter().for_each(|sequence| self.transmit(sequence));
+        let mut draw = self.random.random_range(0..self.weights.iter().sum::<u32>());
+        let action = self
+            .weights
+            .iter()
+            .position(|&weight| draw.checked_sub(weight).map(|rest| draw = rest).is_none());
+        let files: Vec<_> = self
+            .known
+            .iter()
+            .filter(|(inode, known)| known.held && Some(**inode) != self.log)
+            .map(|(inode, _)| *inode)
+            .collect();
+        let file = files.get(self.random.random_range(0..files.len().max(1))).copied();
+        if !busy {
+            file.into_iter().for_each(|inode| self.give_up(inode, true, true, true));
+        } else if self.calls.len() < 4 {
+            self.start(action.unwrap(), file, now);
+        }
+    }
+
+    fn start(&mut self, action: usize, file: Option<InodeId>, now: Moment) {
+        let (name, other) = (NAMES[self.random.random_range(0..3)], NAMES[self.random.random_range(0..3)]);
+        let offset = self.random.random_range(0..3) * CHUNK + self.random.random_range(0..30);
+        let flip = self.random.random();
+        let want = [Want::Name, Want::Status, Want::Read][self.random.random_range(0..3)];
+        let operation = match (action, file, self.log) {
+            (.., None) if flip => create(ROOT, LOG, new_inode(Kind::File)),
+            (.., None) => Operation::Lookup { parent: ROOT, name: LOG.into(), want },
+            (0, ..) | (3.., None, _) if flip => {
+                create(ROOT, name, NewInode { own: true, ..new_inode(Kind::File) })
+            }
+            (0, ..) | (3.., None, _) => Operation::Lookup { parent: ROOT, name: name.into(), want },
+            (1, ..) if flip => unlink(name),
+            (1, ..) => {
+                let how = if offset % 2 == 0 { RenameMode::Replace } else { RenameMode::Exchange };
+                Operation::Rename {
+                    parent: ROOT,
+                    name: name.into(),
+                    new_parent: ROOT,
+                    new_name: other.into(),
+                    how,
+                }
+            }
+            (2, _, Some(inode)) if flip => acquire(inode, want),
+            (2, _, Some(inode)) => Operation::Append { inode, bytes: self.record().into() },
+            (3, Some(inode), _) => acquire(inode, want),
+            (4, Some(inode), _) if flip => truncate(inode, offset),
+            (4, Some(inode), _) => Operation::Append { inode, bytes: self.record().into() },
+            (5, Some(inode), _) if flip => Operation::Link { inode, parent: ROOT, name: name.into() },
+            (5, Some(inode), _) => {
+                let changes = AttributeChanges { permissions: Some(offset as u16), ..Default::default() };
+                Operation::SetAttributes { inode, changes }
+            }
+            (6, Some(inode), _) => return self.give_up(inode, flip, offset % 2 == 0, offset % 5 == 0),
+            (_, Some(inode), _) => return self.write(inode, offset..offset + 10, now),
+        };
+        self.call(vec![], operation);
+    }
+
+    /// Never holds a zero.
+    fn record(&self) -> Vec<u8> {
+        vec![self.index as u8 + 1, (self.sequence / 255) as u8 + 1, (self.sequence % 255) as u8 + 1]
+    }
+
+    fn write(&mut self, inode: InodeId, bytes: Range<u64>, now: Moment) {
+        let known = &self.known[&inode];
+        if self.writing.is_some() || known.recalled || now >= self.valid_until {
+            return;
+        }
+        let writing =
+            Writing { inode, bytes: bytes.clone(), mode: known.mode, created: None, extends: false };
+        let bound = known.layout.place(bytes.start / CHUNK).is_some();
+        match known.mode {
+            Mode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
+                self.writing = Some(writing);
+                self.call(vec![], Operation::Reserve { inode, epoch, bytes });
+            }
+            Mode::SharedWrite(_) | Mode::Owned(_) => {
+                self.patch(writing, known.layout.place(bytes.start / CHUNK))
+            }
+            _ => self.call(vec![], acquire(inode, Want::Write)),
+        }
+    }
+
+    fn patch(&mut self, mut writing: Writing, bound: Option<Place>) {
+        let epoch = writing.mode.epoch().unwrap();
+        let place =
+            bound.unwrap_or(Place { generation: epoch.0, chain: ChainId(self.random.random_range(0..4)) });
+        writing.created = bound.is_none().then_some(place);
+        let bytes = vec![self.random.random_range(1..=255); writing.bytes.clone().count()];
+        let write = ChunkWrite {
+            inode: writing.inode,
+            place,
+            epoch,
+            offset: writing.bytes.start,
+            bytes,
+            create: bound.is_none(),
+        };
+        self.outbox.push(Event::Write(self.index, write));
+        self.writing = Some(writing);
+    }
+
+    pub fn written(&mut self, landed: bool) {
+        let Writing { inode, bytes, mode, created, extends } = self.writing.clone().unwrap();
+        match mode {
+            _ if !landed => self.end_write(true),
+            Mode::Owned(epoch) => {
+                let then = [Tenure::Keep, Tenure::Keep, Tenure::Cache, Tenure::Release]
+                    [self.random.random_range(0..4)];
+                let bound: Layout =
+                    created.map(|place| Run::single(bytes.start / CHUNK, place)).into_iter().collect();
+                let known = self.known.get_mut(&inode).unwrap();
+                if known.mode == mode {
+                    known.layout.overlay(&bound);
+                    known.size = known.size.max(bytes.end);
+                }
+                if then != Tenure::Keep {
+                    known.given_up = mode;
+                    known.mode = if known.mode == mode { Mode::None } else { known.mode };
+                }
+                let commit =
+                    Commit { inode, epoch, size: bytes.end, modified: None, bound, discarded: vec![], then };
+                self.call(vec![], Operation::Commit(commit));
+            }
+            _ => self.call(vec![], Operation::Wrote { inode, reserved: extends.then_some(bytes) }),
+        }
+    }
+
+    fn end_write(&mut self, failed: bool) {
+        let inode = self.writing.take().unwrap().inode;
+        let known = &self.known[&inode];
+        if known.recalled || failed {
+            self.release(inode, false, true, false, failed);
+        }
+    }
+
+    /// Of its own free will.
+    fn give_up(&mut self, inode: InodeId, names: bool, mode: bool, forget: bool) {
+        let known = self.known.get_mut(&inode).unwrap();
+        if self.writing.as_ref().is_some_and(|writing| writing.inode == inode) {
+            return;
+        }
+        if let Mode::Owned(epoch) = known.mode {
+            known.given_up = std::mem::take(&mut known.mode);
+            let (bound, then) = (Layout::default(), Tenure::Release);
+            return self.call(
+                vec![],
+                Operation::Commit(Commit {
+                    inode,
+                    epoch,
+                    size: 0,
+                    modified: None,
+                    bound,
+                    discarded: vec![],
+                    then,
+                }),
+            );
+        }
+        self.release(inode, names || forget, mode || forget, forget, false);
+    }
+
+    fn release(&mut self, inode: InodeId, names: bool, mode: bool, forget: bool, abandon: bool) {
+        let known = self.known.get_mut(&inode).unwrap();
+        known.names.take_if(|_| names);
+        known.held &= !forget;
+        if mode {
+            (known.mode, known.cached, known.recalled) = (Mode::None, None, false);
+        }
+        let release = Release { inode, serial: known.seen, names, mode, forget, abandon };
+        self.call(vec![release], Operation::Release);
+    }
+
+    fn call(&mut self, releases: Vec<Release>, operation: Operation) {
+        self.sequence += 1;
+        let call = Call {
+            client: self.id,
+            joined: Serial::default(),
+            sequence: self.sequence,
+            settled: 0,
+            releases,
+            operation,
+        };
+        self.calls.insert(self.sequence, call);
+        self.transmit(self.sequence);
+    }
+
+    fn transmit(&mut self, sequence: u64) {
+        let Some((call, joined)) = self.calls.get(&sequence).zip(self.joined) else {
+            return self.unsent.push(sequence);
+        };
+        let settled = *self.calls.keys().next().unwrap();
+        self.outbox.push(Event::Request(self.index, Request::Call(Call { joined, settled, ..call.clone() })));
+    }
+
+    fn keep_alive(&mut self, now: Moment) {
+        if self.keeper.is_some() {
+            return;
+        }
+        let claim = |(&inode, known): (&InodeId, &Known)| {
+            known.held.then_some(Claim {
+                inode,
+                serial: known.seen,
+                names: known.names.is_some(),
+                mode: known.mode,
+                locked: false,
+            })
+        };
+        let request = match self.joined {
+            Some(joined) => Request::Poll(Poll { client: self.id, joined, received: self.received }),
+            None => Request::Join(Join {
+                client: self.id,
+                floor: self.floor,
+                claims: self.known.iter().filter_map(claim).collect(),
+                last: true,
+            }),
+        };
+        self.outbox.push(Event::Request(self.index, request.clone()));
+        self.keeper = Some((request, now));
+    }
+
+    pub fn receive(&mut self, request: Request, response: Response, now: Moment) {
+        if let Err(Error::Rejoin { floor }) = response
+            && self.floor.is_none_or(|known| floor > known)
+        {
+            (self.floor, self.joined, self.keeper) = (Some(floor), None, None);
+        }
+        match (request, response) {
+            (Request::Call(call), _) if !self.calls.contains_key(&call.sequence) => {}
+            (Request::Call(call), Err(Error::NotLeader | Error::Busy | Error::Rejoin { .. })) => {
+                if !self.unsent.contains(&call.sequence) {
+                    self.unsent.push(call.sequence);
+                }
+            }
+            (Request::Call(call), response) => {
+                self.calls.remove(&call.sequence);
+                self.unsent.retain(|&sequence| sequence != call.sequence);
+                self.answered(call.operation, response);
+            }
+            (request, response) => {
+                if let Some((_, sent)) = self.keeper.take_if(|(waiting, _)| *waiting == request) {
+                    response.into_iter().for_each(|reply| self.renewed(reply, sent));
+                }
+                self.keep_alive(now);
+            }
+        }
+    }
+
+    fn renewed(&mut self, reply: Reply, sent: Moment) {
+        self.valid_until = sent + SESSION_LEASE;
+        match reply {
+            Reply::Notices(notices) => notices.into_iter().for_each(|notice| self.notice(notice)),
+            Reply::Joined(Joined { joined, lapsed, lost }) => {
+                (self.floor, self.joined) = (Some(joined), Some(joined));
+                for (inode, known) in &mut self.known {
+                    known.names.take_if(|_| lapsed || lost.contains(inode));
+                    if lost.contains(inode) || lapsed && known.mode.epoch().is_none() {
+                        (known.mode, known.cached) = (Mode::None, None);
+                    }
+                }
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn notice(&mut self, notice: Notice) {
+        if notice.serial() <= self.received {
+            return;
+        }
+        self.received = notice.serial();
+        match notice {
+            Notice::Query { inode, serial } => {
+                self.call(vec![], Operation::Report { inode, query: serial, status: None })
+            }
+            Notice::Recall(Recall { inode, serial, names, mode, .. }) => {
+                let pinned = self.writing.as_ref().is_some_and(|writing| writing.inode == inode);
+                let known = self.known.entry(inode).or_default();
+                known.seen = known.seen.max(serial);
+                known.recalled |= mode;
+                let forget = !known.held && !pinned;
+                self.release(inode, names, mode && !pinned, forget, false);
+            }
+        }
+    }
+
+    fn answered(&mut self, operation: Operation, response: Response) {
+        match (operation, response) {
+            (Operation::Append { inode, bytes }, Ok(Reply::Appended { offset }))
+                if Some(inode) == self.log =>
+            {
+                self.appended.push((offset, bytes.to_vec()));
+            }
+            (Operation::Reserve { bytes, .. }, Ok(Reply::Reserved(reserved))) => {
+                let writing = Writing { extends: reserved.extends, ..self.writing.take().unwrap() };
+                self.patch(
+                    writing,
+                    Some(
+                        reserved
+                            .bound
+                            .place(bytes.start / CHUNK)
+                            .unwrap_or(Place { generation: 0, chain: ChainId(0) }),
+                    ),
+                );
+            }
+            (Operation::Reserve { inode, .. }, Err(error)) => {
+                self.end_write(false);
+                if error == Error::NeedsOwnership {
+                    self.call(vec![], acquire(inode, Want::Own));
+                }
+            }
+            (Operation::Wrote { .. }, response) => self.end_write(response.is_err()),
+            (Operation::Commit(commit), response) if commit.size > 0 => self.end_write(response.is_err()),
+            (
+                Operation::Lookup { name, .. }
+                | Operation::Create { name, .. }
+                | Operation::Link { name, .. },
+                Ok(Reply::Node(node)),
+            ) => {
+                self.log = self.log.or((name == LOG.as_bytes()).then_some(node.inode));
+                self.adopt(*node, Some(name));
+            }
+            (_, Ok(Reply::Node(node))) => self.adopt(*node, None),
+            (_, Ok(_) | Err(Error::NotFound | Error::Exists | Error::Stale | Error::Revoked)) => {}
+            (operation, Err(error)) => panic!("{operation:?}: {error}"),
+        }
+    }
+
+    fn adopt(&mut self, node: Node, name: Option<Name>) {
+        let known = self.known.entry(node.inode).or_default();
+        if node.serial <= known.seen || Some(node.serial) < self.floor {
+            return;
+        }
+        (known.seen, known.held) = (node.serial, true);
+        if node.names {
+            let entries = known.names.take().map(|(_, entries)| entries).unwrap_or_default();
+            known.names = Some((node.attributes, entries.into_iter().chain(name).collect()));
+        }
+        let ours_is_newer =
+            |mode| matches!(mode, Mode::Owned(_)) && [known.mode, known.given_up].contains(&mode);
+        if let Some((mode, layout)) = node.grant.filter(|(mode, _)| !ours_is_newer(*mode)) {
+            known.cached.take_if(|_| mode != Mode::Cached);
+            (known.mode, known.size, known.layout) = (mode, node.attributes.size, layout);
+        }
+    }
+
+    pub fn check(&mut self, tree: &Tree, chains: &Chains, now: Moment) {
+        let trusted =
+            |known: &Known| now < self.valid_until && (known.names.is_some() || known.mode != Mode::None);
+        for (&inode, known) in self.known.iter_mut().filter(|(_, known)| trusted(known)) {
+            let file = tree.inodes.get(&inode).expect("a leased inode exists");
+            if let Some((attributes, entries)) = &known.names {
+                assert_eq!(
+                    (attributes.permissions, attributes.links),
+                    (file.record.permissions, file.record.links)
+                );
+                assert!(
+                    entries
+                        .iter()
+                        .all(|name| tree.find(ROOT, name).is_some_and(|(_, link)| link.inode == inode))
+                );
+            }
+            let writers: Vec<_> = tree.writers_of(inode).collect();
+            match known.mode {
+                Mode::None => {}
+                Mode::Cached => {
+                    assert!(known.size == file.record.size && known.layout.places().eq(file.layout.places()));
+                    let mut contents = chains.contents(inode, &known.layout);
+                    contents.retain(|&offset, _| offset < known.size);
+                    assert_eq!(
+                        &contents,
+                        known.cached.get_or_insert_with(|| contents.clone()),
+                        "cached bytes changed"
+                    );
+                    // Its own step up to ownership recalls nothing, and the grant may be on its way.
+                    let own_step_up = writers == [self.id] && tree.periods[&inode].owned;
+                    assert!(
+                        writers.is_empty() || own_step_up,
+                        "{inode} is cached by {}, and written",
+                        self.id
+                    );
+                }
+                Mode::Owned(epoch) => assert!(writers == [self.id] && tree.periods[&inode].epoch == epoch),
+                Mode::SharedRead | Mode::SharedWrite(_) => {
+                    assert!(
+                        known.size <= file.record.size && (writers.is_empty() || !tree.periods[&inode].owned)
+                    );
+                    assert!(
+                        known.layout.places().all(|(index, place)| file.layout.place(index) == Some(place))
+                    );
+                    assert!(known.mode == Mode::SharedRead || writers.contains(&self.id));
+                }
+            }
+        }
+    }
+}
+
+/// The log holds each acknowledged record where its writer was told, and nothing else.
+pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
+    let Some((_, link)) = tree.find(ROOT, LOG.as_bytes()) else { return };
+    let file = &tree.inodes[&link.inode];
+    let records: Vec<_> = clients.iter().flat_map(|client| &client.appended).collect();
+    let expected: Contents =
+        records.iter().flat_map(|(offset, bytes)| (*offset..).zip(bytes.iter().copied())).collect();
+    let mut contents = chains.contents(link.inode, &file.layout);
+    contents.retain(|&offset, _| offset < file.record.size);
+    assert_eq!((file.record.size, contents), ((records.len() * RECORD_BYTES) as u64, expected));
+}

@@ -1,0 +1,251 @@
+//! Clients that follow the protocol, against the production volume and log, under seeded faults: messages
+//! that are delayed, doubled and lost; clients that freeze; leaders that die between the batches of a commit;
+//! chunk writes that land long after their writer was given up on.
+//!
+//! After every step, all that any client may believe is compared with what is durable. For a longer run:
+//! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
+
+mod chains;
+mod client;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::chains::{Chains, ChunkWrite};
+use self::client::Client;
+use super::*;
+use crate::tree::Tree;
+use crate::volume::sessions::LAPSE_AFTER;
+
+const FAULTY_STEPS: usize = 4000;
+const CALM_STEPS_MAX: usize = 100_000;
+
+/// Something on its way.
+#[derive(Clone, Debug)]
+enum Event {
+    Request(usize, Request),
+    /// A copy whose answer nobody waits for.
+    Echo(Request),
+    Response(usize, Request, Response),
+    Write(usize, ChunkWrite),
+    /// The term that started it.
+    Job(u64, Job),
+    /// What a job that was given up on may still do.
+    Late(Job),
+}
+
+struct World {
+    random: StdRng,
+    now: Time,
+    store: Store,
+    /// Follows every batch, so it is always the durable truth.
+    standby: Reader,
+    volume: Volume,
+    term: u64,
+    committing: Option<Vec<Batch>>,
+    asked: BTreeMap<Ticket, Option<(usize, Request)>>,
+    tickets: u64,
+    events: Vec<Event>,
+    chains: Chains,
+    clients: Vec<Client>,
+    frozen_until: Vec<catena_types::Moment>,
+    faulty: bool,
+    traced: bool,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let (store, now) = (Store::default(), later(Time::default(), Duration::from_secs(100)));
+        let mut random = StdRng::seed_from_u64(seed);
+        let count = random.random_range(2..=4);
+        Self {
+            clients: (0..count).map(|index| Client::new(index, random.random(), seed)).collect(),
+            frozen_until: vec![now.moment; count],
+            volume: store.elect(Settings::default(), 1, now),
+            random,
+            now,
+            store,
+            standby: Reader::default(),
+            term: 1,
+            committing: None,
+            asked: BTreeMap::new(),
+            tickets: 0,
+            events: Vec::new(),
+            chains: Chains::default(),
+            faulty: true,
+            traced: std::env::var_os("SEED").is_some(),
+        }
+    }
+
+    fn fault(&mut self, one_in: u32) -> bool {
+        self.faulty && self.random.random_ratio(1, one_in)
+    }
+
+    fn step(&mut self) {
+        let client = self.random.random_range(0..self.clients.len());
+        match self.random.random_range(0..100) {
+            _ if self.fault(700) => self.fail_over(),
+            _ if self.fault(500) => {
+                self.frozen_until[client] =
+                    self.now.moment + LAPSE_AFTER.mul_f64(self.random.random_range(0.5..2.0));
+            }
+            0..60 => self.deliver(),
+            60..72 => self.commit(),
+            72..90 if self.is_awake(client) => self.clients[client].act(self.now.moment, self.faulty),
+            72..97 => self.tick(),
+            _ => self.collect(),
+        }
+        for output in self.volume.take_outputs() {
+            match output {
+                Output::Job(job) => self.events.push(Event::Job(self.term, job)),
+                Output::Reply(ticket, response) => {
+                    let asker = self.asked.remove(&ticket).expect("a ticket is answered once");
+                    self.events
+                        .extend(asker.map(|(client, request)| Event::Response(client, request, response)));
+                }
+            }
+        }
+        for client in &mut self.clients {
+            self.events.append(&mut client.outbox);
+        }
+        self.check();
+    }
+
+    fn is_awake(&self, client: usize) -> bool {
+        self.frozen_until[client] <= self.now.moment
+    }
+
+    fn tick(&mut self) {
+        let anyone_frozen = (0..self.clients.len()).any(|client| !self.is_awake(client));
+        self.now = later(self.now, TICK * self.random.random_range(1..if anyone_frozen { 10 } else { 4 }));
+        self.volume.tick(self.now);
+    }
+
+    fn deliver(&mut self) {
+        if self.events.is_empty() {
+            return;
+        }
+        let event = self.events.swap_remove(self.random.random_range(0..self.events.len()));
+        let held_up = match &event {
+            Event::Response(client, ..) => !self.is_awake(*client),
+            Event::Write(client, _) => !self.is_awake(*client),
+            Event::Late(_) | Event::Echo(_) => self.faulty && !self.random.random_ratio(1, 20),
+            Event::Request(..) | Event::Job(..) => false,
+        };
+        if self.traced && !held_up {
+            println!("{:?} {event:?}", self.now.moment);
+        }
+        match event {
+            _ if held_up => self.events.push(event),
+            Event::Request(client, request) => {
+                if self.fault(30) {
+                    self.events.push(Event::Echo(request.clone()));
+                }
+                self.ask(Some(client), request);
+            }
+            Event::Echo(request) => self.ask(None, request),
+            Event::Response(client, request, response) => {
+                let response = if self.fault(30) { Err(Error::NotLeader) } else { response };
+                self.clients[client].receive(request, response, self.now.moment);
+            }
+            Event::Write(client, write) => {
+                let landed = self.chains.write(&write);
+                self.clients[client].written(landed);
+            }
+            Event::Job(term, job) if term != self.term => self.events.push(Event::Late(job)),
+            Event::Job(_, job) if self.fault(10) => {
+                self.volume.finished(job.inode, Err(JobError::Stalled), self.now);
+                self.events.push(Event::Late(job));
+            }
+            Event::Job(_, job) => {
+                let created = self.chains.perform(&job).expect("a leader is not fenced by its own past");
+                self.volume.finished(job.inode, Ok(created), self.now);
+            }
+            Event::Late(job) => _ = self.chains.perform(&job),
+        }
+    }
+
+    fn ask(&mut self, client: Option<usize>, request: Request) {
+        self.tickets += 1;
+        self.asked.insert(Ticket(self.tickets), client.map(|client| (client, request.clone())));
+        self.volume.request(Ticket(self.tickets), request, self.now);
+    }
+
+    /// A batch at a time, and the leader hears of the last only at a later step.
+    fn commit(&mut self) {
+        match &mut self.committing {
+            None if self.volume.wants_commit() => self.committing = Some(self.volume.seal()),
+            None => {}
+            Some(batches) if batches.is_empty() => {
+                self.committing = None;
+                self.volume.committed();
+            }
+            Some(batches) => {
+                self.store.apply(&batches.remove(0));
+                self.store.follow(&mut self.standby);
+            }
+        }
+    }
+
+    fn fail_over(&mut self) {
+        assert_eq!(self.store.load().tree(), self.standby.tree(), "a trimmed log holds everything");
+        self.term += 1;
+        self.volume = self.store.elect(Settings::default(), self.term, self.now);
+        self.committing = None;
+        for (client, request) in std::mem::take(&mut self.asked).into_values().flatten() {
+            self.events.push(Event::Response(client, request, Err(Error::NotLeader)));
+        }
+    }
+
+    /// With nothing left to commit, a barrier would pass.
+    fn collect(&mut self) {
+        if self.committing.is_none() && !self.volume.wants_commit() {
+            let listed = self.volume.garbage(Default::default(), 3).chunks;
+            self.chains.delete(|chain, chunk| {
+                listed.iter().any(|entry| (entry.1, entry.2) == (chain, chunk))
+                    || self.volume.is_garbage(chain, chunk)
+            });
+            self.volume.collected(&listed);
+        }
+    }
+
+    fn check(&mut self) {
+        let tree = self.standby.tree();
+        self.chains.check(tree);
+        for client in &mut self.clients {
+            client.check(tree, &self.chains, self.now.moment);
+        }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        let Tree { orphans, garbage, reservations, .. } = self.standby.tree();
+        self.clients.iter().all(Client::is_at_rest)
+            && (orphans.is_empty() && garbage.is_empty() && reservations.is_empty())
+            && !self.chains.has_litter(self.standby.tree())
+            && self.standby.tree() == &self.volume.tree
+    }
+}
+
+fn run(seed: u64) {
+    let mut world = World::new(seed);
+    (0..FAULTY_STEPS).for_each(|_| world.step());
+    world.faulty = false;
+    for _ in 0..CALM_STEPS_MAX {
+        if world.is_at_rest() {
+            return client::check_appends(&world.clients, world.standby.tree(), &world.chains);
+        }
+        world.step();
+    }
+    panic!("no rest after the faults ended: {:?}\n{:?}", world.clients, world.volume);
+}
+
+#[test]
+fn no_client_ever_believes_what_is_not_so() {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let seeds: Vec<_> =
+        number("SEED").map_or(0..number("SEEDS").unwrap_or(200), |seed| seed..seed + 1).collect();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err().then_some(seed);
+    let failed: Vec<_> = crate::worker::in_parallel(&seeds, threads, fails).into_iter().flatten().collect();
+    assert!(failed.is_empty(), "replay these with SEED=n: {failed:?}");
+}

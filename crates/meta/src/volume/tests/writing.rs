@@ -1,0 +1,178 @@
+use catena_types::{ChunkId, Epoch, Place};
+
+use super::*;
+use crate::volume::Work;
+use crate::volume::sessions::LAPSE_AFTER;
+
+fn append(inode: InodeId, length: usize) -> Operation {
+    Operation::Append { inode, bytes: vec![1; length].into() }
+}
+
+/// A file of one whole chunk, which A and B both write.
+fn shared_file(rig: &mut Rig) -> (InodeId, Epoch) {
+    let inode = rig.make_written("file", CHUNK);
+    let modes = [A, B, A, B].map(|client| mode(&rig.node(client, acquire(inode, Want::Write))));
+    let [.., Mode::SharedWrite(epoch), Mode::SharedWrite(_)] = modes else { panic!("{modes:?}") };
+    (inode, epoch)
+}
+
+fn repair(rig: &mut Rig) -> (Vec<ChainId>, Option<(u64, u32)>) {
+    rig.pass(2 * TICK);
+    let [Job { work: Work::Repair { fence, trim }, .. }] = &rig.jobs[..] else { panic!("{:?}", rig.jobs) };
+    (fence.clone(), trim.map(|(index, _, keep)| (index, keep)))
+}
+
+#[test]
+fn a_lost_owner_is_fenced_before_anyone_reads_and_its_litter_is_garbage() {
+    let mut rig = Rig::new();
+    let owned = rig.make_owned(A, "file");
+    let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
+    rig.call(A, commit(&owned, CHUNK + 5, Tenure::Keep)).unwrap();
+    let chunk = |index| ChunkId { inode, generation: epoch.0, index };
+    assert!(!rig.volume.is_garbage(ChainId(2), chunk(2)), "it may yet be committed");
+
+    rig.peer(A).manner = Manner::Silent;
+    let read = rig.send(B, acquire(inode, Want::Read));
+    assert!(rig.wait(read, SESSION_LEASE).is_none() && rig.jobs.is_empty());
+    assert_eq!(rig.wait(read, LAPSE_AFTER - SESSION_LEASE), None);
+    assert_eq!(repair(&mut rig), (vec![ChainId(0), ChainId(1)], Some((1, 5))));
+    assert!(rig.jobs[0].epoch > epoch);
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(mode(&node(rig.answer(read).unwrap())), Mode::Cached);
+
+    assert_eq!(rig.volume.take_littered(), [inode].into());
+    assert!(rig.volume.is_garbage(ChainId(2), chunk(2)) && !rig.volume.is_garbage(ChainId(1), chunk(1)));
+    assert!(!rig.volume.is_garbage(ChainId(1), ChunkId::fence_of(inode)));
+    assert_eq!(
+        rig.rejoin(
+            A,
+            vec![Claim { inode, serial: Serial(0), names: false, mode: mode(&owned), locked: false }]
+        )
+        .lost,
+        [inode]
+    );
+    assert_eq!(rig.call(A, commit(&owned, 3 * CHUNK, Tenure::Keep)), Err(Error::Revoked));
+}
+
+#[test]
+fn truncation_is_one_commit_and_the_tail_is_cleared_before_the_file_grows() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 3 * CHUNK);
+    rig.call(A, truncate(inode, CHUNK + 7)).unwrap();
+    assert_eq!(mode(&rig.node(B, acquire(inode, Want::Read))), Mode::Cached);
+    assert!(rig.jobs.is_empty() && rig.garbage() == [2]);
+
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    let grow = rig.send(A, truncate(inode, 2 * CHUNK));
+    assert_eq!(repair(&mut rig), (vec![ChainId(1)], Some((1, 7))));
+    rig.finish(Err(JobError::Stalled));
+    assert_eq!(rig.answer(grow), None);
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(node(rig.answer(grow).unwrap()).attributes.size, 2 * CHUNK);
+}
+
+#[test]
+fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 3 * CHUNK);
+    let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
+    let bound = [Run::single(1, Place { generation: epoch.0, chain: ChainId(8) })].into_iter().collect();
+    let discarded = vec![(1, ChainId(7)), (1, ChainId(8))];
+    let commit = Commit { inode, epoch, size: 0, modified: None, bound, discarded, then: Tenure::Cache };
+    rig.call(A, Operation::Commit(commit)).unwrap();
+
+    let first = rig.volume.garbage(Default::default(), 1);
+    let second = rig.volume.garbage(first.next.unwrap(), 9);
+    assert_eq!((first.chunks[0].1, second.chunks[0].1, second.chunks.len()), (ChainId(1), ChainId(7), 1));
+    rig.volume.collected(&second.chunks);
+    assert_eq!(rig.volume.garbage(Default::default(), 9).chunks, first.chunks);
+}
+
+#[test]
+fn appends_that_arrive_during_a_write_share_the_next() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let tickets =
+        [(A, 1), (B, 2), (C, 3), (A, 4)].map(|(client, length)| rig.send(client, append(inode, length)));
+    for (offset, count) in [(10, 1), (11, 3)] {
+        assert_eq!(rig.stat(inode).size, offset, "bytes past the size stay invisible");
+        let [Job { work: Work::Write { offset: at, records, .. }, .. }] = &rig.jobs[..] else { panic!() };
+        assert_eq!((*at, records.len()), (offset, count));
+        rig.finish(Ok(Layout::default()));
+    }
+    assert_eq!(
+        tickets.map(|ticket| rig.answer(ticket)),
+        [10, 11, 13, 16].map(|offset| Some(Ok(Reply::Appended { offset })))
+    );
+}
+
+#[test]
+fn a_new_leader_fences_its_predecessors_append_before_it_appends() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    rig.store_is_up = false;
+    rig.send(A, append(inode, 5));
+    rig.settle();
+    assert!(rig.jobs.is_empty(), "no write may start that a successor would not know of");
+    rig.store_is_up = true;
+    rig.settle();
+    let old = rig.jobs[0].epoch;
+
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    rig.send(A, append(inode, 5));
+    assert_eq!(repair(&mut rig), (vec![ChainId(0)], Some((0, 10))));
+    assert!(rig.jobs[0].epoch > old);
+}
+
+#[test]
+fn an_append_that_finds_no_space_leaves_no_debris() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let ticket = rig.send(A, append(inode, 5));
+    rig.settle();
+    rig.finish(Err(JobError::NoSpace));
+    assert_eq!(rig.answer(ticket), Some(Err(Error::NoSpace)));
+    assert_eq!(rig.node(B, acquire(inode, Want::Read)).attributes.size, 10);
+    rig.send(A, truncate(inode, 20));
+    assert_eq!(repair(&mut rig).1, Some((0, 10)));
+}
+
+#[test]
+fn the_size_never_comes_to_rest_inside_a_shared_write() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
+    let reserve = |start, end| Operation::Reserve { inode, epoch, bytes: CHUNK + start..CHUNK + end };
+    let across = Operation::Reserve { inode, epoch, bytes: CHUNK - 1..CHUNK + 1 };
+    assert_eq!(rig.call(A, across), Err(Error::NeedsOwnership));
+
+    let first = rig.send(A, reserve(100, 200));
+    assert_eq!(rig.answer(first), None, "a chunk exists before anyone hears of it");
+    rig.finish(Ok(striped(1..5, epoch.0)));
+    assert!(matches!(rig.answer(first), Some(Ok(Reply::Reserved(Reserved { extends: true, .. })))));
+
+    let overlapping = rig.send(B, reserve(0, 150));
+    let appending = rig.send(C, append(inode, 1));
+    assert!(rig.wait(overlapping, TICK).is_none() && rig.jobs.is_empty());
+    rig.call(A, Operation::Wrote { inode, reserved: Some(CHUNK + 100..CHUNK + 200) }).unwrap();
+    assert!(matches!(rig.answer(overlapping), Some(Ok(Reply::Reserved(Reserved { extends: false, .. })))));
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: CHUNK + 200 })));
+}
+
+#[test]
+fn a_writer_that_dies_between_patch_and_size_is_fenced_and_cleared() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
+    rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 9 });
+    rig.settle();
+    rig.finish(Ok(striped(1..2, epoch.0)));
+    rig.peer(A).manner = Manner::Silent;
+    let appending = rig.send(C, append(inode, 1));
+    assert_eq!(rig.wait(appending, LAPSE_AFTER), None);
+    assert_eq!(repair(&mut rig), (vec![ChainId(0)], None));
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(rig.garbage(), [1]);
+    assert!(matches!(&rig.jobs[0].work, Work::Write { offset: CHUNK, bound, .. } if bound.is_empty()));
+}
