@@ -337,7 +337,13 @@ impl State {
         let mode = self.leaving.map_or(self.mode, Mode::Owned);
         let is_wanted = self.opens > 0 || self.names || mode != Mode::None;
         self.held &= is_wanted;
-        is_wanted.then(|| Claim { inode, names: self.names, mode, locked: self.locks.holds_any() })
+        is_wanted.then(|| Claim {
+            inode,
+            serial: self.serial,
+            names: self.names,
+            mode,
+            locked: self.locks.holds_any(),
+        })
     }
 }
 

@@ -69,7 +69,7 @@ impl Volume {
         self.now = now;
         match self.running.remove(&inode).expect("each job finishes once") {
             Running::Write { appends } => self.finish_write(inode, appends, result.clone()),
-            Running::Repair if result.is_ok() => self.finish_repair(inode),
+            Running::Repair if result.is_ok() => self.change(Change::Period { inode, period: None }),
             Running::Repair => {}
         }
         self.failure = result.err().and_then(reported).map(|error| (inode, error));
@@ -135,19 +135,20 @@ impl Volume {
         }
         self.last_failure(inode)?;
         self.quiesce(inode, None)?;
-        let file = &self.tree.inodes[&inode];
-        let size = file.record.size;
+        let size = self.tree.inodes[&inode].record.size;
+        // Now, while nobody holds the layout: readers may come back before the job ends.
+        self.cut(inode, size);
         let trim = self
             .boundary(inode, size)
             .map(|(index, place)| (index, place, (size % u64::from(CHUNK_BYTES)) as u32));
-        // Chunks wholly past the size need no fence: they leave the layout. The trim needs one even after a
-        // plain truncation, or a deposed leader's trim could land on what is written next.
+        // The trim needs a fence even after a plain truncation, or a deposed leader's trim could land on what
+        // is written next.
         let fence: Vec<_> = match self.taint(inode) {
-            Taint::Suspect => file.layout.slice(indexes(&(0..size))).chains(),
+            Taint::Suspect => self.tree.inodes[&inode].layout.chains(),
             _ => trim.iter().map(|(_, place, _)| place.chain).collect(),
         };
         if fence.is_empty() {
-            self.finish_repair(inode);
+            self.change(Change::Period { inode, period: None });
             return Ok(());
         }
         let epoch = self.next_epoch();
@@ -159,11 +160,6 @@ impl Volume {
         let earlier = self.running.insert(job.inode, running);
         assert!(earlier.is_none(), "inode {} has one job at a time", job.inode);
         self.journal.send(self.journal.gate_of_inode(job.inode), Output::Job(job));
-    }
-
-    fn finish_repair(&mut self, inode: InodeId) {
-        self.cut(inode, self.tree.inodes[&inode].record.size);
-        self.change(Change::Period { inode, period: None });
     }
 
     fn finish_write(&mut self, inode: InodeId, appends: Vec<Waiter>, result: Result<Layout, JobError>) {

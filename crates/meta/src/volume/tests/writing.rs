@@ -176,3 +176,36 @@ fn a_writer_that_dies_between_patch_and_size_is_fenced_and_cleared() {
     assert_eq!(rig.garbage(), [1]);
     assert!(matches!(&rig.jobs[0].work, Work::Write { offset: CHUNK, bound, .. } if bound.is_empty()));
 }
+
+#[test]
+fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
+    let (bound, then) = (striped(1..2, epoch.0), Tenure::Release);
+    rig.call(
+        A,
+        Operation::Commit(Commit { inode, epoch, size: 10, modified: None, bound, discarded: vec![], then }),
+    )
+    .unwrap();
+    rig.send(A, append(inode, 5));
+    rig.settle();
+    rig.finish(Err(JobError::NoSpace));
+
+    // The call that starts the repair is given up, and so bars nobody.
+    rig.send(A, truncate(inode, 20));
+    let Peer { joined, sequence, .. } = *rig.peer(A);
+    let (sequence, operation) = (sequence + 1, Operation::Release);
+    rig.post(Request::Call(Call {
+        client: A,
+        joined,
+        sequence,
+        settled: sequence,
+        releases: vec![],
+        operation,
+    }));
+    repair(&mut rig);
+    let (_, layout) = rig.node(B, acquire(inode, Want::Read)).grant.unwrap();
+    rig.finish(Ok(Layout::default()));
+    assert_eq!(layout, rig.volume.tree.inodes[&inode].layout);
+}

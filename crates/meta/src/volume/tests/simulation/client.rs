@@ -127,7 +127,7 @@ impl Client {
             (0, ..) | (3.., None, _) => Operation::Lookup { parent: ROOT, name: name.into(), want },
             (1, ..) if flip => unlink(name),
             (1, ..) => {
-                let how = if offset % 2 == 0 { RenameMode::Replace } else { RenameMode::Exchange };
+                let how = if offset.is_multiple_of(2) { RenameMode::Replace } else { RenameMode::Exchange };
                 Operation::Rename {
                     parent: ROOT,
                     name: name.into(),
@@ -146,7 +146,9 @@ impl Client {
                 let changes = AttributeChanges { permissions: Some(offset as u16), ..Default::default() };
                 Operation::SetAttributes { inode, changes }
             }
-            (6, Some(inode), _) => return self.give_up(inode, flip, offset % 2 == 0, offset % 5 == 0),
+            (6, Some(inode), _) => {
+                return self.give_up(inode, flip, offset.is_multiple_of(2), offset.is_multiple_of(5));
+            }
             (_, Some(inode), _) => return self.write(inode, offset..offset + 10, now),
         };
         self.call(vec![], operation);

@@ -243,7 +243,7 @@ fn run(seed: u64) {
 fn no_client_ever_believes_what_is_not_so() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
-        number("SEED").map_or(0..number("SEEDS").unwrap_or(200), |seed| seed..seed + 1).collect();
+        number("SEED").map_or(0..number("SEEDS").unwrap_or(1500), |seed| seed..seed + 1).collect();
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err().then_some(seed);
     let failed: Vec<_> = crate::worker::in_parallel(&seeds, threads, fails).into_iter().flatten().collect();
