@@ -119,17 +119,10 @@ impl Client {
         handle: Option<Handle>,
         changes: AttributeChanges,
     ) -> Result<Attributes> {
-        let file = handle
-            .filter(|_| changes.size.is_some())
-            .map(|handle| self.core.handles.get(handle))
-            .transpose()?;
-        let inode = self.core.inode(inode)?;
-        if let Some(file) = file {
-            let mut state = inode.state.lock();
-            // A host that has been frozen must first learn whether it still has the file.
-            self.core.lease(&inode, &mut state, Want::Name)?;
-            file.check_may_resize(&state)?;
+        if let Some(handle) = handle.filter(|_| changes.size.is_some()) {
+            self.core.handles.get(handle)?.check_may_resize()?;
         }
+        let inode = self.core.inode(inode)?;
         Ok(Attributes::new(inode.id, &self.core.change_attributes(&inode, changes.into())?))
     }
 

@@ -57,6 +57,15 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    /// A writer that has been silent must learn whether it still has the file before it reports success.
+    fn lock_when_in_touch(&self) -> Result<Guard<'_>> {
+        let mut state = self.inode.state.lock();
+        if state.mode.epoch().is_some() && !self.inode.session.is_valid() {
+            Guard::unlocked(&mut state, || self.inode.session.wait_until_valid())?;
+        }
+        Ok(state)
+    }
+
     pub fn check_reads(&self, state: &State) -> Result<()> {
         state.faults.check_reads_since(&self.faults_at_open)
     }
@@ -65,8 +74,8 @@ impl OpenFile {
         state.faults.check_writes_since(&self.faults_at_open)
     }
 
-    pub fn check_may_resize(&self, state: &State) -> Result<()> {
-        self.check_writes(state)?;
+    pub fn check_may_resize(&self) -> Result<()> {
+        self.check_writes(&*self.lock_when_in_touch()?)?;
         self.refused_write.lock().clone().map_or(Ok(()), Err)
     }
 }
@@ -149,7 +158,7 @@ impl Client {
     /// Makes every write to the file by this client durable, and reports any that failed.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.get(handle)?;
-        let mut state = file.inode.state.lock();
+        let mut state = file.lock_when_in_touch()?;
         self.core.sync(&file.inode, &mut state)?;
         file.check_writes(&state)
     }
@@ -221,7 +230,7 @@ impl Core {
     /// The only writer steps down in the commit that publishes its writes, which saves meta a commit and
     /// the file's next reader a recall. If it goes on writing after all, it asks again.
     fn close(self: &Arc<Self>, file: &OpenFile, is_last: bool) -> Result<()> {
-        let mut state = file.inode.state.lock();
+        let mut state = file.lock_when_in_touch()?;
         let steps_down = state.owner.as_ref().is_some_and(|owner| is_last || owner.has_changes());
         if steps_down && state.writable_opens == 1 {
             self.step_down(&file.inode, &mut state)?;

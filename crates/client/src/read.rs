@@ -14,7 +14,7 @@ use catena_wire::meta::{Mode, Want};
 use crate::client::Core;
 use crate::file::OpenFile;
 use crate::inode::{Guard, Inode};
-use crate::piece::{Piece, pieces, touches_hole};
+use crate::piece::{CHUNK, Piece, pieces, touches_hole};
 use crate::read_ahead::Segment;
 use crate::{Client, Error, Handle, Result};
 
@@ -32,19 +32,14 @@ impl Client {
 impl Core {
     fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
         let inode = &file.inode;
-        let wanted = offset..offset.saturating_add(into.len() as u64);
         let mut state = inode.state.lock();
         loop {
             file.check_reads(&state)?;
             self.lease(inode, &mut state, Want::Read)?;
             file.check_reads(&state)?;
             let tenure = state.tenure;
-            let Some(size) = self.size_for_read(inode, &mut state, &wanted)? else { continue };
-            let range = offset..wanted.end.min(size).max(offset);
-            let into = &mut into[..(range.end - offset) as usize];
-
             state.readers += 1;
-            let outcome = self.read_leased(file, &mut state, range, into);
+            let outcome = self.read_to_end(file, &mut state, offset, into);
             state.readers -= 1;
             if state.surrendering {
                 inode.changed.notify_all();
@@ -52,10 +47,38 @@ impl Core {
             if !inode.session.is_valid() {
                 Guard::unlocked(&mut state, || inode.session.wait_until_valid())?;
             }
-            if state.tenure == tenure {
-                return outcome.map(|()| into.len());
+            if let Some(outcome) = outcome.transpose().filter(|_| state.tenure == tenure) {
+                return outcome;
             }
         }
+    }
+
+    /// Reads as much of `into` as the file has. `None` if the lease ended first.
+    fn read_to_end(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &mut Guard<'_>,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<Option<usize>> {
+        let (wanted, tenure) = (offset..offset.saturating_add(into.len() as u64), state.tenure);
+        let mut known_size = self.size_for_read(&file.inode, state, &wanted)?;
+        while let Some(size) = known_size {
+            let length = wanted.end.min(size).saturating_sub(offset) as usize;
+            self.read_leased(file, state, offset..offset + length as u64, &mut into[..length])?;
+            if state.tenure != tenure {
+                break;
+            }
+            // Had a shared file grown meanwhile, a write across its old end could be cut in two here.
+            let is_cut_short = length > 0 && length < into.len() && !size.is_multiple_of(CHUNK);
+            if state.is_shared() && is_cut_short {
+                known_size = self.size_for_read(&file.inode, state, &wanted)?;
+            }
+            if known_size == Some(size) {
+                return Ok(Some(length));
+            }
+        }
+        Ok(None)
     }
 
     /// Of a shared file, only meta knows the end, and whether a hole is still one. `None` if the lease

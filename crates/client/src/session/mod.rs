@@ -88,7 +88,7 @@ impl Session {
         while !self.is_valid() {
             self.check_alive()?;
             interrupt::check()?;
-            std::thread::sleep(Duration::from_millis(2));
+            std::thread::sleep(RETRY_PAUSE);
         }
         Ok(())
     }
