@@ -1,0 +1,56 @@
+# The lab: real processes, real packet loss, no supervisor
+
+**Problem.** Scripts must be able to kill, freeze and cut off any node, run several labs at once, and clean up after anything,
+including their own death. And the thing that is broken must be the production binary with production's settings.
+
+## Cutting
+
+| Option | Why not |
+|---|---|
+| A proxy in front of each node | It is in every measurement, and cannot be silent: its kernel acknowledges what it drops |
+| A switch inside our connections | Test code in the product, and no use for etcd |
+| A network namespace for each node | Every lab would need root, also those that never cut, and a bridge is in every measurement |
+| **A loopback address for each node, and an nftables table that exists only during a cut** | |
+
+The first three were ruled out by argument, not built. Packets are dropped on input, so the sender gets no error.
+
+etcd has no flag for the source of its calls, and dials its peers from 127.0.0.1. Dropping by address alone would leave a cut member
+talking. So each member runs under a group id of its own; an output rule marks its connections by that, and the input rules drop by
+the mark, both ways. A connection is marked by the first packet that the member sends on it, so one burst can still reach a member
+just after the cut. Seen on three members: with the leader cut, the others had a new one within the 1.5 s that we waited; and one that
+was cut `--from` one peer and `--one-way` from the other reported no leader.
+
+## State
+
+There is no supervisor, since a script that kills everything would kill that too. A node is known by its process id, start tick
+and boot id, so a reused id is never signalled. Nodes are spawned from a thread with an empty descriptor table
+(`close_range` with `UNSHARE`). Close-on-exec would keep them off a caller's pipes just as well, but closing an inherited FUSE
+file flushes it, so a test with a file open on a paused mount could not have started a process.
+
+`wait` cannot simply ask whether every chain is whole: just after `kill` the manager still says yes. The answer must hold from before
+a fresh heartbeat of every server until 200 ms after. That makes it cost half a second even on a healthy cluster.
+
+## What the chains did on it
+
+`cargo test -p catena --test chains faults`: 6 servers, 2 managers, 3 etcd members; 3 writers and 4 readers on four chunks of one
+chain. One run of a development build, on a busy machine. Longest read / longest write, in ms:
+
+| | Head | Middle | Tail | Manager's leader |
+|---|---|---|---|---|
+| Kill | 29 / 2,182 | 19 / 2,169 | 2,130 / 2,130 | 27 / 27 |
+| Pause | 20 / 2,130 | 28 / 2,142 | 17 / 2,162 | 10 / 27 |
+| Cut | 23 / 2,171 | 140 / 2,133 | 2,215 / 2,147 | 12 / 27 |
+
+Each episode had 5,000 to 16,000 reads and 700 to 1,400 writes, and every history was linearizable. Reads wait only for the tail, and
+only if their chunk was dirty when it went. A manager's failover fits inside a lease, and nobody notices it.
+
+**Can these tests fail?** We switched six of the simulator's deliberate bugs on in the real binary, by a temporary patch, for one run each.
+
+| Bug | Caught by |
+|---|---|
+| Early acknowledgement; a dirty read with no query | All three histories |
+| No duplicate check | One history of three |
+| No lease check; eviction within the lease | Both stale-replica tests, and **no** history: a healthy client leaves a dead replica too soon to see it lie |
+| Early promotion of a joiner | **Nothing.** The simulator catches it |
+
+So random histories are not enough, which is why the stale-replica tests talk to the deposed server directly.
