@@ -16,6 +16,10 @@ The leader is valid for 700 ms from when it *asked* to renew. The standby needs 
 between two looks counts for at most 150 ms. Clocks may differ in rate by a seventh. The rules are pure
 (`store::election`), and the simulator runs them.
 
+**What we got wrong.** The first version renewed blindly. The simulator cut a leader off in one direction: its renewals
+arrived and kept the standby out, their answers did not, so nobody was valid, and clients stalled 4.3 and 5.0 s, until the
+cut healed. Now a leader that has heard nothing for 350 ms only *reads* until it hears again.
+
 ## Unknown outcomes
 
 A commit that times out may still be applied later. Each batch is conditional on a serial key that it also advances, and

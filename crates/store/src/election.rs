@@ -26,16 +26,30 @@ pub const SILENCE: Duration = Duration::from_millis(800);
 /// renew however healthy it was, so that time is not held against it.
 const LONGEST_COUNTED_GAP: Duration = Duration::from_millis(150);
 
+/// A leader that has heard nothing from the store for this long stops renewing, and only asks whether it
+/// still leads. Renewals that arrive but go unanswered would keep the standby out and make nobody valid.
+const DEAFNESS: Duration = Duration::from_millis(350);
+
 /// A leader's right to act.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tenure {
     valid_until: Moment,
+    heard_at: Moment,
 }
 
 impl Tenure {
     /// A renewal that was sent at `asked` has succeeded.
     pub fn renewed(&mut self, asked: Moment) {
         self.valid_until = self.valid_until.max(asked + VALIDITY);
+    }
+
+    /// An answer from the store has arrived, and the term was still current in it.
+    pub fn heard(&mut self, now: Moment) {
+        self.heard_at = now;
+    }
+
+    pub fn may_renew(self, now: Moment) -> bool {
+        now - self.heard_at < DEAFNESS
     }
 
     pub fn is_valid(self, now: Moment) -> bool {
@@ -89,6 +103,15 @@ mod tests {
     fn an_outage_of_the_store_is_not_held_against_the_leader() {
         let mut watch = Watch::default();
         assert!([0, 100, 60_000, 60_100, 60_200, 60_300].iter().all(|&ms| !watch.saw(7, at(ms))));
+    }
+
+    #[test]
+    fn a_leader_that_hears_nothing_stops_renewing_until_it_does() {
+        let mut tenure = Tenure::default();
+        tenure.heard(at(1000));
+        assert!(tenure.may_renew(at(1300)) && !tenure.may_renew(at(1400)));
+        tenure.heard(at(60_000));
+        assert!(tenure.may_renew(at(60_100)) && !tenure.is_valid(at(60_100)));
     }
 
     #[test]

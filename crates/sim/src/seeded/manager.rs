@@ -16,16 +16,26 @@ const PLAN_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug)]
 pub enum StoreRequest {
     Look,
-    Claim { pulse: u64 },
-    Renew { term: u64, asked: Moment },
-    Commit { term: u64, serial: u64, changes: Vec<Change> },
+    Claim {
+        pulse: u64,
+    },
+    /// Without a moment it only asks whether the term is current.
+    Renew {
+        term: u64,
+        asked: Option<Moment>,
+    },
+    Commit {
+        term: u64,
+        serial: u64,
+        changes: Vec<Change>,
+    },
 }
 
 #[derive(Clone, Debug)]
 pub enum StoreAnswer {
     Pulse(u64),
     Elected { term: u64, records: Vec<Record> },
-    Renewed { term: u64, asked: Moment },
+    Renewed { term: u64, asked: Option<Moment> },
     Committed { term: u64, serial: u64 },
     Deposed { term: u64 },
 }
@@ -55,7 +65,7 @@ impl Store {
             }
             StoreRequest::Look | StoreRequest::Claim { .. } => StoreAnswer::Pulse(self.pulse),
             StoreRequest::Renew { term, asked } if term == self.term => {
-                self.pulse += 1;
+                self.pulse += u64::from(asked.is_some());
                 StoreAnswer::Renewed { term, asked }
             }
             StoreRequest::Commit { term, serial, changes } if term == self.term => {
@@ -124,8 +134,10 @@ impl Manager {
         let now = world.clock(self.node);
         if now >= self.store_due {
             self.store_due = now + (RENEWAL_INTERVAL - PLAN_INTERVAL / 2);
-            let renewal =
-                self.office.as_ref().map(|office| StoreRequest::Renew { term: office.term, asked: now });
+            let renewal = self.office.as_ref().map(|office| StoreRequest::Renew {
+                term: office.term,
+                asked: office.tenure.may_renew(now).then_some(now),
+            });
             self.ask(world, renewal.unwrap_or(StoreRequest::Look));
             self.send_batch(world);
         }
@@ -166,13 +178,15 @@ impl Manager {
                 }
             }
             (StoreAnswer::Elected { term, records }, _) if term > self.last_term => {
+                let mut tenure = Tenure::default();
+                tenure.heard(now);
                 let planner = Planner::new(world.scenario.settings.clone(), term, records, now);
-                self.office =
-                    Some(Office { term, tenure: Tenure::default(), planner, serial: 0, uncommitted: None });
+                self.office = Some(Office { term, tenure, planner, serial: 0, uncommitted: None });
                 (self.last_term, self.store_due) = (term, Moment::ZERO);
             }
             (StoreAnswer::Renewed { term, asked }, Some(office)) if term == office.term => {
-                office.tenure.renewed(asked)
+                office.tenure.heard(now);
+                asked.into_iter().for_each(|asked| office.tenure.renewed(asked));
             }
             (StoreAnswer::Committed { term, serial }, Some(office))
                 if (term, serial) == (office.term, office.serial) && office.uncommitted.is_some() =>

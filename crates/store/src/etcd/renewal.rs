@@ -13,7 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::lane::Lane;
 use super::messages::{self, Compact, Transaction, TransactionAnswer};
-use crate::election::RENEWAL_INTERVAL;
+use crate::election::{RENEWAL_INTERVAL, Tenure};
 use crate::leader::Standing;
 
 /// How long a replaced value is kept at least, for scans that are under way.
@@ -37,19 +37,28 @@ async fn renew(lane: &Lane, renewal: &Transaction, standing: &watch::Sender<Stan
     let mut attempts = JoinSet::new();
     let mut unanswered = 0;
     let mut compactor = Compactor::default();
+    let inquiry = Transaction { then: Vec::new(), ..renewal.clone() };
+    let mut tenure = Tenure::default();
+    tenure.heard(Moment::now());
     while !standing.is_closed() && *standing.borrow() != Standing::Deposed {
         tokio::select! {
             _ = ticks.tick() => {
+                let renews_at = Some(Moment::now()).filter(|&now| tenure.may_renew(now));
+                let request = if renews_at.is_some() { renewal } else { &inquiry }.clone();
                 let member = lane.preferred() + unanswered;
-                let attempt = lane.clone().attempt(member, messages::TRANSACTION, renewal.clone(), RENEWAL_INTERVAL);
-                let asked = Moment::now();
-                attempts.spawn(async move { (asked, attempt.await) });
+                let attempt = lane.clone().attempt(member, messages::TRANSACTION, request, RENEWAL_INTERVAL);
+                attempts.spawn(async move { (renews_at, attempt.await) });
                 unanswered += 1;
             }
-            Some(Ok((asked, outcome))) = attempts.join_next() => match outcome {
+            Some(Ok((renews_at, outcome))) = attempts.join_next() => match outcome {
                 Ok(TransactionAnswer { succeeded: true, header, .. }) => {
                     unanswered = 0;
-                    standing.send_modify(|standing| extend(standing, asked));
+                    tenure.heard(Moment::now());
+                    match renews_at {
+                        Some(asked) => tenure.renewed(asked),
+                        None => ticks.reset_immediately(),
+                    }
+                    standing.send_modify(|standing| publish(standing, tenure));
                     compactor.saw(lane, header.revision);
                 }
                 Ok(_) => return,
@@ -59,9 +68,9 @@ async fn renew(lane: &Lane, renewal: &Transaction, standing: &watch::Sender<Stan
     }
 }
 
-fn extend(standing: &mut Standing, asked: Moment) {
-    if let Standing::Elected(tenure) = standing {
-        tenure.renewed(asked);
+fn publish(standing: &mut Standing, tenure: Tenure) {
+    if *standing != Standing::Deposed {
+        *standing = Standing::Elected(tenure);
     }
 }
 
