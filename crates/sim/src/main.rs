@@ -66,6 +66,8 @@ fn run_seeds(arguments: &Arguments) -> bool {
     let (passed, seconds, hours) =
         (sum.passed, start.elapsed().as_secs_f64(), sum.simulated.as_secs_f64() / 3600.0);
     println!("\n{passed} seeds passed in {seconds:.1} s: {} events, {hours:.1} simulated hours", sum.events);
+    let (stall, seed) = sum.longest_stall;
+    println!("longest stall after a single fault {stall:.2?} (seed {seed})");
     let (recovery, seed) = sum.longest_recovery;
     println!("longest recovery {recovery:.1?} (seed {seed}), trace hash {:016x}", sum.trace_hash);
     for (seed, violation) in &sum.failures {

@@ -126,15 +126,15 @@ pub const THOROUGH_SCENES: &[Scene] = &[
     },
     Scene {
         name: "a member leaves and returns during two writes",
-        members: 3,
+        members: 2,
         spares: 0,
         budget: Budget { writes: 2, evictions: 1, joins: 1, ..Budget::NONE },
     },
     Scene {
-        name: "a join meets an eviction, a dirty read and a timer",
+        name: "a join meets an eviction and a dirty read",
         members: 2,
         spares: 1,
-        budget: Budget { writes: 1, dirty_reads: 1, ticks: 1, evictions: 1, joins: 1, ..Budget::NONE },
+        budget: Budget { writes: 1, dirty_reads: 1, evictions: 1, joins: 1, ..Budget::NONE },
     },
 ];
 

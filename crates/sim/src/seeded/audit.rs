@@ -1,6 +1,7 @@
 //! The checks that need to see the whole cluster: durability throughout, and recovery at the end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use catena_manager::planner::{Key, Record};
 use catena_types::heartbeat::Note;
@@ -10,6 +11,8 @@ use super::Cluster;
 use super::coverage::{Coverage, Path};
 use super::world::Node;
 use crate::model::Target;
+
+const LONGEST_STALL: Duration = Duration::from_secs(3);
 
 /// What the faults have destroyed, and so what the protocol cannot be blamed for.
 #[derive(Default)]
@@ -110,6 +113,17 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Returns the longest stall, if the run was one that promises a limit.
+    pub(super) fn check_stalls(&self) -> Result<Duration, String> {
+        let stalls = self.clients.iter().map(|client| client.longest_stall);
+        match stalls.max().filter(|_| self.world.scenario.has_one_fault).unwrap_or_default() {
+            stall if stall > LONGEST_STALL => {
+                Err(format!("{:?} stalled a client {stall:?}", self.world.scenario.faults))
+            }
+            stall => Ok(stall),
+        }
     }
 
     /// The store has just replaced `before`. Returns whether a chain that holds a file has changed.

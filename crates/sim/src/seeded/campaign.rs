@@ -27,15 +27,26 @@ pub struct Campaign {
     pub simulated: Duration,
     /// With its seed.
     pub longest_recovery: (Duration, u64),
+    /// After one fault alone, with its seed.
+    pub longest_stall: (Duration, u64),
     pub coverage: Coverage,
 }
 
 impl Campaign {
     fn of(seed: u64, outcome: Result<Report, String>) -> Self {
         match outcome {
-            Ok(Report { trace_hash, events, simulated, recovery, coverage }) => {
+            Ok(Report { trace_hash, events, simulated, recovery, stall, coverage }) => {
                 let (failures, longest_recovery) = (Vec::new(), (recovery, seed));
-                Self { passed: 1, failures, trace_hash, events, simulated, longest_recovery, coverage }
+                Self {
+                    passed: 1,
+                    failures,
+                    trace_hash,
+                    events,
+                    simulated,
+                    longest_recovery,
+                    longest_stall: (stall, seed),
+                    coverage,
+                }
             }
             Err(violation) => Self { failures: vec![(seed, violation)], ..Self::default() },
         }
@@ -49,6 +60,7 @@ impl Campaign {
         self.events += other.events;
         self.simulated += other.simulated;
         self.longest_recovery = self.longest_recovery.max(other.longest_recovery);
+        self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.coverage.merge(&other.coverage);
         self
     }

@@ -42,6 +42,7 @@ struct Task {
     call: Call,
     /// Its place in the file's history.
     entry: usize,
+    began: Duration,
     sequence: u64,
     floor: Version,
     /// An earlier attempt may have taken effect, or may yet.
@@ -57,6 +58,7 @@ struct Handle {
 }
 
 pub struct Client {
+    pub longest_stall: Duration,
     index: usize,
     chains: BTreeMap<ChainId, Chain>,
     revision: u64,
@@ -79,6 +81,7 @@ impl Client {
         let handles = vec![Handle::default(); world.scenario.files];
         let chains = BTreeMap::new();
         let client = Self {
+            longest_stall: Duration::ZERO,
             index,
             chains,
             revision: 0,
@@ -107,8 +110,8 @@ impl Client {
             Timer::Wake(ticket) if ticket == self.ticket() => self.attempt(world, files),
             Timer::Tick => {
                 world.set_timer(self.node(), TABLE_INTERVAL, Timer::Tick);
-                let manager = Node::Manager(world.dice.below(MANAGERS));
-                world.send(self.node(), manager, Packet::TableSince(self.revision));
+                let manager = world.dice.below(MANAGERS);
+                self.ask_for_table(world, manager);
             }
             _ => {}
         }
@@ -129,8 +132,11 @@ impl Client {
         Ok(())
     }
 
-    /// The chain version that this client would ask with.
-    pub fn knows(&self, chain: ChainId) -> Option<&Chain> {
+    fn ask_for_table(&self, world: &mut World, manager: usize) {
+        world.send(self.node(), Node::Manager(manager), Packet::TableSince(self.revision));
+    }
+
+    fn knows(&self, chain: ChainId) -> Option<&Chain> {
         self.chains.get(&chain)
     }
 
@@ -166,11 +172,19 @@ impl Client {
         let Some(mut task) = self.task.or_else(|| self.next_task(world, files)) else {
             return self.wake_within(world, TABLE_INTERVAL);
         };
+        if world.scenario.has_one_fault && world.now - task.began >= world.scenario.client_patience {
+            // Elsewhere clients are slow to learn, so as to be stale. Here their stalls are measured.
+            (0..MANAGERS).for_each(|manager| self.ask_for_table(world, manager));
+        }
         task.is_in_doubt |= task.is_awaiting_reply;
         task.is_awaiting_reply = self.send(world, &task, files[task.file].chain).is_some();
         self.task = Some(task);
         // Impatience is a fault too: no write could finish in a calm if every attempt were cut short.
-        let patience = if world.is_stormy { world.scenario.client_patience } else { Duration::from_secs(1) };
+        let patience = if world.is_stormy || world.scenario.has_one_fault {
+            world.scenario.client_patience
+        } else {
+            Duration::from_secs(1)
+        };
         world.set_timer(self.node(), patience, Timer::Wake(self.ticket()));
     }
 
@@ -205,7 +219,16 @@ impl Client {
         };
         let entry = (!files[file].is_lost).then(|| files[file].history.begin(call))?;
         let (sequence, floor) = (self.attempts, self.handles[file].floor);
-        Some(Task { file, call, entry, sequence, floor, is_in_doubt: false, is_awaiting_reply: false })
+        Some(Task {
+            file,
+            call,
+            entry,
+            began: world.now,
+            sequence,
+            floor,
+            is_in_doubt: false,
+            is_awaiting_reply: false,
+        })
     }
 
     fn draw_call(&mut self, world: &mut World, files: &mut [File]) -> (usize, Call) {
@@ -315,6 +338,7 @@ impl Client {
             task.file,
             task.call
         ));
+        self.longest_stall = self.longest_stall.max(world.now - task.began);
         let Call::Write { operation, .. } = task.call else {
             world.coverage.hit(Path::Read);
             return file.history.end(task.entry, outcome);

@@ -19,6 +19,8 @@ pub enum Fault {
     Pause,
     /// The nodes fall into two sides.
     Split,
+    /// One server or manager loses everyone.
+    Isolate,
     /// One server loses the managers, and nothing else.
     Estrange,
     /// Two nodes lose each other.
@@ -40,6 +42,7 @@ impl Fault {
         Self::PowerLoss,
         Self::Pause,
         Self::Split,
+        Self::Isolate,
         Self::Estrange,
         Self::Sever,
         Self::FullDrive,
@@ -65,7 +68,7 @@ impl Cluster {
         if !world.is_stormy {
             return;
         }
-        if !is_ambush {
+        if !is_ambush && !world.scenario.has_one_fault {
             let gap = world.dice.up_to(world.scenario.fault_gap * 2);
             world.schedule(gap, Happening::Fault { is_ambush });
         }
@@ -79,7 +82,9 @@ impl Cluster {
             Fault::ManagerCrash => self.crash(Node::Manager(server % MANAGERS), span),
             Fault::PowerLoss => self.lose_power(),
             Fault::Pause => self.pause(span),
-            Fault::Split | Fault::Estrange | Fault::Sever => self.partition(fault, server, span),
+            Fault::Split | Fault::Isolate | Fault::Estrange | Fault::Sever => {
+                self.partition(fault, server, span)
+            }
             Fault::FullDrive => {
                 self.servers[server].bays[bay].target.drive.is_full = true;
                 self.world.schedule(span, Happening::Cure(Cure::MakeRoom(server)));
@@ -157,8 +162,13 @@ impl Cluster {
 
     fn pause(&mut self, span: Duration) {
         let world = &mut self.world;
-        let nodes: Vec<_> =
-            world.nodes().into_iter().filter(|node| !matches!(node, Node::Client(_))).collect();
+        // The store stands for a whole etcd cluster, whose pause is more than one fault.
+        let spares_store = world.scenario.has_one_fault;
+        let nodes: Vec<_> = world
+            .nodes()
+            .into_iter()
+            .filter(|&node| !(matches!(node, Node::Client(_)) || (spares_store && node == Node::Store)))
+            .collect();
         let (node, until) = (world.dice.pick(&nodes), world.now + span);
         world.trace(format_args!("FAULT pauses {node:?}"));
         world.coverage.hit(Path::Pause);
@@ -169,6 +179,10 @@ impl Cluster {
         let world = &mut self.world;
         let nodes = world.nodes();
         let (near, far): (Vec<_>, Vec<_>) = match fault {
+            Fault::Isolate => {
+                let alone = world.dice.pick(&[Node::Server(server), Node::Manager(server % MANAGERS)]);
+                nodes.iter().partition(|&&node| node == alone)
+            }
             Fault::Estrange => (vec![Node::Server(server)], (0..MANAGERS).map(Node::Manager).collect()),
             Fault::Sever => {
                 (vec![Node::Server(server)], vec![Node::Server(world.dice.below(self.servers.len()))])

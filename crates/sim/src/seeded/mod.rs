@@ -7,6 +7,7 @@
 //!   version missing from a member or an heir; or a member is evicted while it would still serve; or two
 //!   managers lead at once;
 //! - what the clients saw is not linearizable (`history`);
+//! - an operation stalls over 3 s, in the seeds whose storm is the failure of just one node;
 //! - after the storm, some chain is not whole, some operation does not finish, or some copies differ.
 
 mod audit;
@@ -51,6 +52,8 @@ pub struct Report {
     pub simulated: Duration,
     /// From the end of the storm until all was well.
     pub recovery: Duration,
+    /// The longest operation, in a run with only one fault.
+    pub stall: Duration,
     pub coverage: Coverage,
 }
 
@@ -66,12 +69,14 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
         events += 1;
     }
     cluster.files.iter().try_for_each(|file| file.history.check())?;
+    let stall = cluster.check_stalls()?;
     let (simulated, coverage) = (cluster.world.now, cluster.world.coverage);
     Ok(Report {
         trace_hash: digest.finish(),
         events,
         simulated,
         recovery: simulated - cluster.storm_end,
+        stall,
         coverage,
     })
 }

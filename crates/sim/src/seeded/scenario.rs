@@ -44,10 +44,46 @@ pub struct Scenario {
     pub ambush_percent: usize,
     /// Drives are destroyed even when that may leave a chain with no copy.
     pub is_reckless: bool,
+    /// One node fails in a healthy cluster, and so no operation may stall for long.
+    pub has_one_fault: bool,
 }
 
 impl Scenario {
     pub fn draw(dice: &mut Dice) -> Self {
+        let scenario = Self::draw_storm(dice);
+        let is_default = (scenario.settings.copies, scenario.settings.min_copies) == (3, 2);
+        if is_default && dice.percent(15) { scenario.with_one_fault(dice) } else { scenario }
+    }
+
+    fn with_one_fault(self, dice: &mut Dice) -> Self {
+        use Fault::*;
+        let ms = Duration::from_millis;
+        Self {
+            limits: Limits::default(),
+            think_time: ms(20),
+            client_patience: ms(100),
+            network_lag: ms(1),
+            disk_lag: ms(2),
+            loss_percent: 0,
+            stragglers: 0,
+            slow_kinds: 0,
+            faults: vec![dice.pick(&[
+                Crash,
+                ManagerCrash,
+                Pause,
+                Isolate,
+                Estrange,
+                Sever,
+                FailedDrive,
+                Wipe,
+            ])],
+            ambush_percent: 0,
+            has_one_fault: true,
+            ..self
+        }
+    }
+
+    fn draw_storm(dice: &mut Dice) -> Self {
         let (copies, min_copies) =
             dice.pick(&[(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (3, 1), (2, 2), (2, 1)]);
         let spares = dice.below(3);
@@ -91,6 +127,7 @@ impl Scenario {
             storm: ms(dice.pick(&[8000, 14_000, 20_000])),
             ambush_percent: dice.pick(&[0, 10, 40]),
             is_reckless: dice.percent(10),
+            has_one_fault: false,
         }
     }
 }
