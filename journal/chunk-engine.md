@@ -62,7 +62,7 @@ after each one rebuilds the directory with the unsynced sectors all lost, half k
 drive must open as a state of the reference model no older than its last promise, with its free space really free. At
 one point in twenty it also crashes again at every step of the recovery.
 
-    cargo test --release -p catena-chunks many_more_crashes -- --ignored --nocapture
+    cargo test --release -p catena-chunks many_more_crashes -- --ignored --nocapture    # 60,894 points, all pass
 
 We then broke the engine in ten ways, to see the tests fail. Eight were caught at once: no data sync, no log sync, no
 directory sync, space freed before its commit is durable, pins ignored, the ring overrun, sectors unchecked, and a

@@ -39,7 +39,7 @@ supply the disk. RocksDB was not tried, for its C++ build.
     TMPDIR=/dev/shm cargo test --release -p catena-chunks ten_million -- --ignored --nocapture
 
 With 10 million whole chunks, a gap after every fourth (2.5 million free runs), and the index never closed: open
-0.36 s, peak memory 184 MiB, 13 µs for `state` and `pin` of a random chunk (5.7 µs on a drive of 2,000), 24 ms for a
+0.36 s, peak memory 184 MiB, 13 µs for `state` and `pin` of a random chunk (a whole 4 KiB read took 5.7 µs on a drive of 2,000), 24 ms for a
 checkpoint of 400 random changes. The index is 11 GiB. It was on tmpfs: opening and lookups from a cold disk have not
 been measured. Memory grows with the number of free runs, so twice this fragmentation would pass 256 MiB.
 
