@@ -22,6 +22,8 @@ use crate::terminal::say;
 #[derive(Parser)]
 #[command(version, max_term_width = 110, after_help = HINTS)]
 enum Command {
+    /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM
+    Mount(catena_mount::Config),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
     /// Move every copy off a server or a drive, so that it can be removed
@@ -72,6 +74,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
+        Command::Mount(config) => catena_mount::run(config),
         Command::Status(options) => status::run(&options),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),
@@ -86,7 +89,8 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn start_logging(command: &Command) {
-    let is_node = matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_));
+    let is_node =
+        matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_) | Command::Mount(_));
     let filter = EnvFilter::try_from_env("CATENA_LOG");
     let filter = filter.unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "error" }));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);

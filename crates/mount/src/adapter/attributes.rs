@@ -1,0 +1,190 @@
+//! Attributes, plain and extended, and the file system's own.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use catena_client::{AttributeChanges, Attributes, Handle, InodeId, Kind, NewTime, XattrMode};
+use rustix::io::{Errno, Result};
+
+use super::{Adapter, ToErrno, encode};
+use crate::fuse::abi::{Attr, AttrOut, EntryOut, InHeader, SetattrIn, SetxattrIn, StatfsOut, XattrSize, set};
+use crate::fuse::{Arguments, caller};
+
+/// Programs size their buffers by this. Larger saves calls on streams, but Python reads a whole buffer
+/// for each small record.
+const PREFERRED_IO_BYTES: u32 = 128 << 10;
+const STATFS_BLOCK_BYTES: u32 = 4096;
+const MOST_NAME_BYTES: u32 = 255;
+const NANOSECONDS: i128 = 1_000_000_000;
+
+const KINDS: [(Kind, u32); 7] = [
+    (Kind::File, libc::S_IFREG),
+    (Kind::Directory, libc::S_IFDIR),
+    (Kind::Symlink, libc::S_IFLNK),
+    (Kind::Fifo, libc::S_IFIFO),
+    (Kind::Socket, libc::S_IFSOCK),
+    (Kind::CharacterDevice, libc::S_IFCHR),
+    (Kind::BlockDevice, libc::S_IFBLK),
+];
+
+pub fn kind_bits(kind: Kind) -> u32 {
+    KINDS.iter().find(|pair| pair.0 == kind).expect("every kind is listed").1
+}
+
+pub fn kind_of(mode: u32) -> Result<Kind> {
+    KINDS.iter().find(|pair| pair.1 == mode & libc::S_IFMT).map(|pair| pair.0).ok_or(Errno::INVAL)
+}
+
+/// Inode numbers are never reused, so the generation stays zero.
+pub fn entry(attributes: Attributes) -> Vec<u8> {
+    encode(EntryOut { node: attributes.inode.0, attr: attr(attributes), ..EntryOut::default() })
+}
+
+pub fn alone(attributes: Attributes) -> Vec<u8> {
+    encode(AttrOut { attr: attr(attributes), ..AttrOut::default() })
+}
+
+fn attr(attributes: Attributes) -> Attr {
+    let [(atime, atime_ns), (mtime, mtime_ns), (ctime, ctime_ns)] =
+        [attributes.accessed, attributes.modified, attributes.changed].map(split_time);
+    Attr {
+        inode: attributes.inode.0,
+        size: attributes.size,
+        blocks: attributes.allocated_bytes.div_ceil(512),
+        atime,
+        mtime,
+        ctime,
+        atime_ns,
+        mtime_ns,
+        ctime_ns,
+        mode: kind_bits(attributes.kind) | u32::from(attributes.permissions),
+        links: attributes.links,
+        uid: attributes.uid,
+        gid: attributes.gid,
+        device: attributes.device,
+        block_size: PREFERRED_IO_BYTES,
+        _flags: 0,
+    }
+}
+
+fn split_time(time: SystemTime) -> (i64, u32) {
+    let since_epoch = match time.duration_since(UNIX_EPOCH) {
+        Ok(after) => after.as_nanos() as i128,
+        Err(before) => -(before.duration().as_nanos() as i128),
+    };
+    (since_epoch.div_euclid(NANOSECONDS) as i64, since_epoch.rem_euclid(NANOSECONDS) as u32)
+}
+
+fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
+    let whole = Duration::from_secs(seconds.unsigned_abs());
+    let time = if seconds < 0 { UNIX_EPOCH.checked_sub(whole) } else { UNIX_EPOCH.checked_add(whole) };
+    time?.checked_add(Duration::from_nanos(nanoseconds.into()))
+}
+
+impl Adapter {
+    pub(super) fn setattr(&self, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
+        let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
+        // After a failed asynchronous write the kernel truncates to the size that it last saw, in words that
+        // are exactly those of `ftruncate`. The client refuses that if it saw the failure; after a bad
+        // address it has seen nothing, and only the caller's system call tells the two apart.
+        if has(set::SIZE) && has(set::HANDLE) && caller::is_submitting_io(header.pid) {
+            return Err(Errno::IO);
+        }
+        let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
+            (_, true) => Ok(Some(NewTime::Now)),
+            (true, _) => {
+                join_time(seconds, nanoseconds).map(|time| Some(NewTime::At(time))).ok_or(Errno::INVAL)
+            }
+            _ => Ok(None),
+        };
+        let mut changes = AttributeChanges {
+            permissions: has(set::MODE).then_some((request.mode & 0o7777) as u16),
+            uid: has(set::UID).then_some(request.uid),
+            gid: has(set::GID).then_some(request.gid),
+            size: has(set::SIZE).then_some(request.size),
+            accessed: time(set::ATIME, set::ATIME_NOW, request.atime, request.atime_ns)?,
+            modified: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_ns)?,
+        };
+        if has(set::KILL_SUIDGID) && !has(set::MODE) {
+            changes.permissions = self.permissions_without_privileges(inode)?;
+        }
+        let handle = has(set::HANDLE).then_some(Handle(request.handle));
+        let attributes = self.client.setattr(inode, handle, changes).errno()?;
+        self.unprivileged.note_change(&attributes);
+        Ok(alone(attributes))
+    }
+
+    pub(super) fn statfs(&self) -> Result<Vec<u8>> {
+        let usage = self.client.statfs().errno()?;
+        let free_blocks = usage.free_bytes / u64::from(STATFS_BLOCK_BYTES);
+        Ok(encode(StatfsOut {
+            blocks: usage.capacity_bytes / u64::from(STATFS_BLOCK_BYTES),
+            free_blocks,
+            available_blocks: free_blocks,
+            files: usage.files + usage.free_files,
+            free_files: usage.free_files,
+            block_size: STATFS_BLOCK_BYTES,
+            name_length: MOST_NAME_BYTES,
+            fragment_size: STATFS_BLOCK_BYTES,
+            ..StatfsOut::default()
+        }))
+    }
+
+    pub(super) fn getxattr(&self, inode: InodeId, room: XattrSize, name: &[u8]) -> Result<Vec<u8>> {
+        // The kernel asks for this before a write or a chown, and takes only ENODATA for "none".
+        if name == FILE_CAPABILITIES {
+            return Err(Errno::NODATA);
+        }
+        fit(self.client.getxattr(inode, supported(name)?).errno()?, room)
+    }
+
+    pub(super) fn listxattr(&self, inode: InodeId, room: XattrSize) -> Result<Vec<u8>> {
+        let names = self.client.listxattr(inode).errno()?;
+        fit(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect(), room)
+    }
+
+    pub(super) fn setxattr(&self, inode: InodeId, arguments: &mut Arguments) -> Result<Vec<u8>> {
+        let request: SetxattrIn = arguments.take()?;
+        let (name, value) = (supported(arguments.name()?)?, arguments.bytes(request.size as usize)?);
+        let mode = match request.flags {
+            0 => XattrMode::Any,
+            libc::XATTR_CREATE => XattrMode::Create,
+            libc::XATTR_REPLACE => XattrMode::Replace,
+            _ => return Err(Errno::INVAL),
+        };
+        self.client.setxattr(inode, name, value, mode).errno().map(encode)
+    }
+
+    pub(super) fn removexattr(&self, inode: InodeId, name: &[u8]) -> Result<Vec<u8>> {
+        self.client.removexattr(inode, supported(name)?).errno().map(encode)
+    }
+}
+
+const FILE_CAPABILITIES: &[u8] = b"security.capability";
+
+/// Access control lists and file capabilities would be stored but have no effect, so they are refused.
+/// The kernel checks no permission on a name outside its own namespaces, so those are too.
+fn supported(name: &[u8]) -> Result<&[u8]> {
+    let known = [&b"user."[..], b"trusted.", b"security."].iter().any(|prefix| name.starts_with(prefix));
+    if known && name != FILE_CAPABILITIES { Ok(name) } else { Err(Errno::OPNOTSUPP) }
+}
+
+/// No room at all asks how much is needed.
+fn fit(value: Vec<u8>, room: XattrSize) -> Result<Vec<u8>> {
+    match room.size as usize {
+        0 => Ok(encode(XattrSize { size: value.len() as u32, ..room })),
+        size if size < value.len() => Err(Errno::RANGE),
+        _ => Ok(value),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_survive_on_both_sides_of_the_epoch() {
+        for time in [(0, 0), (-1, 1), (-1, 999_999_999), (1 << 33, 5), (i64::MIN, 0), (i64::MAX, 0)] {
+            assert_eq!(join_time(time.0, time.1).map(split_time), Some(time));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Open files and their bytes.
+
+use catena_client::{Handle, InodeId, OpenOptions};
+use rustix::io::Result;
+
+use super::{Adapter, ToErrno};
+use crate::calls::Call;
+use crate::fuse::Arguments;
+use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
+use crate::memory::{Filled, Memory};
+
+const COPY_STEP_BYTES: u64 = 4 << 20;
+/// A longer copy is answered short, so that its caller gets to see signals and to show progress.
+const MOST_COPY_BYTES: u64 = 256 << 20;
+
+/// Without `FOPEN_KEEP_CACHE`, each open also drops the pages that mappings have cached.
+pub fn opened(Handle(handle): Handle) -> OpenOut {
+    OpenOut { handle, open_flags: abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES, _backing: 0 }
+}
+
+impl Adapter {
+    pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
+        let handle = self.client.open(inode, OpenOptions::from_flags(request.flags)).errno()?;
+        if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
+            self.clear_privileges(inode, handle).inspect_err(|_| drop(self.client.release(handle)))?;
+        }
+        Ok(opened(handle))
+    }
+
+    pub(super) fn release(&self, handle: Handle) -> Result<()> {
+        self.unprivileged.note_release(handle);
+        self.client.release(handle).errno()
+    }
+
+    pub(super) fn read<'memory>(
+        &self,
+        request: TransferIn,
+        call: &mut Call,
+        memory: &'memory Memory,
+    ) -> Result<Filled<'memory>> {
+        let fill =
+            |buffer: &mut [u8]| self.client.read(Handle(request.handle), request.offset, buffer).errno();
+        memory.read(request.size as usize, call, fill)
+    }
+
+    pub(super) fn write(
+        &self,
+        inode: InodeId,
+        request: TransferIn,
+        rest: &mut Arguments,
+    ) -> Result<WriteOut> {
+        let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
+        if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
+            self.clear_privileges(inode, handle)?;
+        }
+        if request.transfer_flags & abi::WRITE_CACHE != 0 {
+            self.write_back(inode, handle, request.offset, bytes)?;
+        } else if request.flags & libc::O_APPEND != 0 {
+            // The kernel's offset comes from the size that it last saw.
+            self.client.append(handle, bytes).errno()?;
+        } else {
+            self.client.write(handle, request.offset, bytes).errno()?;
+        }
+        // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
+        if request.flags & libc::O_DSYNC != 0 {
+            self.client.fsync(handle).errno()?;
+        }
+        Ok(WriteOut { size: request.size, _pad: 0 })
+    }
+
+    /// A mapping never extends its file, but the kernel may not know that another host has shortened it.
+    fn write_back(&self, inode: InodeId, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
+        let inside = self.client.getattr(inode).errno()?.size.saturating_sub(offset).min(pages.len() as u64);
+        if inside == 0 {
+            Ok(())
+        } else {
+            self.client.write(handle, offset, &pages[..inside as usize]).errno()
+        }
+    }
+
+    pub(super) fn fallocate(&self, header: InHeader, request: FallocateIn) -> Result<()> {
+        let handle = Handle(request.handle);
+        if header.uid != 0 {
+            self.clear_privileges(InodeId(header.node), handle)?;
+        }
+        self.client.fallocate(handle, request.offset, request.length, request.mode).errno()
+    }
+
+    /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.
+    pub(super) fn copy(
+        &self,
+        header: InHeader,
+        request: CopyFileRangeIn,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<WriteOut> {
+        if header.uid != 0 {
+            self.clear_privileges(InodeId(request.target_node), Handle(request.target))?;
+        }
+        let (wanted, mut copied) = (request.length.min(MOST_COPY_BYTES), 0);
+        while copied < wanted {
+            let size = (wanted - copied).min(COPY_STEP_BYTES) as u32;
+            let piece = TransferIn {
+                handle: request.source,
+                offset: request.source_offset + copied,
+                size,
+                ..TransferIn::default()
+            };
+            let step = self.read(piece, call, memory).and_then(|Filled { ref buffer, .. }| {
+                let write =
+                    || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
+                if buffer.is_empty() {
+                    Ok(0)
+                } else {
+                    call.interrupt.guard(write).errno().map(|()| buffer.len())
+                }
+            });
+            match step {
+                Ok(length) if length > 0 => copied += length as u64,
+                Err(errno) if copied == 0 => return Err(errno),
+                _ => break,
+            }
+        }
+        Ok(WriteOut { size: copied as u32, _pad: 0 })
+    }
+}

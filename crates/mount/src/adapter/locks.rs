@@ -1,0 +1,52 @@
+//! `flock` and `fcntl` locks, which hold across hosts.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use catena_client::{Handle, Lock, LockFamily, LockKind};
+use rustix::io::{Errno, Result};
+
+use super::{Adapter, ToErrno};
+use crate::fuse::abi::{FileLock, LOCK_FLOCK, LockIn};
+use crate::workers::MOST_THREADS;
+
+/// Each waiter is a thread. Some must be left for the holder, or it could never unlock.
+const MOST_WAITERS: usize = MOST_THREADS / 2;
+/// How the kernel writes "to the end of the file, however long".
+const KERNEL_END: u64 = i64::MAX as u64;
+
+fn parse(request: LockIn) -> Result<Lock> {
+    let FileLock { start, end, kind, pid } = request.lock;
+    let kind = match kind {
+        libc::F_RDLCK => LockKind::Read,
+        libc::F_WRLCK => LockKind::Write,
+        libc::F_UNLCK => LockKind::Unlock,
+        _ => return Err(Errno::INVAL),
+    };
+    let family = if request.flags & LOCK_FLOCK == 0 { LockFamily::Posix } else { LockFamily::Flock };
+    let end = if end == KERNEL_END { u64::MAX } else { end };
+    Ok(Lock { family, kind, owner: request.owner, pid, start, end })
+}
+
+impl Adapter {
+    pub(super) fn test_lock(&self, request: LockIn) -> Result<FileLock> {
+        Ok(match self.client.test_lock(Handle(request.handle), parse(request)?).errno()? {
+            Some(Lock { kind, pid, start, end, .. }) => {
+                let kind = if kind == LockKind::Read { libc::F_RDLCK } else { libc::F_WRLCK };
+                FileLock { start, end: end.min(KERNEL_END), kind, pid }
+            }
+            None => FileLock { kind: libc::F_UNLCK, ..request.lock },
+        })
+    }
+
+    pub(super) fn lock(&self, request: LockIn) -> Result<()> {
+        self.client.lock(Handle(request.handle), parse(request)?, false).errno()
+    }
+
+    pub(super) fn await_lock(&self, request: LockIn) -> Result<()> {
+        let lock = parse(request)?;
+        let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MOST_WAITERS;
+        let outcome = self.client.lock(Handle(request.handle), lock, may_wait).errno();
+        self.lock_waiters.fetch_sub(1, Relaxed);
+        outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })
+    }
+}

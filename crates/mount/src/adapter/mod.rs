@@ -1,0 +1,143 @@
+//! Translates FUSE requests into calls of the client library.
+//!
+//! The kernel checks permissions (`default_permissions`), against attributes that it must fetch each
+//! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
+//! comes here whatever size the kernel believes the file to have.
+
+mod attributes;
+mod data;
+mod locks;
+mod names;
+mod privileges;
+
+use std::sync::atomic::AtomicUsize;
+
+use catena_client::{Client, Handle, InodeId};
+use rustix::io::{Errno, Result};
+use zerocopy::{Immutable, IntoBytes};
+
+use self::privileges::Unprivileged;
+use crate::calls::Call;
+use crate::fuse::Request;
+use crate::fuse::abi::{FlushIn, Rename2In, opcode};
+use crate::memory::{Filled, Memory};
+
+pub struct Adapter {
+    client: Client,
+    unprivileged: Unprivileged,
+    lock_waiters: AtomicUsize,
+}
+
+pub enum Answer<'memory> {
+    Small(Vec<u8>),
+    Read(Filled<'memory>),
+}
+
+impl Answer<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Small(bytes) => bytes,
+            Self::Read(filled) => &filled.buffer,
+        }
+    }
+}
+
+impl Adapter {
+    pub fn new(client: Client) -> Self {
+        Self { client, unprivileged: Unprivileged::default(), lock_waiters: AtomicUsize::new(0) }
+    }
+
+    /// Returns `None` for the requests that take no reply.
+    pub fn answer<'memory>(
+        &self,
+        mut request: Request,
+        call: &mut Call,
+        memory: &'memory Memory,
+    ) -> Result<Option<Answer<'memory>>> {
+        let (header, arguments) = (request.header, &mut request.arguments);
+        Ok(Some(match header.opcode {
+            opcode::READ => Answer::Read(self.read(arguments.take()?, call, memory)?),
+            opcode::COPY_FILE_RANGE => {
+                Answer::Small(encode(self.copy(header, arguments.take()?, call, memory)?))
+            }
+            // Nothing is kept for the kernel's sake: its names for inodes are Catena's own.
+            opcode::FORGET | opcode::BATCH_FORGET => return Ok(None),
+            _ => Answer::Small(self.answer_small(request)?),
+        }))
+    }
+
+    fn answer_small(&self, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
+        let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
+        match header.opcode {
+            opcode::LOOKUP => client.lookup(inode, arguments.name()?).errno().map(attributes::entry),
+            opcode::MKNOD => self.mknod(header, arguments.take()?, arguments.name()?),
+            opcode::MKDIR => self.mkdir(header, arguments.take()?, arguments.name()?),
+            opcode::SYMLINK => self.symlink(header, arguments.name()?, arguments.name()?),
+            opcode::READLINK => client.readlink(inode).errno(),
+            opcode::LINK => client
+                .link(InodeId(arguments.take()?), inode, arguments.name()?)
+                .errno()
+                .map(attributes::entry),
+            opcode::UNLINK => client.unlink(inode, arguments.name()?).errno().map(encode),
+            opcode::RMDIR => client.rmdir(inode, arguments.name()?).errno().map(encode),
+            opcode::RENAME => self.rename(
+                inode,
+                Rename2In { new_parent: arguments.take()?, ..Rename2In::default() },
+                arguments,
+            ),
+            opcode::RENAME2 => self.rename(inode, arguments.take()?, arguments),
+            opcode::OPENDIR => self.opendir(inode),
+            opcode::READDIR => self.readdir(arguments.take()?),
+            // Every change to a directory was durable when it returned.
+            opcode::FSYNCDIR => Ok(Vec::new()),
+
+            opcode::GETATTR => client.getattr(inode).errno().map(attributes::alone),
+            opcode::SETATTR => self.setattr(header, arguments.take()?),
+            opcode::STATFS => self.statfs(),
+            opcode::GETXATTR => self.getxattr(inode, arguments.take()?, arguments.name()?),
+            opcode::LISTXATTR => self.listxattr(inode, arguments.take()?),
+            opcode::SETXATTR => self.setxattr(inode, arguments),
+            opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
+
+            opcode::CREATE => self.create(header, arguments.take()?, arguments.name()?),
+            opcode::OPEN => self.open(inode, arguments.take()?).map(encode),
+            opcode::WRITE => self.write(inode, arguments.take()?, arguments).map(encode),
+            opcode::FALLOCATE => self.fallocate(header, arguments.take()?).map(encode),
+            opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
+            // Errors from RELEASE reach nobody, so `close` commits here.
+            opcode::FLUSH => {
+                let FlushIn { handle, lock_owner, .. } = arguments.take()?;
+                client.flush(Handle(handle), lock_owner).errno().map(encode)
+            }
+            opcode::RELEASE | opcode::RELEASEDIR => self.release(Handle(arguments.take()?)).map(encode),
+
+            opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
+            opcode::SETLK => self.lock(arguments.take()?).map(encode),
+            opcode::SETLKW => self.await_lock(arguments.take()?).map(encode),
+            opcode::IOCTL => Err(Errno::NOTTY),
+            // The kernel falls back on something else, and does not ask again.
+            _ => Err(Errno::NOSYS),
+        }
+    }
+}
+
+fn encode(value: impl IntoBytes + Immutable) -> Vec<u8> {
+    value.as_bytes().to_vec()
+}
+
+trait ToErrno<T> {
+    /// Applications get only a number, so the reason for a serious failure goes to the log.
+    fn errno(self) -> Result<T>;
+}
+
+impl<T> ToErrno<T> for catena_client::Result<T> {
+    fn errno(self) -> Result<T> {
+        self.map_err(|error| {
+            let errno = Errno::from_raw_os_error(error.errno());
+            if errno == Errno::IO {
+                tracing::warn!("a call fails with EIO: {error}");
+            }
+            errno
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! Directories and their entries.
+
+use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
+use rustix::io::{Errno, Result};
+use zerocopy::IntoBytes;
+
+use super::attributes::{entry, kind_bits, kind_of};
+use super::data::opened;
+use super::{Adapter, ToErrno, encode};
+use crate::fuse::Arguments;
+use crate::fuse::abi::{
+    CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn,
+};
+
+/// More entries than this in one reply would only be memory held.
+const MOST_LISTING_BYTES: usize = 64 << 10;
+
+/// The kernel has applied the umask to `mode`.
+fn creator(header: InHeader, mode: u32) -> Creator {
+    Creator { uid: header.uid, gid: header.gid, permissions: (mode & 0o7777) as u16 }
+}
+
+impl Adapter {
+    pub(super) fn mknod(&self, header: InHeader, request: MknodIn, name: &[u8]) -> Result<Vec<u8>> {
+        let (kind, creator) = (kind_of(request.mode)?, creator(header, request.mode));
+        self.client.mknod(InodeId(header.node), name, kind, request.device, creator).errno().map(entry)
+    }
+
+    pub(super) fn mkdir(&self, header: InHeader, request: MkdirIn, name: &[u8]) -> Result<Vec<u8>> {
+        self.client.mkdir(InodeId(header.node), name, creator(header, request.mode)).errno().map(entry)
+    }
+
+    pub(super) fn symlink(&self, header: InHeader, name: &[u8], target: &[u8]) -> Result<Vec<u8>> {
+        self.client.symlink(InodeId(header.node), name, target, creator(header, 0o777)).errno().map(entry)
+    }
+
+    /// The kernel has just found no such name, and checks no permission on a file that it takes for new.
+    /// So if another host has created it meanwhile, it is opened here only if the caller plainly may;
+    /// otherwise `ESTALE` makes the kernel start over, find the file and check for itself.
+    pub(super) fn create(&self, header: InHeader, request: CreateIn, name: &[u8]) -> Result<Vec<u8>> {
+        let (parent, options) = (InodeId(header.node), OpenOptions::from_flags(request.flags));
+        let only_new = OpenOptions { exclusive: true, ..options };
+        let (attributes, open) = loop {
+            match self.client.create(parent, name, creator(header, request.mode), only_new).errno() {
+                Ok((attributes, handle)) => {
+                    self.unprivileged.note_new(handle, &attributes);
+                    break (attributes, opened(handle));
+                }
+                Err(Errno::EXIST) if !options.exclusive => {}
+                Err(errno) => return Err(errno),
+            }
+            match self.open_existing(header, request, name) {
+                Ok(existing) => break existing.ok_or(Errno::STALE)?,
+                Err(Errno::NOENT | Errno::STALE) => {}
+                Err(errno) => return Err(errno),
+            }
+        };
+        Ok([entry(attributes), encode(open)].concat())
+    }
+
+    fn open_existing(
+        &self,
+        header: InHeader,
+        request: CreateIn,
+        name: &[u8],
+    ) -> Result<Option<(Attributes, OpenOut)>> {
+        let mut attributes = self.client.lookup(InodeId(header.node), name).errno()?;
+        let needed = if header.uid == attributes.uid { 0o600 } else { 0o066 };
+        if attributes.kind != Kind::File || (header.uid != 0 && attributes.permissions & needed != needed) {
+            return Ok(None);
+        }
+        let open =
+            self.open(attributes.inode, OpenIn { flags: request.flags, open_flags: request.open_flags })?;
+        if request.flags & libc::O_TRUNC != 0 {
+            attributes.size = 0;
+        }
+        Ok(Some((attributes, open)))
+    }
+
+    pub(super) fn rename(
+        &self,
+        parent: InodeId,
+        request: Rename2In,
+        names: &mut Arguments,
+    ) -> Result<Vec<u8>> {
+        let mode = match request.flags {
+            0 => RenameMode::Replace,
+            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
+            libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => return Err(Errno::INVAL),
+        };
+        let (name, new_name) = (names.name()?, names.name()?);
+        self.client.rename(parent, name, InodeId(request.new_parent), new_name, mode).errno().map(encode)
+    }
+
+    pub(super) fn opendir(&self, inode: InodeId) -> Result<Vec<u8>> {
+        let Handle(handle) = self.client.opendir(inode).errno()?;
+        Ok(encode(OpenOut { handle, ..OpenOut::default() }))
+    }
+
+    pub(super) fn readdir(&self, request: TransferIn) -> Result<Vec<u8>> {
+        let (mut listing, room) = (Vec::new(), MOST_LISTING_BYTES.min(request.size as usize));
+        let listed = self.client.readdir(Handle(request.handle), request.offset, |entry| {
+            let end = (listing.len() + size_of::<Dirent>() + entry.name.len()).next_multiple_of(8);
+            if end <= room {
+                let (name_length, kind) = (entry.name.len() as u32, kind_bits(entry.kind) >> 12);
+                let dirent =
+                    Dirent { inode: entry.inode.0, next_offset: entry.next_offset, name_length, kind };
+                listing.extend_from_slice(dirent.as_bytes());
+                listing.extend_from_slice(entry.name);
+                listing.resize(end, 0);
+            }
+            end <= room
+        });
+        listed.errno().map(|()| listing)
+    }
+}

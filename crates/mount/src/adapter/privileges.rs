@@ -1,0 +1,64 @@
+//! Clears the set-user-ID and set-group-ID bits when an ordinary user changes a file.
+//!
+//! The kernel leaves this to the file system, and marks every such write. To ask for the mode each time
+//! could cost a round trip, so it is asked once for each handle, and again if this mount sets a bit.
+
+use std::collections::HashSet;
+
+use catena_client::{AttributeChanges, Attributes, Handle, InodeId, Kind};
+use parking_lot::RwLock;
+use rustix::io::Result;
+
+use super::{Adapter, ToErrno};
+
+const SET_USER: u16 = 0o4000;
+const SET_GROUP: u16 = 0o2000;
+const GROUP_EXECUTE: u16 = 0o010;
+
+/// The open handles whose files are known to have nothing to clear.
+#[derive(Default)]
+pub struct Unprivileged(RwLock<HashSet<Handle>>);
+
+impl Unprivileged {
+    pub fn note_new(&self, handle: Handle, attributes: &Attributes) {
+        if cleared(attributes).is_none() {
+            self.0.write().insert(handle);
+        }
+    }
+
+    pub fn note_change(&self, attributes: &Attributes) {
+        if cleared(attributes).is_some() {
+            self.0.write().clear();
+        }
+    }
+
+    pub fn note_release(&self, handle: Handle) {
+        self.0.write().remove(&handle);
+    }
+}
+
+/// The permissions with the bits cleared, if that changes them. Without group execution, set-group-ID
+/// grants nothing and stays.
+fn cleared(attributes: &Attributes) -> Option<u16> {
+    let old = attributes.permissions;
+    let new = old & !if old & GROUP_EXECUTE == 0 { SET_USER } else { SET_USER | SET_GROUP };
+    (new != old && attributes.kind != Kind::Directory).then_some(new)
+}
+
+impl Adapter {
+    pub(super) fn permissions_without_privileges(&self, inode: InodeId) -> Result<Option<u16>> {
+        Ok(cleared(&self.client.getattr(inode).errno()?))
+    }
+
+    pub(super) fn clear_privileges(&self, inode: InodeId, handle: Handle) -> Result<()> {
+        if self.unprivileged.0.read().contains(&handle) {
+            return Ok(());
+        }
+        if let permissions @ Some(_) = self.permissions_without_privileges(inode)? {
+            let changes = AttributeChanges { permissions, ..AttributeChanges::default() };
+            self.client.setattr(inode, None, changes).errno()?;
+        }
+        self.unprivileged.0.write().insert(handle);
+        Ok(())
+    }
+}

@@ -1,0 +1,156 @@
+//! The requests being served, and what a signal to a caller does to them.
+//!
+//! The kernel reports every signal, harmless ones too, but programs do not expect `EINTR` from a file.
+//! So, as on a hard NFS mount, any signal ends a wait for a lock, and only a fatal one ends any other.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use catena_client::Interrupt;
+use parking_lot::Mutex;
+
+use crate::fuse::abi::{InHeader, opcode};
+use crate::fuse::caller;
+
+const FIRST_LOOK: Duration = Duration::from_millis(2);
+const SLOWEST_LOOK: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Calls(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    entries: HashMap<u64, Entry>,
+    closed: bool,
+}
+
+struct Entry {
+    header: InHeader,
+    interrupt: Interrupt,
+    /// Ended for good, and not merely asked to give back its buffer.
+    cancelled: bool,
+    may_yield: bool,
+}
+
+impl Entry {
+    fn cancel(&mut self) {
+        self.cancelled = true;
+        self.interrupt.raise();
+    }
+}
+
+/// One request's place in the table.
+pub struct Call<'calls> {
+    calls: &'calls Calls,
+    unique: u64,
+    pub interrupt: Interrupt,
+}
+
+impl Calls {
+    /// Returns `None` once the mount is closing.
+    pub fn begin(&self, header: InHeader) -> Option<Call<'_>> {
+        let interrupt = Interrupt::default();
+        let mut table = self.0.lock();
+        if table.closed {
+            return None;
+        }
+        let entry = Entry { header, interrupt: interrupt.clone(), cancelled: false, may_yield: false };
+        table.entries.insert(header.unique, entry);
+        Some(Call { calls: self, unique: header.unique, interrupt })
+    }
+
+    /// Follows a request whose caller has a signal until it ends or is cancelled: the kernel reports only
+    /// the first signal, and a later one may be fatal. Returns whether there was such a request.
+    pub fn watch_signalled(&self, unique: u64) -> bool {
+        let mut pause = FIRST_LOOK;
+        loop {
+            std::thread::sleep(pause);
+            let Some(header) = self.0.lock().entries.get(&unique).map(|entry| entry.header) else {
+                return pause > FIRST_LOOK;
+            };
+            if header.opcode == opcode::SETLKW || caller::is_dying(header.pid) {
+                self.0.lock().entries.entry(unique).and_modify(Entry::cancel);
+                return true;
+            }
+            pause = SLOWEST_LOOK.min(pause * 2);
+        }
+    }
+
+    /// Asks every call that is inside `Call::yielding` to give up.
+    pub fn ask_to_yield(&self) {
+        let table = self.0.lock();
+        table.entries.values().filter(|entry| entry.may_yield).for_each(|entry| entry.interrupt.raise());
+    }
+
+    /// Refuses new calls, cancels those that wait, and returns when none is left.
+    pub fn close(&self) {
+        let mut table = self.0.lock();
+        table.closed = true;
+        table.entries.values_mut().for_each(Entry::cancel);
+        drop(table);
+        while !self.0.lock().entries.is_empty() {
+            std::thread::sleep(FIRST_LOOK);
+        }
+    }
+}
+
+impl Call<'_> {
+    pub fn ask_others_to_yield(&self) {
+        self.calls.ask_to_yield();
+    }
+
+    /// Runs work that can safely be abandoned and repeated. Returns `None` if it failed after being asked
+    /// to yield.
+    pub fn yielding<T, E>(&mut self, work: impl FnOnce() -> Result<T, E>) -> Option<Result<T, E>> {
+        self.calls.0.lock().entries.entry(self.unique).and_modify(|entry| entry.may_yield = true);
+        let outcome = self.interrupt.guard(work);
+        let mut table = self.calls.0.lock();
+        let entry = table.entries.get_mut(&self.unique).expect("present until this call is dropped");
+        entry.may_yield = false;
+        if entry.cancelled || !self.interrupt.is_raised() {
+            return Some(outcome);
+        }
+        self.interrupt = Interrupt::default();
+        entry.interrupt = self.interrupt.clone();
+        outcome.is_ok().then_some(outcome)
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.calls.0.lock().entries.remove(&self.unique);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn header(opcode: u32) -> InHeader {
+        InHeader { opcode, unique: 2, pid: std::process::id(), ..InHeader::default() }
+    }
+
+    #[test]
+    fn any_signal_ends_a_wait_for_a_lock() {
+        let calls = Calls::default();
+        assert!(!calls.watch_signalled(2));
+        let call = calls.begin(header(opcode::SETLKW)).unwrap();
+        assert!(calls.watch_signalled(2) && call.interrupt.is_raised());
+    }
+
+    #[test]
+    fn a_call_that_yields_may_try_again_unless_it_was_cancelled() {
+        let calls = Calls::default();
+        let mut call = calls.begin(header(opcode::READ)).unwrap();
+        calls.ask_to_yield();
+        assert_eq!(call.yielding(|| Err::<(), _>("a real error")), Some(Err("a real error")));
+        let give_way = || {
+            calls.ask_to_yield();
+            Err::<(), _>("interrupted")
+        };
+        assert_eq!(call.yielding(give_way), None);
+        assert!(!call.interrupt.is_raised());
+        calls.0.lock().entries.values_mut().for_each(Entry::cancel);
+        assert_eq!(call.yielding(|| Err::<(), _>("cancelled")), Some(Err("cancelled")));
+    }
+}

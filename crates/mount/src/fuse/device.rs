@@ -1,0 +1,141 @@
+//! The connection to the kernel: one `read` for each request, one `writev` for each reply.
+
+use std::io::IoSlice;
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, ensure};
+use rustix::io::{Errno, Result};
+use rustix::param::page_size;
+use zerocopy::IntoBytes;
+
+use super::Request;
+use super::abi::capability::*;
+use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, opcode};
+
+/// The longest read or write that arrives whole, and so is atomic in each chunk.
+pub const MOST_DATA_BYTES: usize = 16 << 20;
+/// The kernel refuses to hand any request to a reader that has less room than this.
+pub const MOST_REQUEST_BYTES: usize = MOST_DATA_BYTES + 4096;
+
+const PAGE_LIMIT_SETTING: &str = "/proc/sys/fs/fuse/max_pages_limit";
+/// The limit on kernels that have no such setting, and on those that cannot even negotiate.
+const FIXED_PAGE_LIMIT: usize = 256;
+const UNNEGOTIATED_PAGES: usize = 32;
+/// Read-ahead, write-back and asynchronous requests in flight. Each may occupy a thread.
+const MOST_BACKGROUND_REQUESTS: u16 = 256;
+
+const WANTED: u64 = ASYNC_READ
+    | ASYNC_DIO
+    | BIG_WRITES
+    | MAX_PAGES
+    | PARALLEL_DIROPS
+    | ATOMIC_O_TRUNC
+    | POSIX_LOCKS
+    | FLOCK_LOCKS
+    | AUTO_INVAL_DATA
+    | HANDLE_KILLPRIV_V2
+    | INIT_EXT
+    | DIRECT_IO_ALLOW_MMAP;
+
+pub struct Device(OwnedFd);
+
+impl Device {
+    /// Answers the kernel's first request. `page_limit` is what `raise_page_limit` gave before mounting.
+    pub(super) fn negotiate(descriptor: OwnedFd, page_limit: usize) -> anyhow::Result<Self> {
+        let device = Self(descriptor);
+        let mut buffer = vec![0; MOST_REQUEST_BYTES];
+        let length = device.receive(&mut buffer)?.context("unmounted before the first request")?;
+        let Request { header, mut arguments } = Request::parse(&buffer[..length])?;
+        let offer: InitIn = arguments.take()?;
+        ensure!(
+            header.opcode == opcode::INIT && offer.major == abi::MAJOR && offer.minor >= abi::LEAST_MINOR,
+            "this kernel speaks FUSE {}.{}; Catena needs Linux 3.15 or later",
+            offer.major,
+            offer.minor
+        );
+        let extended = u64::from(offer.flags) & INIT_EXT != 0;
+        let high_flags: u32 = if extended { arguments.take()? } else { 0 };
+        let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & WANTED;
+        let pages = if agreed & MAX_PAGES == 0 { UNNEGOTIATED_PAGES } else { page_limit.min(wanted_pages()) };
+        warn_of_limits(agreed, pages);
+        let answer = InitOut {
+            major: abi::MAJOR,
+            minor: abi::MINOR.min(offer.minor),
+            max_readahead: offer.max_readahead,
+            flags: agreed as u32,
+            flags2: (agreed >> 32) as u32,
+            max_background: MOST_BACKGROUND_REQUESTS,
+            congestion_threshold: MOST_BACKGROUND_REQUESTS,
+            max_write: MOST_DATA_BYTES as u32,
+            time_granularity_ns: 1,
+            max_pages: pages as u16,
+            ..InitOut::default()
+        };
+        device.send(header.unique, 0, answer.as_bytes())?;
+        Ok(device)
+    }
+
+    /// Waits for a request and returns its length, or `None` once the file system is unmounted.
+    pub fn receive(&self, buffer: &mut [u8]) -> Result<Option<usize>> {
+        loop {
+            match rustix::io::read(&self.0, &mut *buffer) {
+                Ok(length) => return Ok(Some(length)),
+                Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
+                Err(Errno::INTR | Errno::AGAIN | Errno::NOENT) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub fn reply(&self, unique: u64, answer: Result<&[u8]>) {
+        let error = answer.err().map_or(0, |errno| -errno.raw_os_error());
+        match self.send(unique, error, answer.unwrap_or_default()) {
+            // Nobody waits for the answer any more.
+            Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
+            Err(error) => tracing::warn!("the kernel refused a reply: {error}"),
+        }
+    }
+
+    /// Drops a file's cached pages. This waits for their reads and write-back, which are requests to
+    /// this process, so the caller must hold nothing that a request could need.
+    pub fn drop_pages(&self, node: u64) {
+        let whole_file = InvalInodeOut { node, offset: 0, length: 0 };
+        // It fails only if the kernel does not have the file, and then it has no pages of it either.
+        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, whole_file.as_bytes());
+    }
+
+    fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
+        let header = OutHeader { length: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
+        rustix::io::writev(&self.0, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)]).map(drop)
+    }
+}
+
+/// A buffer that does not start on a page boundary touches one page more than its length fills.
+fn wanted_pages() -> usize {
+    MOST_DATA_BYTES / page_size() + 1
+}
+
+/// Returns how many pages a request of the next mount may have, having raised that if it is allowed.
+pub(super) fn raise_page_limit() -> usize {
+    let limit = std::fs::read_to_string(PAGE_LIMIT_SETTING).ok().and_then(|text| text.trim().parse().ok());
+    match limit {
+        Some(low) if low < wanted_pages() => {
+            std::fs::write(PAGE_LIMIT_SETTING, wanted_pages().to_string()).map_or(low, |()| wanted_pages())
+        }
+        limit => limit.unwrap_or(FIXED_PAGE_LIMIT),
+    }
+}
+
+fn warn_of_limits(agreed: u64, pages: usize) {
+    if pages < wanted_pages() {
+        tracing::warn!(
+            "reads and writes are atomic only up to {} KiB, not 16 MiB, and large ones are slower; to lift this, \
+             run `sysctl fs.fuse.max_pages_limit={}` as root (Linux 6.13 or later), then mount again",
+            pages.saturating_sub(1) * page_size() / 1024,
+            wanted_pages()
+        );
+    }
+    if agreed & DIRECT_IO_ALLOW_MMAP == 0 {
+        tracing::warn!("mmap with MAP_SHARED will fail with ENODEV; it needs Linux 6.6 or later");
+    }
+}

@@ -1,0 +1,155 @@
+//! Mounting and unmounting: by system call where that is allowed, otherwise through `fusermount3`.
+
+use std::ffi::CString;
+use std::fs::OpenOptions;
+use std::io::{ErrorKind, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::io::Errno;
+use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::process::{getegid, geteuid};
+
+use super::device::{Device, MOST_DATA_BYTES, raise_page_limit};
+
+const DEVICE: &str = "/dev/fuse";
+const HELPER: &str = "fusermount3";
+const FILE_SYSTEM_TYPE: &str = "fuse.catena";
+
+/// A directory that is fit to mount on.
+pub struct MountPoint {
+    path: PathBuf,
+    descriptor: OwnedFd,
+}
+
+/// Unmounts when dropped.
+pub struct Mounted(Option<PathBuf>);
+
+impl MountPoint {
+    /// Finds what would stop a mount before anyone waits for the cluster, and clears away a dead one.
+    pub fn prepare(path: &Path) -> Result<Self> {
+        let descriptor = open_device()?;
+        while path.metadata().is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::NOTCONN)) {
+            tracing::info!("unmounting the dead mount on {}", path.display());
+            unmount(path)?;
+        }
+        let path = path.canonicalize().with_context(|| format!("cannot mount on {}", path.display()))?;
+        ensure!(path.is_dir(), "cannot mount on {}: it is not a directory", path.display());
+        ensure!(!is_catena(&path), "Catena is already mounted on {}; unmount it first", path.display());
+        Ok(Self { path, descriptor })
+    }
+
+    pub fn mount(self, read_only: bool) -> Result<(Device, Mounted)> {
+        let page_limit = raise_page_limit();
+        let options = format!("default_permissions,max_read={MOST_DATA_BYTES}");
+        let descriptor = match self.mount_directly(&options, read_only) {
+            Ok(()) => Ok(self.descriptor),
+            Err(Errno::PERM | Errno::ACCESS) => mount_through_helper(&self.path, &options, read_only),
+            Err(error) => Err(error.into()),
+        };
+        let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
+        let mounted = Mounted(Some(self.path));
+        Ok((Device::negotiate(descriptor, page_limit)?, mounted))
+    }
+
+    fn mount_directly(&self, options: &str, read_only: bool) -> rustix::io::Result<()> {
+        let (descriptor, uid, gid) = (self.descriptor.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
+        let data =
+            format!("{options},allow_other,fd={descriptor},rootmode=40000,user_id={uid},group_id={gid}");
+        let data = CString::new(data).map_err(|_| Errno::INVAL)?;
+        let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+        flags.set(MountFlags::RDONLY, read_only);
+        rustix::mount::mount("catena", &self.path, FILE_SYSTEM_TYPE, flags, data.as_c_str())
+    }
+}
+
+impl Mounted {
+    /// Someone else has unmounted it, and another file system may be there by now.
+    pub fn forget(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.0.as_deref().filter(|path| is_catena(path)).map(unmount) {
+            tracing::warn!("{error:#}");
+        }
+    }
+}
+
+fn open_device() -> Result<OwnedFd> {
+    let opened = OpenOptions::new().read(true).write(true).open(DEVICE);
+    opened.map(OwnedFd::from).map_err(|error| {
+        let advice = match Errno::from_io_error(&error) {
+            Some(Errno::ACCESS) => "run as root, or have root run `chmod 666 /dev/fuse`",
+            Some(Errno::PERM) => "start the container with `--device /dev/fuse --cap-add SYS_ADMIN`",
+            _ => {
+                "load FUSE with `modprobe fuse`, or start the container with \
+                 `--device /dev/fuse --cap-add SYS_ADMIN`"
+            }
+        };
+        anyhow!("cannot open {DEVICE}: {error}; {advice}")
+    })
+}
+
+fn is_catena(path: &Path) -> bool {
+    let escaped = path.to_string_lossy().replace('\\', "\\134").replace(' ', "\\040");
+    let mounts = std::fs::read("/proc/self/mounts").unwrap_or_default();
+    String::from_utf8_lossy(&mounts).contains(&format!(" {escaped} {FILE_SYSTEM_TYPE} "))
+}
+
+/// Detaches at once; files that are still open keep the connection until they are closed.
+fn unmount(path: &Path) -> Result<()> {
+    match rustix::mount::unmount(path, UnmountFlags::DETACH) {
+        Err(Errno::PERM) => run_helper(Command::new(HELPER).args(["-u", "-z", "--"]).arg(path)),
+        outcome => Ok(outcome?),
+    }
+    .with_context(|| format!("cannot unmount {}", path.display()))
+}
+
+fn mount_through_helper(path: &Path, options: &str, read_only: bool) -> Result<OwnedFd> {
+    let mut options = format!("{options},fsname=catena,subtype=catena,noatime");
+    options += if read_only { ",ro" } else { "" };
+    let settings = std::fs::read_to_string("/etc/fuse.conf").unwrap_or_default();
+    if settings.lines().any(|line| line.trim() == "user_allow_other") {
+        options += ",allow_other";
+    } else {
+        tracing::info!("only this user can use the mount, as /etc/fuse.conf lacks user_allow_other");
+    }
+    // The helper sends the device back over the socket that the variable names: here, its standard input.
+    let (ours, theirs) = UnixStream::pair()?;
+    let mut command = Command::new(HELPER);
+    command.args(["-o", &options, "--"]).arg(path).env("_FUSE_COMMFD", "0").stdin(OwnedFd::from(theirs));
+    run_helper(&mut command)
+        .context("this process may not mount by itself (in a container, that takes `--cap-add SYS_ADMIN`)")?;
+    drop(command);
+    receive_descriptor(&ours)
+}
+
+fn run_helper(command: &mut Command) -> Result<()> {
+    match command.stdout(Stdio::null()).output() {
+        Ok(output) if output.status.success() => Ok(()),
+        Ok(output) => bail!("{}", String::from_utf8_lossy(&output.stderr).trim()),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            bail!("{HELPER} is missing; install it with `apt-get install fuse3`, or run as root")
+        }
+        Err(error) => bail!("cannot run {HELPER}: {error}"),
+    }
+}
+
+fn receive_descriptor(socket: &UnixStream) -> Result<OwnedFd> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+    let descriptor = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    descriptor.with_context(|| format!("{HELPER} did not hand over {DEVICE}"))
+}

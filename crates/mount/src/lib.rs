@@ -1,0 +1,90 @@
+//! `catena mount`: the client library behind the kernel's FUSE interface.
+//!
+//! ```text
+//! /dev/fuse ─▶ workers ─▶ memory ─▶ adapter ─▶ catena-client
+//! ```
+//!
+//! The thread that receives a request serves it and replies; nothing is handed over. `workers` keeps one
+//! ready however many are blocked, `memory` bounds what they hold, `calls` lets signals reach them, and
+//! `adapter` translates. The kernel caches nothing but mapped pages: all other caching is the client's,
+//! under leases. What users may rely on is in `docs/semantics.md`.
+
+mod adapter;
+mod calls;
+mod fuse;
+mod memory;
+mod workers;
+
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use anyhow::Context;
+use catena_client::Client;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::adapter::Adapter;
+use crate::fuse::MountPoint;
+use crate::workers::Workers;
+
+/// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM.
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Config {
+    /// The directory to mount on
+    pub mount_point: PathBuf,
+    /// Refuse every change
+    #[arg(long)]
+    pub read_only: bool,
+    #[command(flatten)]
+    pub client: catena_client::Config,
+}
+
+/// Why serving ends.
+enum Ending {
+    Signal,
+    Unmounted,
+    Failed(std::io::Error),
+}
+
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let mount_point = MountPoint::prepare(&config.mount_point)?;
+    let client = Client::connect(config.client).context("cannot reach the cluster")?;
+    let (end, endings) = mpsc::sync_channel(1);
+    end_on_signal(end.clone())?;
+
+    let (device, mounted) = mount_point.mount(config.read_only)?;
+    let device = Arc::new(device);
+    let notifier = device.clone();
+    client.on_stale_pages(move |inode| notifier.drop_pages(inode.0));
+    let workers = Workers::start(device, Adapter::new(client.clone()), end)?;
+    tracing::info!("mounted on {}", config.mount_point.display());
+
+    let ending = endings.recv()?;
+    match ending {
+        Ending::Unmounted => mounted.forget(),
+        Ending::Signal | Ending::Failed(_) => drop(mounted),
+    }
+    workers.stop();
+    client.shutdown().context("unmounted, but some writes that were never synced are lost")?;
+    tracing::info!("unmounted {}", config.mount_point.display());
+    match ending {
+        Ending::Failed(error) => Err(error).context("cannot read from /dev/fuse"),
+        Ending::Signal | Ending::Unmounted => Ok(()),
+    }
+}
+
+/// The first signal ends the mount in good order. That waits for the cluster, so a second does not.
+fn end_on_signal(end: mpsc::SyncSender<Ending>) -> std::io::Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    let watch = move || {
+        let mut signals = signals.forever();
+        signals.next();
+        let _ = end.try_send(Ending::Signal);
+        if let Some(signal) = signals.next() {
+            tracing::error!("stopping at once; writes that were never synced may be lost");
+            std::process::exit(128 + signal);
+        }
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(watch).map(drop)
+}

@@ -1,0 +1,214 @@
+//! Bounds the memory that requests hold, however many callers there are.
+//!
+//! A small request is copied out of the buffer that received it, and costs little more than its thread.
+//! Large reads and writes wait for a budget, in the order of their arrival. Neither may hold up other
+//! calls when a chain or a recall stalls it:
+//!
+//! - A write's bytes arrive with it, and to stop receiving would stop every other call too. So a write
+//!   that is over the budget waits in a temporary file.
+//! - When reads hold all of their budget and none finishes, they give it back and start over in a small
+//!   budget of their own.
+
+mod budget;
+mod inbox;
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use catena_types::Buffer;
+use rustix::io::{Errno, Result};
+
+use self::budget::{Budget, Share};
+pub use self::inbox::Inbox;
+use self::inbox::Inboxes;
+use crate::calls::Call;
+
+/// Room for 64 KiB of data, and for any request that is not a write.
+const SMALL_BYTES: usize = 68 << 10;
+const READ_BUDGET_BYTES: usize = 192 << 20;
+const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
+const WRITE_BUDGET_BYTES: usize = 128 << 20;
+
+pub struct Memory {
+    pub inboxes: Inboxes,
+    reads: Budget,
+    stalled_reads: Budget,
+    writes: Budget,
+}
+
+/// A request that has been received.
+pub enum Held<'memory> {
+    Copied(Vec<u8>),
+    InPlace { inbox: Inbox<'memory>, length: usize, _share: Share<'memory> },
+    Spilled { file: File, length: usize },
+}
+
+impl Memory {
+    pub fn new() -> Self {
+        Self {
+            inboxes: Inboxes::default(),
+            reads: Budget::new(READ_BUDGET_BYTES),
+            stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
+            writes: Budget::new(WRITE_BUDGET_BYTES),
+        }
+    }
+
+    /// Keeps the first `length` bytes of `inbox`. Waits only if no temporary file can be written.
+    pub fn hold<'memory>(&'memory self, mut inbox: Inbox<'memory>, length: usize) -> Held<'memory> {
+        inbox.touched(length);
+        if length <= SMALL_BYTES {
+            return Held::Copied(inbox[..length].to_vec());
+        }
+        let share = self.writes.try_take(inbox.resident_bytes()).or_else(|| {
+            inbox.shrink_to(length);
+            self.writes.try_take(inbox.resident_bytes())
+        });
+        let _share = match share {
+            Some(share) => share,
+            None => match spill(&inbox[..length]) {
+                Ok(file) => return Held::Spilled { file, length },
+                Err(error) => {
+                    tracing::debug!("cannot set a write aside, so all calls wait behind it: {error}");
+                    self.writes.take(inbox.resident_bytes(), |_| Ok(())).expect("nothing ends this wait")
+                }
+            },
+        };
+        Held::InPlace { inbox, length, _share }
+    }
+
+    /// Gives `serve` the request's bytes, once there is room for them.
+    pub fn open<T>(
+        &self,
+        held: Held,
+        call: &mut Call,
+        serve: impl FnOnce(&[u8], &mut Call) -> Result<T>,
+    ) -> Result<T> {
+        match held {
+            Held::Copied(bytes) => serve(&bytes, call),
+            Held::InPlace { ref inbox, length, .. } => serve(&inbox[..length], call),
+            Held::Spilled { file, length } => {
+                let _share = self.writes.take(Inbox::resident_for(length), |_| heed(call))?;
+                let mut inbox = self.inboxes.take()?;
+                inbox.touched(length);
+                inbox.shrink_to(length);
+                file.read_exact_at(&mut inbox[..length], 0).map_err(|_| Errno::IO)?;
+                drop(file);
+                serve(&inbox[..length], call)
+            }
+        }
+    }
+
+    /// Lends a buffer to `fill`, which returns how much it filled, and may be run twice.
+    pub fn read(
+        &self,
+        length: usize,
+        call: &mut Call,
+        fill: impl Fn(&mut [u8]) -> Result<usize>,
+    ) -> Result<Filled<'_>> {
+        let fill = |share| {
+            let mut buffer = Buffer::new(length);
+            let filled = fill(&mut buffer)?;
+            buffer.truncate(filled);
+            Ok(Filled { buffer, _share: share })
+        };
+        if length <= SMALL_BYTES {
+            return fill(None);
+        }
+        let allocated = length.next_power_of_two();
+        let share = self.reads.take(allocated, |stuck| {
+            if stuck {
+                call.ask_others_to_yield();
+            }
+            heed(call)
+        })?;
+        call.yielding(|| fill(Some(share))).unwrap_or_else(|| {
+            let share = self.stalled_reads.take(allocated, |_| heed(call))?;
+            call.interrupt.guard(|| fill(Some(share)))
+        })
+    }
+}
+
+/// Bytes that were read, and their place in the budget.
+pub struct Filled<'memory> {
+    pub buffer: Buffer,
+    _share: Option<Share<'memory>>,
+}
+
+fn heed(call: &Call) -> Result<()> {
+    if call.interrupt.is_raised() { Err(Errno::INTR) } else { Ok(()) }
+}
+
+/// `/var/tmp` is on a disk even where `/tmp` is memory.
+fn spill(bytes: &[u8]) -> std::io::Result<File> {
+    let mut file = tempfile::tempfile_in(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()))?;
+    file.write_all(bytes)?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+    use std::time::Duration;
+
+    use super::*;
+    use crate::calls::Calls;
+    use crate::fuse::abi::InHeader;
+
+    const MOST_DATA_BYTES: usize = 16 << 20;
+
+    fn begin(calls: &Calls, unique: usize) -> Call<'_> {
+        calls.begin(InHeader { unique: unique as u64, ..InHeader::default() }).unwrap()
+    }
+
+    #[test]
+    fn writes_over_the_budget_wait_outside_memory_and_come_back_whole() {
+        let (memory, calls) = (Memory::new(), Calls::default());
+        let writes: Vec<Held> = (0..12)
+            .map(|number| {
+                let mut inbox = memory.inboxes.take().unwrap();
+                inbox[..MOST_DATA_BYTES].fill(number);
+                memory.hold(inbox, MOST_DATA_BYTES)
+            })
+            .collect();
+        let in_memory = writes.iter().filter(|held| matches!(held, Held::InPlace { .. })).count();
+        assert_eq!(in_memory, WRITE_BUDGET_BYTES / MOST_DATA_BYTES);
+        for (number, held) in (0..).zip(writes) {
+            let whole = |bytes: &[u8], _: &mut Call| Ok(bytes == vec![number; MOST_DATA_BYTES]);
+            assert_eq!(memory.open(held, &mut begin(&calls, 0), whole), Ok(true));
+        }
+    }
+
+    #[test]
+    fn stalled_reads_make_way_and_finish_later() {
+        let (memory, calls) = (Memory::new(), Calls::default());
+        let (stalled, started) = (AtomicBool::new(true), AtomicUsize::new(0));
+        let fill_the_budget = READ_BUDGET_BYTES / MOST_DATA_BYTES;
+        let stalled_read = |unique| {
+            let mut call = begin(&calls, unique);
+            let (first_attempt, tried) = (call.interrupt.clone(), AtomicBool::new(false));
+            let filled = memory.read(MOST_DATA_BYTES, &mut call, |_| {
+                let again = tried.swap(true, SeqCst);
+                started.fetch_add(1, SeqCst);
+                while stalled.load(SeqCst) {
+                    if !again && first_attempt.is_raised() {
+                        return Err(Errno::INTR);
+                    }
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                Ok(7)
+            });
+            assert_eq!(filled.unwrap().buffer.len(), 7);
+        };
+        std::thread::scope(|scope| {
+            for unique in 0..fill_the_budget {
+                scope.spawn(move || stalled_read(unique));
+            }
+            while started.load(SeqCst) < fill_the_budget {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            assert!(memory.read(MOST_DATA_BYTES, &mut begin(&calls, 99), |_| Ok(1)).is_ok());
+            stalled.store(false, SeqCst);
+        });
+    }
+}
