@@ -108,11 +108,45 @@ fn what_was_synced_closed_or_renamed_survives_the_death_of_everything() {
     ["synced", "closed", "renamed"].iter().for_each(|name| assert_same(&load(&client, name), &bytes));
 }
 
+fn may_cut() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        assert!(std::env::var_os("CI").is_none(), "cutting hosts off takes root");
+        eprintln!("SKIPPED: cutting hosts off takes root");
+    }
+    is_root
+}
+
+#[test]
+fn a_read_that_outlasts_its_lease_is_redone() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    // The reader shares the meta server's address, so it can be cut off from the chains alone.
+    let neighbour = Kind::Meta.node(0);
+    let (reader, writer) = (cluster.client_at(cluster.plan().address(neighbour).ip()), cluster.client());
+    store(&writer, "file", b"old");
+    let file = File::open(&reader, "file");
+    assert_eq!(file.contents(), b"old");
+    for server in cluster.plan().nodes(Kind::Storage) {
+        cluster.cut(Cut::between(neighbour, server)).unwrap();
+    }
+    std::thread::scope(|scope| {
+        // Cut to the size that it began with, this would be "lon", which the file never held.
+        scope.spawn(|| assert_eq!(file.read(0, 100), b"longer"));
+        eventually("the read is stalled", || {
+            reader.counters().hedges + reader.counters().failed_read_attempts > 0
+        });
+        store(&writer, "file", b"longer");
+        cluster.heal(neighbour, None).unwrap();
+    });
+}
+
 #[test]
 fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
-    if !rustix::process::geteuid().is_root() {
-        assert!(std::env::var_os("CI").is_none(), "cutting hosts off takes root");
-        return eprintln!("SKIPPED: cutting hosts off takes root");
+    if !may_cut() {
+        return;
     }
     let cluster = Cluster::up_for_faults();
     // The host shares its address with a server that the cluster can spare, and is cut off with it.

@@ -94,13 +94,13 @@ fn an_owners_reads_are_never_torn_or_stale_while_it_flushes() {
         );
         assert!(numbers[2] >= floor, "read {numbers:?} after write {floor}");
     };
-    let reads = AtomicU64::new(0);
-    let counted = || (read(), reads.fetch_add(1, SeqCst)).0;
-    while_watching(vec![Box::new(counted), Box::new(counted), Box::new(|| file.sync())], || {
-        for number in (1_u64..).take_while(|_| reads.load(SeqCst) < 400) {
-            ranges.iter().for_each(|&at| file.write(at, &number.to_le_bytes().repeat(5001)));
-            latest.store(number, SeqCst);
-        }
+    let write = || {
+        let number = latest.load(SeqCst) + 1;
+        ranges.iter().for_each(|&at| file.write(at, &number.to_le_bytes().repeat(5001)));
+        latest.store(number, SeqCst);
+    };
+    while_watching(vec![Box::new(write), Box::new(read), Box::new(|| file.sync())], || {
+        (0..200).for_each(|_| read())
     });
 }
 
