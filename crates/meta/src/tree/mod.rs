@@ -9,7 +9,6 @@ mod rewrite;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::{ClientId, InodeId, Layout};
@@ -44,8 +43,9 @@ pub struct Tree {
     pub garbage: BTreeMap<u64, Garbage>,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
     pub orphans: BTreeSet<InodeId>,
-    /// Derived from `entries`.
-    cookies: BTreeMap<(InodeId, Arc<[u8]>), u64>,
+    /// Each entry's [`digest`] and cookie. Names as keys would cost a cache miss at every comparison, and a
+    /// hash table would stop the volume while it grew.
+    cookies: BTreeSet<(u64, u64)>,
 }
 
 impl Tree {
@@ -85,8 +85,11 @@ impl Tree {
 
     /// An entry and its cookie.
     pub fn find(&self, directory: InodeId, name: &[u8]) -> Option<(u64, &Link)> {
-        let cookie = *self.cookies.get(&(directory, name.into()))?;
-        Some((cookie, &self.entries[&(directory, cookie)]))
+        let digest = digest(directory, name);
+        let candidates = self.cookies.range((digest, 0)..).take_while(|(other, _)| *other == digest);
+        let mut entries =
+            candidates.filter_map(|&(_, cookie)| Some((cookie, self.entries.get(&(directory, cookie))?)));
+        entries.find(|(_, link)| *link.name == *name)
     }
 
     pub fn entries_from(&self, directory: InodeId, cookie: u64) -> impl Iterator<Item = (u64, &Link)> {
@@ -126,18 +129,28 @@ impl Tree {
     }
 
     fn set_entry(&mut self, directory: InodeId, cookie: u64, link: Option<Link>) {
-        if let Some(old) = self.entries.remove(&(directory, cookie)) {
-            self.cookies.remove(&(directory, old.name));
-        }
-        if let Some(link) = link {
-            self.cookies.insert((directory, link.name.clone()), cookie);
-            self.entries.insert((directory, cookie), link);
+        // A cookie never changes its name.
+        match link {
+            Some(link) => {
+                self.cookies.insert((digest(directory, &link.name), cookie));
+                self.entries.insert((directory, cookie), link);
+            }
+            None => {
+                if let Some(old) = self.entries.remove(&(directory, cookie)) {
+                    self.cookies.remove(&(digest(directory, &old.name), cookie));
+                }
+            }
         }
     }
 
     fn forget_outcomes(&mut self, client: ClientId, below: u64) {
         self.outcomes.extract_if((client, 0)..(client, below), |_, _| true).for_each(drop);
     }
+}
+
+/// Never stored, so it may change between builds.
+fn digest(directory: InodeId, name: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(name, directory.0)
 }
 
 fn set<Key: Ord, Value>(table: &mut BTreeMap<Key, Value>, key: Key, value: Option<Value>) {

@@ -1,7 +1,6 @@
 //! What is stored. These types are the format of the log: add variants at the end, and change none.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::{ClientId, Epoch, InodeId, Layout};
@@ -53,7 +52,7 @@ impl Record {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
-    pub name: Arc<[u8]>,
+    pub name: Box<[u8]>,
     pub inode: InodeId,
     pub kind: Kind,
 }

@@ -88,6 +88,10 @@ impl Client {
         self.joined.is_some() && self.calls.is_empty() && self.writing.is_none()
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
     pub fn act(&mut self, now: Moment, busy: bool) {
         self.keep_alive(now);
         if self.joined.is_none() {

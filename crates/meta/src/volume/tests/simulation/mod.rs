@@ -85,7 +85,9 @@ impl World {
         let client = self.random.random_range(0..self.clients.len());
         match self.random.random_range(0..100) {
             _ if self.fault(700) => self.fail_over(),
-            _ if self.fault(500) => {
+            _ if self.fault(500)
+                || self.clients[client].is_writing() && self.is_awake(client) && self.fault(100) =>
+            {
                 self.frozen_until[client] =
                     self.now.moment + LAPSE_AFTER.mul_f64(self.random.random_range(0.5..2.0));
             }
