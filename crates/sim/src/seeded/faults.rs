@@ -225,12 +225,19 @@ impl Cluster {
     fn restore_old_copy(&mut self, server: usize, bay: usize, span: Duration) {
         let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
         let (id, backup_mark) = (target.drive.id, backup.as_ref().map_or(u64::MAX, |backup| backup.mark));
-        if self.recorded_mark(id) > backup_mark && self.may_destroy(&[id]) {
+        let recorded_mark = self.recorded_mark(id);
+        if recorded_mark > backup_mark && self.may_destroy(&[id]) {
             self.crash(Node::Server(server), span);
             let bay = &mut self.servers[server].bays[bay];
-            bay.target.drive = bay.backup.take().expect("it has a mark");
-            bay.target.drive.is_full = false;
+            let mut backup = bay.backup.take().expect("it has a mark");
+            backup.is_full = false;
+            bay.target.drive = backup.clone();
             bay.crash(&mut self.world);
+            if bay.target.drive.mark >= recorded_mark {
+                // The jobs that were under way when it was copied have carried it up to the mark.
+                bay.target.drive = backup;
+                bay.target.crash(|| false);
+            }
             self.world.coverage.hit(Path::OldCopy);
             // An old copy is dangerous when no member is left to compare it with.
             if self.world.dice.percent(50) {
