@@ -90,7 +90,7 @@ impl Lab {
     /// Ends every fault, starts every node that is not running, and returns once the mounts work.
     /// If nothing was running and it fails, nothing is left running.
     pub fn up(&self) -> Result<()> {
-        let was_down = self.processes(&self.plan().all_nodes()).is_empty();
+        let was_down = self.processes(&self.plan().all_nodes()).iter().all(Process::is_dying);
         self.bring_up().inspect_err(|_| {
             if was_down {
                 // The reason why it did not come up is the error worth reporting.
@@ -199,9 +199,10 @@ impl Lab {
 
     fn launch(&self, node: Node, extra_flags: &[&str]) -> Result<()> {
         let _lock = self.directory.lock()?;
-        if self.directory.process(node).is_some() {
+        if self.directory.process(node).is_some_and(|process| !process.is_dying()) {
             return Ok(());
         }
+        self.kill_all(&[node])?;
         self.prepare(node)?;
         let mut command = launch::command(self, node);
         command.args(extra_flags);

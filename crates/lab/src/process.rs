@@ -58,6 +58,15 @@ impl Process {
         !ended
     }
 
+    /// Whether it has been killed, or has begun to exit. With much memory or a slow disk that takes a while.
+    pub fn is_dying(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.id)).unwrap_or_default();
+        let field = |name: &str| status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
+        let pending = field("ShdPnd:").and_then(|signals| u64::from_str_radix(signals, 16).ok());
+        pending.is_some_and(|signals| signals & (1 << (libc::SIGKILL - 1)) != 0)
+            || field("State:").is_none_or(|state| state.starts_with(['Z', 'X']))
+    }
+
     /// Whether it has no thread left that could still do anything but finish a system call.
     pub fn is_stopped(&self) -> bool {
         let threads = fs::read_dir(format!("/proc/{}/task", self.id)).into_iter().flatten().flatten();
@@ -143,8 +152,9 @@ mod tests {
         }
         stranger.signal(Signal::STOP).unwrap();
         assert!(poll(PATIENCE, || Ok(stranger.is_stopped())).unwrap());
-        assert!(stranger.is_alive());
+        assert!(stranger.is_alive() && !stranger.is_dying());
         stranger.signal(Signal::KILL).unwrap();
+        assert!(stranger.is_dying());
         assert!(await_exit(&[stranger], PATIENCE));
     }
 }
