@@ -118,9 +118,6 @@ impl Load {
             let slowness = (seconds(id) / fastest / SAME_SPEED_FACTOR).max(1.0).powi(2);
             let queue = target.queue.at(now);
             let ahead = (target.read_units / units + queue).round();
-            if catena_types::is_without("hedged-reads") {
-                return (0, target.last_chosen);
-            }
             (((1.0 + ahead) * slowness * 2.0) as u64, target.last_chosen)
         };
         let chosen = *candidates.iter().min_by_key(rank)?;

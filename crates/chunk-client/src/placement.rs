@@ -39,9 +39,8 @@ pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId
     let shunned = shunned.iter().filter_map(|&id| shared.table.chain(id));
     let shunned: HashSet<_> = shunned.flat_map(|chain| targets(&chain).collect::<Vec<_>>()).collect();
     let load = shared.load.lock();
-    let weight = u64::from(!catena_types::is_without("late-binding"));
     let burden =
-        |id| (id, weight * u64::from(load.writes_in_progress(id)) + if shunned.contains(&id) { 1000 } else { 0 });
+        |id| (id, u64::from(load.writes_in_progress(id)) + if shunned.contains(&id) { 1000 } else { 0 });
     let burdens = candidates.iter().flat_map(|chain| targets(chain)).map(burden).collect();
     drop(load);
     spread(candidates, burdens, count)
@@ -67,9 +66,6 @@ fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
     }
     if chain.write_path().any(|member| shared.liveness.standing(member.address, now) >= Standing::Silent) {
         return Some(Fitness::Silent);
-    }
-    if catena_types::is_without("late-binding") {
-        return Some(Fitness::Healthy);
     }
     let avoided = targets(chain).any(|id| shared.table.view().avoid.contains(&id));
     let load = shared.load.lock();

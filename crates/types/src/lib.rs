@@ -23,9 +23,3 @@ pub const CHUNK_BYTES: u32 = 4 << 20;
 
 /// The span of one checksum, and the unit of copy-on-write.
 pub const BLOCK_BYTES: u32 = 32 << 10;
-
-/// For a comparison: whether the mechanism is named in `CATENA_WITHOUT`.
-pub fn is_without(mechanism: &str) -> bool {
-    static WITHOUT: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    WITHOUT.get_or_init(|| std::env::var("CATENA_WITHOUT").unwrap_or_default()).contains(mechanism)
-}

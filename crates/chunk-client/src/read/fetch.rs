@@ -215,9 +215,6 @@ impl<'a, 'p> Fetch<'a, 'p> {
     fn deserves_hedge(&self, waited: Duration) -> bool {
         let mut load = self.shared.load.lock();
         let delay = load.hedge_delay(self.piece.into.len());
-        if catena_types::is_without("hedged-reads") {
-            return false;
-        }
         waited >= STALLED_AFTER.max(delay * STALLED_DELAYS) || (waited >= delay && load.spend_hedge())
     }
 

@@ -225,9 +225,6 @@ impl Race<'_> {
     }
 
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
-        if catena_types::is_without("late-binding") {
-            return false;
-        }
         let is_suspect = !self.core.chunks.looks_healthy(chain);
         self.core.hedging.lock().should_hedge(
             self.new.payload.bytes().len(),

@@ -87,9 +87,6 @@ fn median(samples: &[Sample], of: fn(&Sample) -> u64) -> u64 {
 
 impl Planner {
     pub(super) fn notice_laggards(&mut self) {
-        if catena_types::is_without("demotion") {
-            return;
-        }
         let mut budget = (self.fleet.targets.len() / BUDGET_DIVISOR).max(1);
         for pace in self.fleet.targets.values_mut().map(|target| &mut target.pace) {
             pace.reason.take_if(|_| pace.last.is_some_and(|(_, end)| self.now >= end));
