@@ -4,11 +4,11 @@
 
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
-use std::ptr::NonNull;
+use std::ptr::{NonNull, null_mut};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::mm::{Advice, madvise};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 const PAGE_BYTES: usize = 4096;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -23,6 +23,23 @@ struct Pool {
     by_size: [Vec<Memory>; usize::BITS as usize],
 }
 
+impl Pool {
+    /// Makes room at the expense of the size that holds most, so that sizes no longer in use give way.
+    fn admit(&mut self, memory: Memory) -> Vec<Memory> {
+        self.bytes += memory.layout.size();
+        self.by_size[memory.layout.size().ilog2() as usize].push(memory);
+        let mut evicted = Vec::new();
+        while self.bytes > POOL_BYTES {
+            let sizes = self.by_size.iter_mut().enumerate();
+            let (logarithm, most) =
+                sizes.max_by_key(|(logarithm, all)| all.len() << logarithm).expect("not empty");
+            evicted.extend(most.pop());
+            self.bytes -= 1 << logarithm;
+        }
+        evicted
+    }
+}
+
 /// An initialised allocation whose size is a power of two.
 struct Memory {
     start: NonNull<u8>,
@@ -35,19 +52,18 @@ unsafe impl Send for Memory {}
 unsafe impl Sync for Memory {}
 
 impl Memory {
+    /// Huge buffers bypass the allocator, which would keep freed ones in each of its many arenas.
     fn new(size: usize) -> Self {
-        let huge = size >= HUGE_PAGE_BYTES;
-        let layout = Layout::from_size_align(size, if huge { HUGE_PAGE_BYTES } else { PAGE_BYTES })
-            .expect("a buffer is far smaller than the address space");
-        // SAFETY: the size is at least a page. The advice covers exactly this allocation and does not
-        // change its contents; it must come before the first touch, so huge buffers are zeroed after it.
+        let layout = Layout::from_size_align(size, PAGE_BYTES).expect("far smaller than the address space");
+        // SAFETY: the size is at least a page. The mapping is new, and the advice does not change its zeros.
         let start = unsafe {
-            let start = if huge { std::alloc::alloc(layout) } else { alloc_zeroed(layout) };
-            if huge && !start.is_null() {
-                let _ = madvise(start.cast(), size, Advice::LinuxHugepage);
-                start.write_bytes(0, size);
+            if size < HUGE_PAGE_BYTES {
+                alloc_zeroed(layout)
+            } else {
+                mmap_anonymous(null_mut(), size, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE)
+                    .inspect(|&start| _ = madvise(start, size, Advice::LinuxHugepage))
+                    .map_or(null_mut(), <*mut _>::cast)
             }
-            start
         };
         Self { start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)), layout }
     }
@@ -55,8 +71,14 @@ impl Memory {
 
 impl Drop for Memory {
     fn drop(&mut self) {
-        // SAFETY: allocated in `new` with this layout.
-        unsafe { dealloc(self.start.as_ptr(), self.layout) }
+        // SAFETY: `new` made it in the same way, with this layout.
+        unsafe {
+            if self.layout.size() < HUGE_PAGE_BYTES {
+                dealloc(self.start.as_ptr(), self.layout);
+            } else {
+                let _ = munmap(self.start.as_ptr().cast(), self.layout.size());
+            }
+        }
     }
 }
 
@@ -120,11 +142,7 @@ impl AsRef<[u8]> for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let Some(memory) = self.memory.take() else { return };
-        let size = memory.layout.size();
-        let mut pool = POOL.lock();
-        if pool.bytes + size <= POOL_BYTES {
-            pool.bytes += size;
-            pool.by_size[size.ilog2() as usize].push(memory);
-        }
+        // Freed only once the lock has been released.
+        let _evicted = POOL.lock().admit(memory);
     }
 }
