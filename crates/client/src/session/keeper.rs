@@ -60,6 +60,10 @@ impl Keeper {
     }
 
     fn recover(&mut self, step: Step, refusal: meta::Error) -> Step {
+        // Our own leaving ends the poll that is in flight.
+        if self.session.check_alive().is_err() {
+            return step;
+        }
         let volume = self.session.volume.0;
         if self.publish(Link::Searching, None) {
             tracing::info!(volume, "calls wait for the meta leader: {refusal}");
