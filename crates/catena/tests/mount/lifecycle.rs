@@ -1,0 +1,53 @@
+//! Signals to the mount, and to its callers.
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+
+use catena_lab::Kind;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{MIB, await_call, eventually, exit_of, lab, open, shell};
+
+#[test]
+fn sigterm_saves_what_was_written_and_unmounts_despite_open_files() {
+    let (lab, here, there) = lab();
+    let mut file = open(&here);
+    file.write_all(b"never synced").unwrap();
+    let mount = Kind::Mount.node(0);
+    kill_process(Pid::from_raw(lab.process_id(mount).unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    eventually(|| lab.process_id(mount).is_none());
+    assert_eq!(fs::read_dir(lab.directory().mount(0)).unwrap().count(), 0);
+    assert!(file.write_all(b"too late").is_err());
+    assert_eq!(fs::read(&there).unwrap(), b"never synced");
+}
+
+#[test]
+fn unmounting_ends_the_process() {
+    let (lab, here, _) = lab();
+    assert!(shell(r#"fusermount3 -u -z "$(dirname "$1")""#, &here).status().unwrap().success());
+    eventually(|| lab.process_id(Kind::Mount.node(0)).is_none());
+}
+
+#[test]
+fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
+    let (lab, here, there) = lab();
+    fs::write(&there, vec![7; 4 * MIB]).unwrap();
+    let servers = lab.plan().nodes(Kind::Storage);
+    servers.iter().for_each(|&server| lab.pause(server).unwrap());
+
+    // `dd` handles SIGUSR1, and would quietly repeat a read that failed with EINTR; `perl` does not.
+    let script = r#"exec perl -e '$SIG{USR1} = sub {}; exit(sysread(STDIN, $_, 4 << 20) != 4 << 20)' <"$1""#;
+    let [mut signalled, mut killed] =
+        [(); 2].map(|()| shell(script, &here).stdout(Stdio::null()).spawn().unwrap());
+    for reader in [&signalled, &killed] {
+        await_call(reader, libc::SYS_read);
+        kill_process(Pid::from_child(reader), Signal::USR1).unwrap();
+    }
+    fs::create_dir(here.with_extension("directory")).unwrap();
+    killed.kill().unwrap();
+    assert!(!exit_of(&mut killed).success());
+
+    servers.iter().for_each(|&server| lab.resume(server).unwrap());
+    assert!(exit_of(&mut signalled).success());
+}

@@ -1,0 +1,90 @@
+//! `mmap`, `sendfile` and `splice` go through the kernel's page cache.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+
+use memmap2::MmapMut;
+
+use crate::{MIB, eventually, lab, lacks, open};
+
+fn map(file: &File) -> Option<MmapMut> {
+    // SAFETY: the tests change the file under the mapping on purpose, and look only through `peek`.
+    let mapped = unsafe { MmapMut::map_mut(file) };
+    let old_kernel = mapped.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ENODEV));
+    (!lacks(!old_kernel, "Linux 6.6")).then(|| mapped.unwrap())
+}
+
+fn peek(map: &MmapMut, offset: usize) -> u8 {
+    // SAFETY: a reference is valid to read.
+    unsafe { std::ptr::read_volatile(&map[offset]) }
+}
+
+#[test]
+fn a_mapping_is_refreshed_by_a_recall_and_by_a_reopen() {
+    let (_lab, here, there) = lab();
+    fs::write(&there, [1; 8192]).unwrap();
+    let Some(map) = map(&open(&here)) else { return };
+    assert_eq!(peek(&map, 5000), 1);
+    let writer = open(&there);
+    writer.write_all_at(&[2], 5000).unwrap();
+    eventually(|| peek(&map, 5000) == 2);
+    for value in 3..20 {
+        writer.write_all_at(&[value], 5000).unwrap();
+        File::open(&here).unwrap();
+        assert_eq!(peek(&map, 5000), value);
+    }
+}
+
+#[test]
+fn stores_are_visible_here_at_once_and_elsewhere_after_msync_or_munmap() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, [1; 5000]).unwrap();
+    let (file, other) = (open(&here), open(&there));
+    let Some(mut map) = map(&file) else { return };
+    let byte = |file: &File| {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, 4999).map(|()| byte[0]).unwrap()
+    };
+    map[4999] = 2;
+    assert_eq!(byte(&file), 2);
+    map[4999] = 3;
+    map.flush().unwrap();
+    assert_eq!(byte(&other), 3);
+    map[4999] = 4;
+    drop(map);
+    assert_eq!((byte(&other), other.metadata().unwrap().len()), (4, 5000));
+}
+
+#[test]
+fn dirty_pages_do_not_undo_another_hosts_truncate() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, vec![1; MIB]).unwrap();
+    let Some(mut map) = map(&open(&here)) else { return };
+    map.fill(2);
+    open(&there).set_len(100).unwrap();
+    drop(map);
+    assert_eq!(fs::read(&there).unwrap().len(), 100);
+}
+
+#[test]
+fn sendfile_is_fresh_after_a_reopen() {
+    let (_lab, here, there) = lab();
+    for contents in ["first", "again", "and longer"] {
+        open(&there).write_all_at(contents.as_bytes(), 0).unwrap();
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        rustix::fs::sendfile(writer, File::open(&here).unwrap(), None, 100).unwrap();
+        let mut sent = String::new();
+        reader.read_to_string(&mut sent).unwrap();
+        assert_eq!(sent, contents);
+    }
+}
+
+#[test]
+fn copy_file_range_copies_the_latest_bytes() {
+    let (_lab, here, there) = lab();
+    let bytes: Vec<u8> = (0..9 * MIB + 1).map(|index| (index % 251) as u8).collect();
+    fs::write(&there, &bytes).unwrap();
+    fs::copy(&here, here.with_extension("copy")).unwrap();
+    assert!(fs::read(there.with_extension("copy")).unwrap() == bytes);
+}

@@ -1,0 +1,68 @@
+//! Users of one mount are kept apart, by attributes that are never stale.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::fs::XattrFlags;
+use rustix::io::Errno;
+
+use crate::{lab, lacks, shell};
+
+const NOBODY: u32 = 65534;
+
+fn nobody_can(script: &str, path: &Path) -> bool {
+    shell(script, path).uid(NOBODY).gid(NOBODY).stderr(Stdio::null()).status().unwrap().success()
+}
+
+fn chmod(path: &Path, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+#[test]
+fn a_chmod_on_one_host_binds_users_of_another_at_once() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    fs::write(&here, "").unwrap();
+    for (mode, readable) in [(0o644, true), (0o600, false), (0o604, true)] {
+        chmod(&there, mode);
+        assert_eq!(nobody_can(r#"cat "$1""#, &here), readable, "mode {mode:o}");
+        assert!(!nobody_can(r#"echo >>"$1""#, &here));
+    }
+}
+
+#[test]
+fn an_ordinary_users_change_clears_set_id_bits() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    fs::write(&here, "").unwrap();
+    for change in [r#"echo >>"$1""#, r#": >"$1""#, r#"truncate -s 9 "$1""#, r#"fallocate -l 99 "$1""#] {
+        chmod(&there, 0o6777);
+        assert!(shell(change, &here).status().unwrap().success());
+        assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o6777, "root keeps them: {change}");
+        assert!(nobody_can(change, &here));
+        assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o777, "{change}");
+    }
+}
+
+#[test]
+fn extended_attributes_are_shared_and_access_control_lists_refused() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, "").unwrap();
+    rustix::fs::setxattr(&here, "user.origin", b"crawl", XattrFlags::CREATE).unwrap();
+    assert_eq!(rustix::fs::setxattr(&there, "user.origin", b"", XattrFlags::CREATE), Err(Errno::EXIST));
+    let mut bytes = [0; 12];
+    assert_eq!(rustix::fs::getxattr_query(&there, "user.origin"), Ok(5));
+    assert_eq!(rustix::fs::getxattr(&there, "user.origin", &mut bytes[..4]), Err(Errno::RANGE));
+    assert_eq!(rustix::fs::listxattr(&there, &mut bytes), Ok(12));
+    assert_eq!(&bytes, b"user.origin\0");
+    assert_eq!(rustix::fs::getxattr(&here, "system.posix_acl_access", &mut bytes), Err(Errno::OPNOTSUPP));
+}

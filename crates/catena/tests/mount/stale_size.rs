@@ -1,0 +1,82 @@
+//! The kernel remembers a size for each file, which another host can change at any time.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{IoSlice, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use rustix::io::ReadWriteFlags;
+
+use crate::{lab, open};
+
+const AIO_READ: u16 = 0;
+const AIO_WRITE: u16 = 1;
+
+fn open_direct(path: &Path) -> File {
+    OpenOptions::new().read(true).write(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
+}
+
+/// One operation through `io_submit`. Returns its length, or a negated error number.
+fn asynchronously(operation: u16, file: &File, buffer: *mut u8, length: u64, offset: u64) -> i64 {
+    let kind_and_file = u64::from(operation) | (file.as_raw_fd() as u64) << 32;
+    let request: [u64; 8] = [0, 0, kind_and_file, buffer as u64, length, offset, 0, 0];
+    let (mut context, mut event) = (0_u64, [0_i64; 4]);
+    // SAFETY: the arrays have the layouts of `iocb` and `io_event`, and outlive the context. The kernel
+    // checks `buffer`, which the callers do not touch meanwhile.
+    unsafe {
+        assert_eq!(libc::syscall(libc::SYS_io_setup, 1_u64, &raw mut context), 0);
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1_u64, &[request.as_ptr()]), 1);
+        assert_eq!(libc::syscall(libc::SYS_io_getevents, context, 1_u64, 1_u64, &raw mut event, 0_u64), 1);
+        libc::syscall(libc::SYS_io_destroy, context);
+    }
+    event[2]
+}
+
+#[test]
+fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
+    let (_lab, here, there) = lab();
+    let mut appender = OpenOptions::new().read(true).append(true).create(true).open(&here).unwrap();
+    open(&there).write_all_at(b"theirs ", 0).unwrap();
+    let mut bytes = [0; 20];
+    assert_eq!(open_direct(&there).read_at(&mut bytes, 0).unwrap(), 7);
+    appender.write_all(b"ours").unwrap();
+    assert_eq!(appender.stream_position().unwrap(), 4);
+    assert_eq!(appender.read_at(&mut bytes, 0).unwrap(), 11);
+    assert_eq!(&bytes[..11], b"theirs ours");
+    assert_eq!(appender.seek(SeekFrom::End(0)).unwrap(), 11);
+}
+
+#[test]
+fn an_append_asked_of_one_call_goes_where_the_last_stat_saw_the_end() {
+    let (_lab, here, there) = lab();
+    let file = open(&here);
+    fs::write(&there, "theirs ").unwrap();
+    file.metadata().unwrap();
+    rustix::io::pwritev2(&file, &[IoSlice::new(b"ours")], 0, ReadWriteFlags::APPEND).unwrap();
+    assert_eq!(fs::read(&there).unwrap(), b"theirs ours");
+}
+
+#[test]
+fn an_asynchronous_read_sees_growth_after_a_stat() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, "").unwrap();
+    let file = open_direct(&here);
+    fs::write(&there, [7; 4096]).unwrap();
+    file.metadata().unwrap();
+    let mut bytes = [0; 4096];
+    assert_eq!(asynchronously(AIO_READ, &file, bytes.as_mut_ptr(), 4096, 0), 4096);
+    assert_eq!(bytes, [7; 4096]);
+}
+
+#[test]
+fn a_failed_asynchronous_write_does_not_truncate_to_it() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, "short").unwrap();
+    let file = open_direct(&here);
+    fs::write(&there, [7; 8192]).unwrap();
+    assert_eq!(asynchronously(AIO_WRITE, &file, std::ptr::null_mut(), 4096, 4096), -i64::from(libc::EFAULT));
+    assert_eq!(fs::read(&there).unwrap(), [7; 8192]);
+    file.set_len(5).unwrap();
+    assert_eq!(fs::read(&there).unwrap(), [7; 5]);
+}
