@@ -2,7 +2,7 @@
 
 CARGO := scripts/cargo
 
-.PHONY: build test demo lint
+.PHONY: build test conformance demo lint
 
 build:
 	@scripts/provide compiler
@@ -11,6 +11,10 @@ build:
 test: lint
 	@scripts/provide fuse etcd nftables
 	$(CARGO) test --locked --workspace --no-fail-fast
+	scripts/conformance target/debug/catena --quick
+
+conformance: build
+	scripts/conformance target/release/catena
 
 demo: build
 	@scripts/provide fuse
