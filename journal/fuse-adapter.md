@@ -1,0 +1,63 @@
+# The FUSE adapter
+
+## Why it speaks the protocol itself
+
+`fuser` 0.23 is well kept and covers every request that we need, so it was the first choice. Reading its session
+loop raised three doubts, and a 10-line file system on it (Linux 6.18, `fs.fuse.max_pages_limit=4097`) confirmed two:
+
+| | `fuser` 0.23 | Ours |
+|---|---|---|
+| One 16 MiB `pwrite` from a buffer 100 bytes into a page | Two requests, of 16,777,116 and 100 bytes: it derives the page limit from the write size, so 4,096 | One request; we ask for 4,097 |
+| Memory after one caller writes 16 MiB 300 times | 1,068 MiB with 128 threads: each owns a receive buffer, and the kernel takes readers in turn | Six receivers, whatever the number of threads |
+| More blocked calls than threads (from its source, not run) | The number is fixed, so every other call waits, the unlock that would free them included | A thread is added |
+
+The first breaks atomic chunks. The others could be met by handing each request to a pool of our own, at the price of a
+thread switch for each read and a copy of each write. The structures that we use are 150 lines, and the loop 130.
+
+## Threads
+
+The thread that reads a request serves it and replies. If it was the last receiver, it first wakes or starts another.
+A read therefore costs the kernel's one copy from the buffer that the socket filled, and no hand-over.
+
+## Memory
+
+A reader of `/dev/fuse` cannot choose its request or learn its size first, so each write arrives in memory. Options
+for when writes are over their budget:
+
+- Stop reading the device. Memory is bounded, but a few dozen stalled writes freeze every other call, and even the
+  report that their caller was killed.
+- Go over the budget when writes stall. A three-second failover under 500 writers then takes gigabytes.
+- Put the write in an unnamed temporary file until its turn. It costs two copies, only under overload. **Chosen.**
+
+Reads need no memory until they start, so they queue. If none has finished for half a second, those that hold the budget
+are interrupted and start again in a small budget of their own, so readers of a dead chain cannot starve the others.
+
+With 500 threads, each writing 16 MiB and reading 8, 16 and 3 MiB on one mount of a six-server lab, the peak (`VmHWM`)
+was still 1,236 MiB, and 1,113 MiB stayed afterwards. The budgets were right: glibc served huge buffers from its arenas
+once one had been freed, and kept them there. With those mapped directly, the peak is 616 MiB and 343 MiB stays. (The
+first figure is from a mount that had run other workloads, and started at 698 MiB.) A `stat` made during this flood
+waited up to 1.1 s, in the kernel's single queue.
+
+## Signals
+
+The kernel reports every signal to a waiting caller, and a reply of `EINTR` is not restarted. Honouring them all would
+turn a profiler's timer during a failover into an error. Honouring none leaves processes that cannot be killed. A first
+idea was to honour them after 15 s of stall, which delays `kill -9` and still fails the patient. The mount now looks in
+`/proc` for a pending SIGKILL, which is what every fatal signal becomes, and keeps looking: only the first signal is
+reported.
+
+## The kernel's stale size
+
+After a failed asynchronous write the kernel truncates the file to the size that it last saw, discarding what other hosts
+have added since. The client refuses a size change through a handle whose write failed. That is not enough: with a bad
+address the write fails before any request is sent, and the truncation is the same on the wire as `ftruncate`. The mount
+asks `/proc` whether the caller is inside `io_submit`.
+
+Write-back of mapped pages is cut to the true size for the same reason, or it would undo another host's truncation.
+
+## A race to create
+
+The kernel checks no permission on a file that it believes it has just created. If another host creates the name between the
+kernel's lookup and its create, simply opening that file would let anyone write to it. The mount creates exclusively, opens
+an existing file itself only if the mode plainly allows the caller, and otherwise answers `ESTALE`, so that the kernel
+starts again and checks.
