@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::config::{Config, Plan};
 use crate::group::Group;
 use crate::pattern::Pattern;
-use crate::progress::Progress;
+use crate::progress::{Observer, Progress};
 use crate::tally::{Meter, Tally};
 
 /// How long other file systems may take to show one mount what another did, outside what is measured.
@@ -55,14 +55,14 @@ impl std::fmt::Display for Stopped {
 }
 
 impl Job {
-    pub fn start(config: &Config, stop: Arc<AtomicBool>) -> Result<Self> {
+    pub fn start(config: &Config, stop: Arc<AtomicBool>, observer: Option<Observer>) -> Result<Self> {
         for mount in &config.mounts {
             ensure!(mount.is_dir(), "{} is not a directory; is it mounted?", mount.display());
         }
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
-        let progress = Progress::new();
+        let progress = Progress::new(observer);
         if config.ranks.count > 1 {
             progress.phase(format!("waiting for all {} ranks", config.ranks.count));
         }

@@ -21,6 +21,7 @@ use std::sync::atomic::AtomicBool;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use config::Config;
+pub use progress::Observer;
 pub use report::Report;
 
 /// Runs the workload and prints its result. The first SIGINT or SIGTERM cleans up; a second does not wait.
@@ -30,14 +31,14 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, interrupted.clone())?;
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
-    let report = measure(&config, interrupted)?;
+    let report = measure(&config, interrupted, None)?;
     let text = if config.json { report.json().to_string() } else { report.text(config.timeline) };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 
 /// Runs the workload, unless `stop` is set first. Every rank gets the report of the whole job.
-pub fn measure(config: &Config, stop: Arc<AtomicBool>) -> anyhow::Result<Report> {
-    let job = job::Job::start(config, stop)?;
+pub fn measure(config: &Config, stop: Arc<AtomicBool>, observer: Option<Observer>) -> anyhow::Result<Report> {
+    let job = job::Job::start(config, stop, observer)?;
     let report = workload::run(&job)?;
     job.finish()?;
     Ok(report)

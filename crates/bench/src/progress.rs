@@ -5,38 +5,47 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 
-pub struct Progress(Option<ProgressBar>);
+/// Hears the name of each phase as it begins.
+pub type Observer = Box<dyn Fn(&str) + Send + Sync>;
+
+pub struct Progress {
+    line: Option<ProgressBar>,
+    observer: Option<Observer>,
+}
 
 impl Progress {
-    pub fn new() -> Self {
-        Self(std::io::stderr().is_terminal().then(|| {
+    pub fn new(observer: Option<Observer>) -> Self {
+        let line = std::io::stderr().is_terminal().then(|| {
             let style = ProgressStyle::with_template("{spinner} {msg}  {elapsed}  {binary_bytes_per_sec}");
             let line = ProgressBar::no_length().with_style(style.expect("the template is valid"));
             line.enable_steady_tick(Duration::from_millis(200));
             line
-        }))
+        });
+        Self { line, observer }
     }
 
     pub fn phase(&self, name: impl Into<String>) {
-        match &self.0 {
+        let name = name.into();
+        self.observer.iter().for_each(|observer| observer(&name));
+        match &self.line {
             Some(line) => {
                 line.reset();
-                line.set_message(name.into());
+                line.set_message(name);
             }
-            None => self.note(&name.into()),
+            None => self.note(&name),
         }
     }
 
     /// Prints a line that stays.
     pub fn note(&self, text: &str) {
-        match &self.0 {
+        match &self.line {
             Some(line) => line.println(text),
             None => drop(writeln!(std::io::stderr(), "{text}")),
         }
     }
 
     pub fn moved(&self, bytes: usize) {
-        if let Some(line) = &self.0 {
+        if let Some(line) = &self.line {
             line.inc(bytes as u64);
         }
     }
@@ -44,7 +53,7 @@ impl Progress {
 
 impl Drop for Progress {
     fn drop(&mut self) {
-        if let Some(line) = &self.0 {
+        if let Some(line) = &self.line {
             line.finish_and_clear();
         }
     }

@@ -141,7 +141,7 @@ mod tests {
 
     #[test]
     fn percentiles_span_all_threads() {
-        let progress = Progress::new();
+        let progress = Progress::new(None);
         let tally = Tally::sum([1..=500, 501..=1000].map(|waits_ms| {
             let mut meter = Meter::new(Instant::now(), &progress);
             for wait in waits_ms.map(Duration::from_millis) {

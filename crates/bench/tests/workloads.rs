@@ -21,7 +21,7 @@ struct Command {
 
 fn bench_until(directory: &Path, arguments: &str, stop: Arc<AtomicBool>) -> anyhow::Result<Value> {
     let line = format!("bench {arguments} {0} {0} {SMALL}", directory.display());
-    let report = catena_bench::measure(&Command::parse_from(line.split_whitespace()).config, stop)?;
+    let report = catena_bench::measure(&Command::parse_from(line.split_whitespace()).config, stop, None)?;
     assert!(report.text(true).contains("p99.9"));
     Ok(report.json())
 }

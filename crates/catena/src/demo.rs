@@ -1,13 +1,12 @@
 //! `catena demo`: the main job on a throwaway cluster, first healthy and then losing a server.
 
 use std::ffi::OsString;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use catena_bench::Report;
-use catena_lab::{Goal, Kind, Lab, Node, Options, ScratchLab, poll};
+use catena_bench::{Observer, Report};
+use catena_lab::{Goal, Kind, Lab, Node, Options, ScratchLab};
 use clap::Parser;
 use serde_json::Value;
 
@@ -35,7 +34,7 @@ pub fn run() -> Result<()> {
     say(format!("It has {}, in {}.", lab::describe(&lab), lab.directory().root().display()))?;
 
     say("\n1. A lock-step training run, with checkpoints and appends: how fast can it be fed?\n")?;
-    let healthy = train(&lab, &["--seconds=6"])?;
+    let healthy = train(&lab, &["--seconds=6"], None)?;
     let rate = figure(&healthy.json(), "gib_per_second")? * LOAD;
 
     say(format!("\n2. The same at {rate:.2} GiB/s, and {VICTIM} is killed in the middle.\n"))?;
@@ -60,34 +59,30 @@ pub fn run() -> Result<()> {
     ))
 }
 
-fn train(lab: &Lab, flags: &[&str]) -> Result<Report> {
+fn train(lab: &Lab, flags: &[&str], observer: Option<Observer>) -> Result<Report> {
     let words = ["bench", "train"].iter().chain(flags).map(OsString::from);
     let bench = Bench::try_parse_from(words.chain(lab.mounts().into_iter().map(OsString::from)))?;
-    let report = catena_bench::measure(&bench.config, Arc::default())?;
+    let report = catena_bench::measure(&bench.config, Arc::default(), observer)?;
     say(format!("\n{}", report.text(false)))?;
     Ok(report)
 }
 
 fn train_through_a_kill(lab: &Lab, gibps: f64) -> Result<Report> {
-    let ended = AtomicBool::new(false);
-    let bytes_read = || {
-        let targets = lab.status()?.servers.into_iter().flat_map(|server| server.targets);
-        anyhow::Ok(targets.map(|target| target.counters.read_bytes).sum::<u64>())
+    let (began, measuring) = mpsc::sync_channel(1);
+    let observer = move |phase: &str| {
+        if phase.starts_with("measuring") {
+            let _ = began.try_send(());
+        }
     };
-    let before = bytes_read()?;
     std::thread::scope(|scope| {
-        let killer = scope.spawn(|| {
-            // The run begins by writing its data set, so wait for half a second's worth of reads.
-            let under_way = before + (gibps * f64::from(1 << 29)) as u64;
-            let is_under_way = || bytes_read().is_ok_and(|bytes| bytes > under_way);
-            poll(PATIENCE, || Ok(ended.load(Ordering::Relaxed) || is_under_way()))?;
+        let killer = scope.spawn(move || {
+            measuring.recv().context("the run ended before it was measured")?;
             std::thread::sleep(LIFETIME);
             lab.kill(VICTIM)
         });
-        let report = train(lab, &["--seconds=10", &format!("--gibps={gibps}")]);
-        ended.store(true, Ordering::Relaxed);
+        let report = train(lab, &["--seconds=10", &format!("--gibps={gibps}")], Some(Box::new(observer)))?;
         killer.join().map_err(|_| anyhow!("could not kill {VICTIM}"))??;
-        report
+        Ok(report)
     })
 }
 
