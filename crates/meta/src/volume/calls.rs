@@ -1,7 +1,7 @@
 //! A call's way through the volume: admitted once, attempted until it ends, and answered from its outcome.
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{Call, Error, Node, Operation, Reply, Response, Serial, Want};
+use catena_wire::meta::{Call, Error, Mode, Node, Operation, Reply, Response, Serial, Want};
 
 use super::grants::Asker;
 use super::journal::Gate;
@@ -184,7 +184,15 @@ impl Volume {
             (Operation::SetAttributes { inode, .. }, _) => {
                 self.acquire(waiter.asker(), *inode, Want::Status).map(reply)
             }
-            (Operation::Reserve { inode, bytes, .. }, Outcome::Reserved { extends }) => {
+            (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
+                // A writer that was fenced since must not learn of chunks on chains that were not.
+                if self
+                    .leases
+                    .get(*inode, waiter.client)
+                    .is_none_or(|hold| hold.mode != Mode::SharedWrite(*epoch))
+                {
+                    return Err(Error::Recalled.into());
+                }
                 Ok(self.reserved(*inode, bytes, extends)?)
             }
             (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),

@@ -109,7 +109,11 @@ impl Volume {
             claims.into_iter().for_each(|claim| self.reclaim(client, claim, lapsed));
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| last) {
-            self.finish_joining(client, &claimed);
+            self.drop_unclaimed(client, &claimed);
+            // A returning session may rely on leases from the last leader until it has read this answer.
+            if !lapsed {
+                self.stop_awaiting(client);
+            }
         }
         Ok(Joined { joined, lapsed, lost })
     }
@@ -119,6 +123,7 @@ impl Volume {
         self.sessions.get(&client).ok_or(Error::Expired)?.check(joined)?;
         if self.tree.sessions[&client] == Standing::Returning {
             self.set_standing(client, Standing::Active);
+            self.stop_awaiting(client);
         }
         Ok(())
     }
@@ -225,7 +230,7 @@ impl Volume {
         }
     }
 
-    fn finish_joining(&mut self, client: ClientId, claimed: &BTreeSet<InodeId>) {
+    fn drop_unclaimed(&mut self, client: ClientId, claimed: &BTreeSet<InodeId>) {
         let unclaimed: Vec<_> = self.session(client).held.difference(claimed).copied().collect();
         for inode in unclaimed {
             // A write lease whose grant or release was lost. Only the client knows whether it is clean.
@@ -235,7 +240,6 @@ impl Volume {
                 self.forget(inode, client);
             }
         }
-        self.stop_awaiting(client);
     }
 
     fn lapse(&mut self, client: ClientId) {

@@ -207,3 +207,25 @@ fn a_hold_that_its_client_never_heard_of_does_not_keep_an_unlinked_file() {
     rig.pass(Duration::from_secs(8));
     assert_eq!(rig.garbage(), [0]);
 }
+
+#[test]
+fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    rig.peer(C).manner = Manner::Silent;
+    rig.pass(LAPSE_AFTER + TICK);
+    rig.rejoin(C, vec![]);
+    rig.store_is_up = false;
+    let serial = rig.node(C, acquire(inode, Want::Read)).serial;
+    rig.fail_over();
+
+    [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
+    let claims = vec![Claim { inode, serial, names: true, mode: Mode::Cached, locked: false }];
+    rig.post(Request::Join(Join { client: C, floor: Some(floor), claims, last: true }));
+    let cut = rig.send(A, truncate(inode, 0));
+    assert_eq!(rig.wait(cut, Duration::from_secs(1)), None);
+    rig.peer(C).joined = floor;
+    rig.send(C, Operation::Release);
+    assert!(rig.answer(cut).is_some());
+}

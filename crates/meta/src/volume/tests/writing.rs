@@ -209,3 +209,20 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
     rig.finish(Ok(Layout::default()));
     assert_eq!(layout, rig.volume.tree.inodes[&inode].layout);
 }
+
+#[test]
+fn a_fenced_writer_that_retries_its_reservation_learns_of_no_new_chunks() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
+    let reserve = Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 9 };
+    rig.send(A, reserve.clone());
+    let sequence = rig.peer(A).sequence;
+    rig.settle();
+    rig.finish(Ok(striped(1..2, epoch.0)));
+    rig.peer(A).manner = Manner::Silent;
+    rig.send(B, truncate(inode, 0));
+    rig.pass(LAPSE_AFTER + TICK);
+    rig.rejoin(A, vec![]);
+    let retry = rig.post_call(A, sequence, vec![], reserve);
+    assert_eq!(rig.answer(retry), Some(Err(Error::Recalled)));
+}
