@@ -74,6 +74,20 @@ pub enum Command {
     Add(Place),
     /// Restart every server in turn, waiting after each until the cluster has recovered
     Roll(Place),
+    /// Inject random faults under load, record every call, and check the record against the promises
+    Chaos(catena_chaos::Config),
+    /// Check again the history that a round of chaos has left
+    Recheck {
+        /// Such as DIR/chaos/1
+        round: PathBuf,
+    },
+    /// The process that makes the calls of a round of chaos
+    #[command(hide = true)]
+    Record {
+        round: PathBuf,
+        #[arg(long)]
+        audit: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -127,6 +141,9 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Add(place) => say(place.open()?.add()?),
         Command::Roll(place) => roll(&place.open()?),
+        Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
+        Command::Recheck { round } => catena_chaos::recheck(&round),
+        Command::Record { round, audit } => catena_chaos::record(&round, audit),
     }
 }
 

@@ -1,0 +1,88 @@
+//! Histories written by hand, to show that each check can fail. Calls follow one another unless changed.
+
+use super::Violation;
+use crate::history::{Call, FIRST_AUDIT_ID, History, Hit, Mode, NEVER, Reply, Request, Run, Stamp, Timeline};
+
+#[derive(Clone, Default)]
+pub struct Sketch {
+    calls: Vec<Call>,
+    hits: Vec<(u16, u64)>,
+    clock: u64,
+    audits: bool,
+}
+
+impl Sketch {
+    pub fn call(&mut self, mount: u16, path: &str, request: Request, reply: Reply) -> &mut Call {
+        self.clock += 10;
+        let (start, path) = (self.clock, path.into());
+        let id = start + if self.audits { FIRST_AUDIT_ID } else { 0 };
+        self.calls.push_mut(Call { id, mount, path, handle: None, request, start, end: start + 5, reply })
+    }
+
+    pub fn open(&mut self, mount: u16, path: &str) -> u64 {
+        self.call(mount, path, Request::Open(Mode::default()), Reply::Done).id
+    }
+
+    pub fn through(&mut self, handle: u64, request: Request, reply: Reply) -> &mut Call {
+        let open = self.calls.iter().find(|call| call.id == handle).unwrap().clone();
+        let call = self.call(open.mount, &open.path, request, reply);
+        call.handle = Some(handle);
+        call
+    }
+
+    /// Makes a call that is still in progress during all later ones.
+    pub fn begin(&mut self, handle: u64, request: Request) {
+        self.through(handle, request, Reply::Done).end = NEVER - 1;
+    }
+
+    pub fn sync(&mut self, handle: u64) {
+        self.through(handle, Request::Sync { data_only: false }, Reply::Done);
+    }
+
+    pub fn hit(&mut self, mount: u16) {
+        self.clock += 10;
+        self.hits.push((mount, self.clock));
+    }
+
+    /// Later calls are the audit's.
+    pub fn crash(&mut self) {
+        (0..3).for_each(|mount| self.hit(mount));
+        self.audits = true;
+    }
+
+    pub fn history(&self) -> History {
+        let hits = self.hits.iter().map(|&(mount, from)| Hit { mount, from, until: from + 5, killed: false });
+        History::new(self.calls.clone(), Timeline { hits: hits.collect(), ..Timeline::default() })
+    }
+
+    /// What the first violation says, or nothing.
+    pub fn verdict(&self, check: fn(&History, &[&Call]) -> Vec<Violation>) -> &'static str {
+        let history = self.history();
+        check(&history, &history.calls.iter().collect::<Vec<_>>())
+            .first()
+            .map_or("", |violation| violation.what)
+    }
+
+    /// The sketch with a little more.
+    pub fn then<T>(&self, more: impl FnOnce(&mut Self) -> T) -> Self {
+        let mut longer = self.clone();
+        more(&mut longer);
+        longer
+    }
+
+    /// The sketch with one more call, through a new descriptor.
+    pub fn and(&self, mount: u16, path: &str, request: Request, reply: Reply) -> Self {
+        self.then(|sketch| {
+            let handle = sketch.open(mount, path);
+            sketch.through(handle, request, reply);
+        })
+    }
+}
+
+pub fn write(offset: u64, length: u64, stamp: Stamp) -> Request {
+    Request::Write { offset, length, stamp }
+}
+
+pub fn runs(runs: &[(Stamp, u64)]) -> Vec<Run> {
+    runs.iter().map(|&(stamp, length)| Run { stamp, length }).collect()
+}

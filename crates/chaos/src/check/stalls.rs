@@ -1,0 +1,105 @@
+//! How long calls waited, for each kind of fault. A mount's own time as a victim does not count.
+
+use std::collections::BTreeMap;
+
+use super::Violation;
+use crate::history::{Call, History, Request, SECOND, Time};
+
+/// Whatever the faults, they are over well within this. A call that takes longer is taken to hang.
+pub const HANG: Time = 90 * SECOND;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub faults: usize,
+    pub longest_read: Time,
+    pub longest: Time,
+    pub limit: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Stalls {
+    pub by_kind: BTreeMap<String, Tally>,
+    /// The worst call of each episode that passed its limit.
+    pub too_long: Vec<Violation>,
+    pub hung: Vec<Violation>,
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Tally) {
+        *self = Self {
+            faults: self.faults + other.faults,
+            longest_read: self.longest_read.max(other.longest_read),
+            longest: self.longest.max(other.longest),
+            limit: other.limit,
+        };
+    }
+}
+
+pub fn measure(history: &History) -> Stalls {
+    let timeline = &history.timeline;
+    let mut stalls = Stalls::default();
+    let mut waits = Vec::new();
+    for call in history.calls.iter().filter(|call| !history.is_audit(call)) {
+        let end = call.end.min(timeline.crash);
+        let hits = timeline.hits_during(call.mount, call.start, end).filter(|hit| hit.from < timeline.crash);
+        let start = hits.map(|hit| hit.until).fold(call.start, Time::max);
+        if end.saturating_sub(start) > HANG {
+            stalls.hung.push(Violation::new("a call hung", [call]));
+        }
+        // Waiting for a lock is what the caller asked for.
+        if !matches!(call.request, Request::Lock { wait: true, .. }) {
+            waits.push((start, end, call));
+        }
+    }
+    let ends = timeline.episodes.iter().skip(1).map(|next| next.start).chain([timeline.crash]);
+    for (episode, over) in timeline.episodes.iter().zip(ends) {
+        let within = waits
+            .iter()
+            .map(|&(start, end, call)| (end.min(over).saturating_sub(start.max(episode.start)), call));
+        let longest_read = within.clone().filter(|(_, call)| reads(call)).map(|(wait, _)| wait).max();
+        let Some((longest, worst)) = within.max_by_key(|(wait, _)| *wait) else { continue };
+        let (faults, limit) = (episode.faults, episode.stall_limit);
+        let tally = Tally { faults, longest_read: longest_read.unwrap_or(0), longest, limit };
+        stalls.by_kind.entry(episode.kind.clone()).or_default().add(tally);
+        if limit.is_some_and(|limit| longest > limit) {
+            stalls.too_long.push(Violation::new("a call stalled for longer than is promised", [worst]));
+        }
+    }
+    stalls
+}
+
+fn reads(call: &Call) -> bool {
+    matches!(call.request, Request::Read { .. } | Request::Compare { .. } | Request::Scan { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::sketch::Sketch;
+    use crate::history::{Episode, Hit, NEVER, Reply};
+
+    fn stalls(end: Time, victim: u16) -> Stalls {
+        let mut sketch = Sketch::default();
+        sketch.call(0, "file", Request::Stat, Reply::Done).end = end;
+        let mut history = sketch.history();
+        let episode = Episode { start: 0, kind: "kill".into(), faults: 1, stall_limit: Some(3 * SECOND) };
+        history.timeline.episodes.push(episode);
+        history.timeline.hits.push(Hit { mount: victim, from: 0, until: 9 * SECOND, killed: false });
+        history.timeline.crash = 2 * HANG;
+        measure(&history)
+    }
+
+    #[test]
+    fn a_long_call_is_a_violation_unless_its_own_mount_was_the_victim() {
+        assert!(stalls(2 * SECOND, 1).too_long.is_empty());
+        assert_eq!(stalls(4 * SECOND, 1).too_long.len(), 1);
+        assert!(stalls(4 * SECOND, 0).too_long.is_empty());
+        assert!(stalls(4 * SECOND, 1).by_kind["kill"].longest > 3 * SECOND);
+    }
+
+    #[test]
+    fn a_call_that_never_returns_hangs_even_on_a_victim() {
+        assert!(stalls(4 * SECOND, 0).hung.is_empty());
+        assert_eq!(stalls(NEVER, 0).hung.len(), 1);
+    }
+}

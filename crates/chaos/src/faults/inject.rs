@@ -1,0 +1,201 @@
+//! Carrying out episodes, and keeping the timeline of what was done.
+
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use catena_lab::{Cut, Goal, Kind, Lab, Node};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Action, CLIENT_LEASE, FAILOVER, Fault, disks};
+use crate::Random;
+use crate::history::{Episode, Hit, NEVER, SECOND, Time, Timeline, now};
+
+const RECOVERY: Duration = Duration::from_secs(180);
+
+pub struct Injector<'a> {
+    lab: &'a Lab,
+    pub timeline: Timeline,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(lab: &'a Lab) -> Self {
+        Self { lab, timeline: Timeline::default() }
+    }
+
+    /// Begins a time without faults.
+    pub fn calm(&mut self) {
+        self.begin("none".into(), 0, Some(FAILOVER));
+    }
+
+    /// Returns once the faults are over and the cluster is whole.
+    pub fn episode(&mut self, mut faults: Vec<Fault>) -> Result<()> {
+        for fault in &mut faults {
+            fault.node = self.resolve(fault.node)?;
+            fault.neighbour = fault.neighbour.map(|neighbour| self.resolve(neighbour)).transpose()?;
+        }
+        match &faults[..] {
+            [only] => self.begin(only.kind(), 1, only.stall_limit()),
+            _ => self.begin("several at once".into(), faults.len(), None),
+        }
+        for fault in faults.iter().filter(|fault| fault.action == Action::Rewind) {
+            self.copy_disks(fault.node)?;
+        }
+        let steps = faults.iter().flat_map(|it| [(it.delay, it, true), (it.delay + it.length, it, false)]);
+        let mut steps: Vec<_> = steps.collect();
+        steps.sort_by_key(|(due, ..)| *due);
+        let started = Instant::now();
+        for (due, fault, begins) in steps {
+            sleep(due.saturating_sub(started.elapsed()));
+            let outcome = if begins { self.inflict(fault) } else { self.relieve(fault) };
+            outcome.with_context(|| format!("in the fault '{}' on {}", fault.kind(), fault.node))?;
+        }
+        self.recover(&faults, started)
+    }
+
+    /// Kills every process of the cluster at the same moment.
+    pub fn crash(&mut self) -> Result<()> {
+        let nodes = self.lab.plan().all_nodes();
+        let processes: Vec<_> =
+            nodes.iter().filter_map(|node| Pid::from_raw(self.lab.process_id(*node)? as i32)).collect();
+        self.note("kill everything".into());
+        self.timeline.crash = now();
+        nodes.iter().for_each(|node| self.begin_hit(*node, true));
+        // One that has ended already is as it should be.
+        processes.into_iter().for_each(|process| _ = kill_process(process, Signal::KILL));
+        nodes.iter().try_for_each(|node| self.lab.kill(*node))
+    }
+
+    pub fn restart(&mut self) -> Result<()> {
+        let outcome = self.lab.up();
+        self.lab.plan().nodes(Kind::Mount).into_iter().for_each(|mount| self.end_hit(mount, 0));
+        outcome.context("the cluster does not come back after everything was killed")
+    }
+
+    fn begin(&mut self, kind: String, faults: usize, stall_limit: Option<Time>) {
+        self.timeline.episodes.push(Episode { start: now(), kind, faults, stall_limit });
+    }
+
+    fn resolve(&self, node: Node) -> Result<Node> {
+        if matches!(node.kind, Kind::Storage | Kind::Mount) {
+            return Ok(node);
+        }
+        let leader = self.lab.leader(node.kind)?;
+        Ok(node.kind.node((leader.index + node.index) % self.lab.plan().count(node.kind)))
+    }
+
+    fn inflict(&mut self, fault: &Fault) -> Result<()> {
+        let (lab, node, mut random) = (self.lab, fault.node, Random::seed_from_u64(fault.seed));
+        let neighbour = fault.neighbour.map(|neighbour| format!(" from {neighbour}")).unwrap_or_default();
+        self.note(format!("{} {node}{neighbour} for {:.1?}", fault.action.name(), fault.length));
+        self.begin_hit(node, fault.action == Action::Kill);
+        match fault.action {
+            Action::Kill => lab.kill(node),
+            Action::Pause => lab.pause(node),
+            Action::Cut | Action::Mute | Action::Split => lab.cut(cut(fault)),
+            Action::Wipe => lab.wipe(node),
+            Action::Rewind => {
+                lab.kill(node)?;
+                disks::replace(&lab.directory().data(node), &self.old_disks(node))?;
+                lab.start(node)
+            }
+            Action::Flip => self.flip(node, &mut random),
+            Action::Slow => {
+                let mibps = [0, 2, 10, 30].choose(&mut random).copied();
+                lab.slow(node, random.random_range(0..lab.plan().drives), mibps)
+            }
+        }
+    }
+
+    fn relieve(&mut self, fault: &Fault) -> Result<()> {
+        let (lab, node) = (self.lab, fault.node);
+        match fault.action {
+            Action::Kill | Action::Wipe => lab.start(node)?,
+            Action::Pause => lab.resume(node)?,
+            Action::Cut | Action::Mute | Action::Split => lab.heal(node, fault.neighbour)?,
+            Action::Rewind => {}
+            // Damage that nobody has come across yet would add up with that of later episodes.
+            Action::Flip => lab.wipe(node).and_then(|()| lab.start(node))?,
+            Action::Slow => (0..lab.plan().drives).try_for_each(|drive| lab.slow(node, drive, None))?,
+        }
+        self.note(format!("end of {} {node}", fault.action.name()));
+        // A mount needs a moment to learn what it has lost, and to reconnect.
+        self.end_hit(node, FAILOVER);
+        Ok(())
+    }
+
+    fn flip(&mut self, server: Node, random: &mut Random) -> Result<()> {
+        let restarts = random.random();
+        if restarts {
+            self.lab.kill(server)?;
+        }
+        let flipped = disks::flip_bits(&self.lab.directory().data(server), random);
+        self.note(format!(
+            "flipped {flipped} bits of {server}{}",
+            if restarts { " while it was down" } else { "" }
+        ));
+        if restarts && self.lab.start(server).is_err() {
+            self.note(format!("{server} refuses its damaged disks"));
+        }
+        Ok(())
+    }
+
+    fn copy_disks(&mut self, server: Node) -> Result<()> {
+        self.note(format!("kill {server} to copy its disks"));
+        self.lab.kill(server)?;
+        disks::copy(&self.lab.directory().data(server), &self.old_disks(server))?;
+        self.lab.start(server)?;
+        self.await_whole()?;
+        sleep(Duration::from_secs(1));
+        Ok(())
+    }
+
+    fn old_disks(&self, server: Node) -> PathBuf {
+        self.lab.directory().data(server).with_extension("old")
+    }
+
+    fn recover(&mut self, faults: &[Fault], started: Instant) -> Result<()> {
+        // A killed mount's leases outlive it, and a new meta leader starts their clock again.
+        let kills_mount =
+            faults.iter().any(|fault| (fault.action, fault.node.kind) == (Action::Kill, Kind::Mount));
+        let since = if faults.len() == 1 { started } else { Instant::now() };
+        let linger = Duration::from_nanos(if kills_mount { CLIENT_LEASE + FAILOVER } else { 0 });
+        for node in
+            self.lab.plan().all_nodes().into_iter().filter(|node| self.lab.process_id(*node).is_none())
+        {
+            let log = self.lab.directory().log_tail(node);
+            self.timeline.mishaps.push(format!("{node} ended by itself:\n{log}"));
+            self.lab.start(node)?;
+        }
+        self.await_whole()?;
+        sleep(linger.saturating_sub(since.elapsed()).max(Duration::from_nanos(SECOND)));
+        Ok(())
+    }
+
+    fn await_whole(&self) -> Result<()> {
+        self.lab.wait(Goal::Whole, RECOVERY).context("the cluster does not become whole again")
+    }
+
+    fn begin_hit(&mut self, node: Node, killed: bool) {
+        if node.kind == Kind::Mount {
+            self.timeline.hits.push(Hit { mount: node.index, from: now(), until: NEVER, killed });
+        }
+    }
+
+    fn end_hit(&mut self, node: Node, grace: Time) {
+        let hits = self.timeline.hits.iter_mut().filter(|hit| Kind::Mount.node(hit.mount) == node);
+        hits.filter(|hit| hit.until == NEVER).for_each(|hit| hit.until = now() + grace);
+    }
+
+    fn note(&mut self, text: String) {
+        eprintln!("{:9.3}  {text}", crate::report::seconds(now() - self.timeline.origin()));
+        self.timeline.notes.push((now(), text));
+    }
+}
+
+fn cut(fault: &Fault) -> Cut {
+    Cut { node: fault.node, from: fault.neighbour, one_way: fault.action == Action::Mute }
+}

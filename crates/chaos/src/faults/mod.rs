@@ -1,0 +1,84 @@
+//! Faults come in *episodes*: one fault, or a few that overlap, and then time for the cluster to become whole.
+//!
+//! Every episode therefore starts with three copies of everything, which is what lets [`draw`] know how much it
+//! may destroy, and lets a stall be blamed on one kind of fault.
+
+mod disks;
+mod draw;
+mod inject;
+
+use std::time::Duration;
+
+use catena_lab::{Kind, Node};
+
+pub use self::draw::Menu;
+pub use self::inject::Injector;
+use crate::history::{SECOND, Time};
+
+/// The longest stall that the loss of one server or leader may cause.
+pub const FAILOVER: Time = 3 * SECOND;
+/// How much longer a call may wait for what a dead client holds.
+pub const CLIENT_LEASE: Time = 10 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Action {
+    /// SIGKILL
+    Kill,
+    /// SIGSTOP
+    Pause,
+    /// Drop all its traffic
+    Cut,
+    /// Drop all that it sends
+    Mute,
+    /// Drop its traffic with one neighbour
+    Split,
+    /// Kill it and empty its disks
+    Wipe,
+    /// Restart it with an old copy of its disks
+    Rewind,
+    /// Flip bits in its files
+    Flip,
+    /// Slow or stall one of its drives
+    Slow,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub action: Action,
+    /// Managers, metas and etcd members are counted from whichever leads when the episode starts.
+    pub node: Node,
+    pub neighbour: Option<Node>,
+    /// From the start of the episode.
+    pub delay: Duration,
+    pub length: Duration,
+    /// For the details: which drive, which bits.
+    pub seed: u64,
+}
+
+impl Action {
+    fn destroys(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rewind | Self::Flip)
+    }
+
+    fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+impl Fault {
+    fn kind(&self) -> String {
+        let neighbour = self.neighbour.map(|neighbour| format!(" from {}", neighbour.kind.name()));
+        format!("{} {}{}", self.action.name(), self.node.kind.name(), neighbour.unwrap_or_default())
+    }
+
+    /// When it is the only fault.
+    fn stall_limit(&self) -> Option<Time> {
+        match (self.action, self.node.kind) {
+            (Action::Slow | Action::Flip, _) => None,
+            // A client that still renews its lease is not dead, but cannot write back what others wait for.
+            (_, Kind::Mount) if self.neighbour.is_some_and(|other| other.kind == Kind::Storage) => None,
+            (_, Kind::Mount) => Some(CLIENT_LEASE + FAILOVER),
+            _ => Some(FAILOVER),
+        }
+    }
+}

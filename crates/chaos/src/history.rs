@@ -1,0 +1,321 @@
+//! What happened in a round: each call with its answer, and each fault.
+//!
+//! All times are nanoseconds of the machine's monotonic clock. A call's interval encloses the system call, so
+//! if one call ended before another started, it really did. A call is logged before it is made, so one that
+//! never returns is known too.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub type Time = u64;
+pub const SECOND: Time = 1_000_000_000;
+pub const NEVER: Time = Time::MAX;
+
+pub const CALLS_FILE: &str = "calls.jsonl";
+pub const AUDIT_FILE: &str = "audit.jsonl";
+pub const FAULTS_FILE: &str = "faults.json";
+
+pub fn now() -> Time {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    time.tv_sec as Time * SECOND + time.tv_nsec as Time
+}
+
+/// Names the bytes of one write. Zero stands for zeros.
+pub type Stamp = u64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub id: u64,
+    pub mount: u16,
+    /// Begins with the workload's name.
+    pub path: String,
+    /// The call that opened the descriptor. None for a call by path.
+    pub handle: Option<u64>,
+    pub request: Request,
+    pub start: Time,
+    pub end: Time,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Open(Mode),
+    Close,
+    Sync {
+        data_only: bool,
+    },
+    Write {
+        offset: u64,
+        length: u64,
+        stamp: Stamp,
+    },
+    /// Of whole words; answered with [`Reply::Runs`].
+    Read {
+        offset: u64,
+        length: u64,
+    },
+    /// A read at any alignment; answered with [`Reply::Matched`].
+    Compare {
+        offset: u64,
+        length: u64,
+        stamp: Stamp,
+    },
+    Append {
+        length: u64,
+        stamp: Stamp,
+    },
+    /// A read of appended records; answered with [`Reply::Records`].
+    Scan {
+        offset: u64,
+    },
+    Truncate {
+        size: u64,
+    },
+    Stat,
+    List,
+    /// Exclusively.
+    Make(Kind),
+    Remove(Kind),
+    Link {
+        to: String,
+    },
+    Rename {
+        to: String,
+    },
+    Lock {
+        shared: bool,
+        wait: bool,
+    },
+    Unlock,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mode {
+    pub access: Access,
+    pub direct: bool,
+    pub flush: Flush,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Access {
+    #[default]
+    Read,
+    Update,
+    Create,
+    Append,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Flush {
+    #[default]
+    OnRequest,
+    /// `O_SYNC`
+    Always,
+    /// `O_DSYNC`
+    DataAlways,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    File,
+    Directory,
+    Symlink,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Runs(Vec<Run>),
+    /// How many of the leading bytes were as expected, and how many were read.
+    Matched {
+        right: u64,
+        read: u64,
+    },
+    Records(Vec<Run>, Rest),
+    Found {
+        kind: Kind,
+        size: u64,
+    },
+    Absent,
+    Names(Vec<String>),
+    /// The name exists, or another holds the lock.
+    Taken,
+    ShortWrite(u64),
+    Failed(i32),
+    /// The call never returned.
+    Silent,
+}
+
+/// Consecutive bytes from one write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub stamp: Stamp,
+    pub length: u64,
+}
+
+/// What followed the last whole record of a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rest {
+    EndOfFile,
+    /// The buffer was full.
+    More,
+    /// This many bytes of a record, and then the end of the file.
+    Part(u64),
+    Debris,
+}
+
+/// A line of a recorder's log.
+#[derive(Serialize, Deserialize)]
+pub enum Entry {
+    Began(Call),
+    Ended { id: u64, start: Time, end: Time, reply: Reply },
+}
+
+/// The conductor's side of a round.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    /// Each lasts until the next begins, and the last until the crash.
+    pub episodes: Vec<Episode>,
+    pub hits: Vec<Hit>,
+    /// When everything was killed.
+    pub crash: Time,
+    /// Every action, for people.
+    pub notes: Vec<(Time, String)>,
+    /// What the conductor itself saw go wrong.
+    pub mishaps: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Episode {
+    pub start: Time,
+    /// Episodes are reported by this.
+    pub kind: String,
+    pub faults: usize,
+    /// The longest that a call may take, if that is promised.
+    pub stall_limit: Option<Time>,
+}
+
+/// A time in which a mount was itself the victim.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hit {
+    pub mount: u16,
+    pub from: Time,
+    pub until: Time,
+    /// While it is being replaced, its paths lead to the empty directory beneath it.
+    pub killed: bool,
+}
+
+impl Call {
+    pub fn answered(&self) -> bool {
+        !matches!(self.reply, Reply::Failed(_) | Reply::ShortWrite(_) | Reply::Silent)
+    }
+
+    /// By when it has taken effect. One that failed may do so at any later time, or never.
+    pub fn settled(&self) -> Time {
+        if self.answered() { self.end } else { NEVER }
+    }
+
+    pub fn writes(&self) -> bool {
+        matches!(self.request, Request::Write { .. } | Request::Append { .. })
+    }
+}
+
+pub struct History {
+    /// In the order of their ids, which is each thread's own order.
+    pub calls: Vec<Call>,
+    pub timeline: Timeline,
+    durable: HashSet<u64>,
+}
+
+impl History {
+    pub fn new(mut calls: Vec<Call>, timeline: Timeline) -> Self {
+        for call in &mut calls {
+            let found_nothing = matches!(call.reply, Reply::Absent | Reply::Failed(libc::ENOENT));
+            if found_nothing && timeline.hits_during(call.mount, call.start, call.end).any(|hit| hit.killed) {
+                call.reply = Reply::Failed(libc::ENOTCONN);
+            }
+        }
+        Self { durable: durable_writes(&calls), calls, timeline }
+    }
+
+    pub fn load(round: &Path) -> Result<Self> {
+        let path = round.join(FAULTS_FILE);
+        let timeline = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut calls = load_calls(&round.join(CALLS_FILE))?;
+        calls.extend(load_calls(&round.join(AUDIT_FILE))?);
+        Ok(Self::new(calls, serde_json::from_slice(&timeline)?))
+    }
+
+    pub fn call(&self, id: u64) -> Option<&Call> {
+        self.calls.binary_search_by_key(&id, |call| call.id).ok().map(|index| &self.calls[index])
+    }
+
+    /// Whether it is a write that returned, but that was never synced, and whose host was then lost.
+    pub fn may_be_lost(&self, call: &Call) -> bool {
+        let opened = self.opened(call);
+        call.writes()
+            && call.answered()
+            && !self.durable.contains(&call.id)
+            && self.timeline.hits_during(call.mount, opened, NEVER).next().is_some()
+    }
+
+    /// When the call's descriptor was opened; for a call by path, its own start.
+    pub fn opened(&self, call: &Call) -> Time {
+        call.handle.and_then(|handle| self.call(handle)).unwrap_or(call).start
+    }
+
+    pub fn is_audit(&self, call: &Call) -> bool {
+        call.id >= FIRST_AUDIT_ID
+    }
+}
+
+pub const FIRST_AUDIT_ID: u64 = 1_000_000_000;
+
+impl Timeline {
+    pub fn hits_during(&self, mount: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
+        self.hits.iter().filter(move |hit| hit.mount == mount && hit.from <= until && from <= hit.until)
+    }
+
+    pub fn origin(&self) -> Time {
+        self.episodes.first().map_or(0, |episode| episode.start)
+    }
+}
+
+fn durable_writes(calls: &[Call]) -> HashSet<u64> {
+    let (mut durable, mut synchronous) = (HashSet::new(), HashSet::new());
+    let mut unsynced: HashMap<u64, Vec<u64>> = HashMap::new();
+    for call in calls {
+        match (&call.request, call.handle) {
+            (Request::Open(mode), _) if mode.flush != Flush::OnRequest => _ = synchronous.insert(call.id),
+            (Request::Sync { .. } | Request::Close, Some(handle)) => {
+                durable.extend(unsynced.remove(&handle).into_iter().flatten().filter(|_| call.answered()));
+            }
+            (_, Some(handle)) if call.writes() && synchronous.contains(&handle) => {
+                _ = durable.insert(call.id)
+            }
+            (_, Some(handle)) if call.writes() => unsynced.entry(handle).or_default().push(call.id),
+            _ => {}
+        }
+    }
+    durable
+}
+
+pub fn load_calls(path: &Path) -> Result<Vec<Call>> {
+    let log = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut calls = BTreeMap::new();
+    // A recorder that was killed may have left half a line.
+    for line in log.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+        match serde_json::from_str(line).with_context(|| format!("{} holds {line}", path.display()))? {
+            Entry::Began(call) => _ = calls.insert(call.id, call),
+            Entry::Ended { id, start, end, reply } => {
+                let call = calls.get_mut(&id).with_context(|| format!("call {id} ends but never began"))?;
+                (call.start, call.end, call.reply) = (start, end, reply);
+            }
+        }
+    }
+    Ok(calls.into_values().collect())
+}

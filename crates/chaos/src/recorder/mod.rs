@@ -1,0 +1,186 @@
+//! The process that makes the calls and logs them. It judges nothing.
+//!
+//! Its threads are *actors*. One whose call fails drops its descriptors and starts again, as a program that
+//! is restarted would. The conductor kills the process when the round is over.
+
+mod calls;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+pub use self::calls::{File, LockStyle};
+use crate::history::{self, Call, Entry, NEVER, Reply, Request, Stamp, now};
+use crate::pattern::Pattern;
+use crate::{Random, workloads};
+
+pub const SCRIPT_FILE: &str = "script.json";
+/// Appears once every workload runs.
+pub const READY_FILE: &str = "ready";
+
+/// What the conductor tells the recorder.
+#[derive(Serialize, Deserialize)]
+pub struct Script {
+    /// The round's directory, as each mount shows it.
+    pub roots: Vec<PathBuf>,
+    /// The mounts below this number are never hit before the crash.
+    pub spared: u16,
+    pub seed: u64,
+    pub workloads: Vec<String>,
+}
+
+impl Script {
+    pub fn load(round: &Path) -> Result<Self> {
+        let path = round.join(SCRIPT_FILE);
+        let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(serde_json::from_slice(&text)?)
+    }
+}
+
+/// A call failed. The log says how.
+pub struct Failed;
+pub type Outcome<T = ()> = Result<T, Failed>;
+
+pub struct Recorder {
+    script: Script,
+    log: fs::File,
+    next_id: AtomicU64,
+}
+
+/// Records a round's workloads until killed, or else its audit. Ends with its standard input.
+pub fn record(round: &Path, audit: bool) -> Result<()> {
+    end_with_conductor();
+    let script = Script::load(round)?;
+    let (name, first_id) = match audit {
+        true => (history::AUDIT_FILE, history::FIRST_AUDIT_ID),
+        false => (history::CALLS_FILE, 1),
+    };
+    let log = fs::File::options().create(true).append(true).open(round.join(name))?;
+    let recorder: &Recorder = Box::leak(Box::new(Recorder { script, log, next_id: first_id.into() }));
+    let chosen = workloads::named(&recorder.script.workloads);
+    if audit {
+        let calls = history::load_calls(&round.join(history::CALLS_FILE))?;
+        // A call that fails is in the log, where the check finds it.
+        chosen.for_each(|workload| _ = (workload.audit)(recorder, &workload.calls_among(&calls)));
+        return Ok(());
+    }
+    for workload in chosen {
+        let directory = recorder.script.roots[0].join(workload.name);
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        ensure!((workload.start)(recorder).is_ok(), "cannot start {}; see {name}", workload.name);
+    }
+    fs::write(round.join(READY_FILE), "")?;
+    loop {
+        std::thread::park();
+    }
+}
+
+fn end_with_conductor() {
+    // An actor that has panicked would leave its promise unchecked, and nobody the wiser.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    std::thread::spawn(|| {
+        let _ = std::io::stdin().read(&mut [0]);
+        std::process::exit(1);
+    });
+}
+
+impl Recorder {
+    pub fn mounts(&self) -> Range<u16> {
+        0..self.script.roots.len() as u16
+    }
+
+    pub fn spared(&self) -> Range<u16> {
+        0..self.script.spared
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Gives every thread that asks with the same key the same numbers.
+    pub fn random_for(&self, key: u64) -> Random {
+        Random::seed_from_u64(self.script.seed ^ key.rotate_left(32))
+    }
+
+    /// Runs `act` on a thread of its own, again and again.
+    pub fn spawn(&self, mut act: impl FnMut(&mut Random) -> Outcome + Send + 'static) {
+        let mut random = self.random_for(self.stamp());
+        std::thread::spawn(move || {
+            loop {
+                if act(&mut random).is_err() {
+                    rest(&mut random, 100..300);
+                }
+            }
+        });
+    }
+
+    /// For an actor that cannot go on once it is unsure what the file system holds.
+    pub fn spawn_once(&self, act: impl FnOnce(&mut Random) -> Outcome + Send + 'static) {
+        let mut random = self.random_for(self.stamp());
+        std::thread::spawn(move || act(&mut random));
+    }
+
+    fn pattern(&self) -> Pattern {
+        Pattern(self.script.seed)
+    }
+
+    fn place(&self, mount: u16, path: &str) -> PathBuf {
+        self.script.roots[usize::from(mount)].join(path)
+    }
+
+    fn begin(&self, mount: u16, path: &str, handle: Option<u64>, request: Request) -> Begun<'_> {
+        let (id, path) = (self.stamp(), path.into());
+        let call = Call { id, mount, path, handle, request, start: now(), end: NEVER, reply: Reply::Silent };
+        self.write(&Entry::Began(call));
+        Begun { recorder: self, id }
+    }
+
+    fn write(&self, entry: &Entry) {
+        let mut line = serde_json::to_vec(entry).expect("an entry is plain data");
+        line.push(b'\n');
+        (&self.log).write_all(&line).expect("the history must be kept");
+    }
+}
+
+/// A call that is in the log, and has yet to be made.
+struct Begun<'a> {
+    recorder: &'a Recorder,
+    id: u64,
+}
+
+impl Begun<'_> {
+    /// Times `call` alone: the narrower the intervals, the fewer wrong answers they can excuse.
+    fn make<T>(
+        self,
+        call: impl FnOnce() -> rustix::io::Result<T>,
+        describe: impl FnOnce(T) -> Reply,
+    ) -> Outcome<Reply> {
+        let start = now();
+        let result = call();
+        let end = now();
+        let reply = result.map_or_else(|errno| Reply::Failed(errno.raw_os_error()), describe);
+        self.recorder.write(&Entry::Ended { id: self.id, start, end, reply: reply.clone() });
+        if matches!(reply, Reply::Failed(_) | Reply::ShortWrite(_)) { Err(Failed) } else { Ok(reply) }
+    }
+
+    fn perform(self, call: impl FnOnce() -> rustix::io::Result<()>) -> Outcome {
+        self.make(call, |()| Reply::Done).map(drop)
+    }
+}
+
+pub fn rest(random: &mut Random, milliseconds: Range<u64>) {
+    std::thread::sleep(Duration::from_micros(
+        random.random_range(milliseconds.start * 1000..milliseconds.end * 1000),
+    ));
+}

@@ -1,0 +1,140 @@
+//! The command: rounds, until the time is used up or one of them fails.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use catena_lab::{Kind, Lab, Options};
+use clap::builder::PossibleValuesParser;
+use clap::value_parser;
+use rand::{RngExt, SeedableRng};
+
+use crate::faults::{Action, Menu};
+use crate::history::History;
+use crate::recorder::Script;
+use crate::report::Report;
+use crate::round::Round;
+use crate::{Random, workloads};
+
+/// Keeps each history small enough to read, and the files small enough for one machine.
+const LONGEST_ROUND_SECONDS: u64 = 120;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// A lab's directory. If it holds none, one is started with etcd and four mounts, and stopped afterwards
+    #[arg(value_name = "DIR")]
+    pub directory: PathBuf,
+    /// How long to inject faults; every two minutes, and at the end, everything is killed and audited
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u64).range(1..=1 << 30))]
+    pub seconds: u64,
+    /// Gives the same faults in the same order; the threads' timing still differs [default: random]
+    #[arg(long, value_name = "S")]
+    pub seed: Option<u64>,
+    /// Inject only these [default: all]
+    #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
+    pub faults: Vec<Action>,
+    /// Hit only these of storage, manager, meta, etcd and mount [default: all that have a spare]
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    pub on: Vec<Kind>,
+    /// The most faults at a time; 0 leaves only the killing of everything
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(0..=8))]
+    pub overlap: u8,
+    /// Record only these [default: all]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',',
+          value_parser = PossibleValuesParser::new(workloads::ALL.iter().map(|workload| workload.name)))]
+    pub workloads: Vec<String>,
+    /// The rate at which the main job reads meanwhile; 0 does without it
+    #[arg(long, value_name = "N", default_value_t = 0.1)]
+    pub gibps: f64,
+    /// Report stalls, but fail only for a call that hangs: for machines too busy to keep time
+    #[arg(long)]
+    pub ignore_stalls: bool,
+    /// Carry on after a round that fails
+    #[arg(long)]
+    pub keep_going: bool,
+}
+
+/// `binary` is `catena` itself. Fails if any promise was broken.
+pub fn run(config: &Config, binary: &Path) -> Result<()> {
+    let lab = match Lab::exists(&config.directory) {
+        true => Lab::open(&config.directory, binary)?,
+        false => Lab::create(
+            &config.directory,
+            binary,
+            &Options { etcd: true, mounts: Some(4), ..Options::default() },
+        )?,
+    };
+    let plan = lab.plan();
+    ensure!(plan.mounts >= 2, "chaos needs two mounts, and a third to hit; use 'catena lab up --mounts 4'");
+    let menu = Menu::new(&plan, &config.faults, &config.on, config.overlap.into());
+    ensure!(config.overlap == 0 || !menu.is_empty(), "this lab has no node that could survive those faults");
+    let was_down = plan.all_nodes().into_iter().all(|node| lab.process_id(node).is_none());
+    lab.up()?;
+    let outcome = play_rounds(config, &lab, binary, &menu);
+    outcome.and(if was_down { lab.down() } else { Ok(()) })
+}
+
+fn play_rounds(config: &Config, lab: &Lab, binary: &Path, menu: &Menu) -> Result<()> {
+    let seed = config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
+    let rounds = config.seconds.div_ceil(LONGEST_ROUND_SECONDS);
+    let chosen: Vec<_> = workloads::named(&config.workloads).collect();
+    let mut report = Report::default();
+    for number in 0..rounds {
+        // A generator for each round, since how many episodes fit into one depends on the machine.
+        let mut random = Random::seed_from_u64(seed.wrapping_add(number));
+        let (name, directory) = vacant_directory(lab);
+        eprintln!(
+            "Round {} of {rounds}, seed {}, in {}",
+            number + 1,
+            seed.wrapping_add(number),
+            directory.display()
+        );
+        let roots = lab.mounts().iter().map(|mount| mount.join(format!("chaos-{name}"))).collect();
+        let script = Script {
+            roots,
+            spared: menu.spared(),
+            seed: random.random(),
+            workloads: config.workloads.clone(),
+        };
+        let length = Duration::from_secs(config.seconds.div_ceil(rounds));
+        let round = Round { lab, binary, directory: &directory, script, menu, length, gibps: config.gibps };
+        round.play(&mut random)?;
+        let findings = report.add(&History::load(&directory)?, &chosen, config.ignore_stalls);
+        print!("{findings}");
+        if !findings.is_empty() {
+            fs::write(directory.join("violations.txt"), findings)?;
+            println!(
+                "The history is in {}, the logs in {}",
+                directory.display(),
+                lab.directory().logs().display()
+            );
+            if !config.keep_going {
+                break;
+            }
+        } else if number + 1 < rounds {
+            round.clear()?;
+            fs::remove_file(directory.join(crate::history::CALLS_FILE))?;
+        }
+    }
+    conclude(&report)
+}
+
+fn vacant_directory(lab: &Lab) -> (u32, PathBuf) {
+    let numbered = (1..).map(|number| (number, lab.directory().root().join(format!("chaos/{number}"))));
+    numbered.into_iter().find(|(_, directory)| !directory.exists()).expect("some number is free")
+}
+
+/// Checks the history that a round left in `directory`.
+pub fn recheck(directory: &Path) -> Result<()> {
+    let (script, mut report) = (Script::load(directory)?, Report::default());
+    let chosen: Vec<_> = workloads::named(&script.workloads).collect();
+    print!("{}", report.add(&History::load(directory)?, &chosen, false));
+    conclude(&report)
+}
+
+fn conclude(report: &Report) -> Result<()> {
+    println!("{report}");
+    ensure!(report.violations == 0, "promises were broken");
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! Every mount overwrites and reads the same blocks and whole chunks, through descriptors that stay open.
+//!
+//! The edges of all calls cut a file into *cells*. Each cell must be a linearizable register, and no read may
+//! show two writes side by side in one chunk where each should have hidden the other.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{Workload, plain};
+use crate::check::{Violation, each_path, register};
+use crate::history::{Access, Call, History, Mode, Reply, Request, SECOND, Stamp, now};
+use crate::recorder::{Outcome, Recorder, rest};
+use crate::{CHUNK, Random};
+
+pub const WORKLOAD: Workload = Workload { name: "overwrite", start, audit, check };
+
+const FILES: [&str; 2] = ["overwrite/0", "overwrite/1"];
+const SIZE: u64 = 2 * CHUNK;
+const BLOCK: u64 = 4096;
+/// Among them one that is off the page boundaries, and one that lies in two chunks.
+const BLOCKS: [u64; 5] = [0, CHUNK / 2 + 1000, CHUNK - 2 * BLOCK, CHUNK - BLOCK / 2, SIZE - BLOCK];
+
+fn start(recorder: &'static Recorder) -> Outcome {
+    for (index, path) in (0..).zip(FILES) {
+        recorder.open(0, path, plain(Access::Create))?.truncate(SIZE)?;
+        for (mount, direct) in recorder.mounts().flat_map(|mount| [(mount, false), (mount, true)]) {
+            recorder.spawn(move |random| {
+                let file = recorder.open(mount, path, Mode { direct, ..plain(Access::Update) })?;
+                loop {
+                    rest(random, 0..80);
+                    let (may_read, may_write) = part(recorder, index, mount);
+                    let (offset, length) = pick_range(random);
+                    match random.random_range(0..20) {
+                        0 => file.sync(random.random())?,
+                        1..8 if may_write => file.write(offset, length, recorder.stamp())?,
+                        _ if may_read => _ = file.read(offset, length)?,
+                        _ => {}
+                    }
+                }
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Whether the mount may now read and write. A file that is always contended would never be cached or owned.
+fn part(recorder: &Recorder, file: u64, mount: u16) -> (bool, bool) {
+    let mut random = recorder.random_for(now() / (2 * SECOND) * 2 + file);
+    let chosen = mount == random.random_range(recorder.mounts());
+    match random.random_range(0..4) {
+        0 => (true, true),
+        1 => (true, chosen),
+        2 => (true, false),
+        _ => (chosen, chosen),
+    }
+}
+
+fn pick_range(random: &mut Random) -> (u64, u64) {
+    match random.random_range(0..40) {
+        0 => (0, SIZE),
+        1..4 => (random.random_range(0..2) * CHUNK, CHUNK),
+        _ => (*BLOCKS.choose(random).expect("there are blocks"), BLOCK),
+    }
+}
+
+fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
+    for (mount, path) in recorder.mounts().flat_map(|mount| FILES.map(|path| (mount, path))) {
+        recorder.open(mount, path, plain(Access::Read))?.read(0, SIZE)?;
+    }
+    Ok(())
+}
+
+/// What a read saw: for each cell, where it begins and whose bytes it held.
+type View = Vec<(u64, Stamp)>;
+
+fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
+    each_path(calls, |calls| {
+        let edges = calls.iter().flat_map(|call| [range(call).start, range(call).end]);
+        let edges: BTreeSet<u64> = edges.chain([CHUNK]).collect();
+        let writes: HashMap<Stamp, &Call> =
+            calls.iter().filter_map(|call| Some((stamp(call)?, *call))).collect();
+        let (mut violations, mut reads) = (Vec::new(), Vec::new());
+        for read in calls.iter().filter(|call| matches!(call.reply, Reply::Runs(_))) {
+            match view(read, &edges).and_then(|view| whole(read, view, &writes)) {
+                Ok(view) => reads.push((*read, view)),
+                Err(violation) => violations.push(violation),
+            }
+        }
+        violations.extend(edges.iter().filter_map(|cell| check_cell(history, *cell, &writes, &reads)));
+        violations
+    })
+}
+
+fn view(read: &Call, edges: &BTreeSet<u64>) -> Result<View, Violation> {
+    let Reply::Runs(runs) = &read.reply else { return Ok(View::new()) };
+    if runs.iter().map(|run| run.length).sum::<u64>() != range(read).end - range(read).start {
+        return Err(Violation::new("a read was short", [read]));
+    }
+    let (mut view, mut position) = (View::new(), range(read).start);
+    for run in runs {
+        if !edges.contains(&position) {
+            return Err(Violation::new("a read was torn where no write begins or ends", [read]));
+        }
+        view.extend(edges.range(position..position + run.length).map(|cell| (*cell, run.stamp)));
+        position += run.length;
+    }
+    Ok(view)
+}
+
+fn whole(read: &Call, view: View, writes: &HashMap<Stamp, &Call>) -> Result<View, Violation> {
+    let covers =
+        |stamp: Stamp, cell: u64| writes.get(&stamp).is_none_or(|write| range(write).contains(&cell));
+    for (&(here, one), &(there, other)) in
+        view.iter().flat_map(|one| view.iter().map(move |other| (one, other)))
+    {
+        if one != other && here / CHUNK == there / CHUNK && covers(one, there) && covers(other, here) {
+            let both = [one, other].into_iter().filter_map(|stamp| writes.get(&stamp).copied());
+            return Err(Violation::new("a read was torn between two writes", both.chain([read])));
+        }
+    }
+    Ok(view)
+}
+
+fn check_cell(
+    history: &History,
+    cell: u64,
+    writes: &HashMap<Stamp, &Call>,
+    reads: &[(&Call, View)],
+) -> Option<Violation> {
+    let seen = |(read, view): &(_, View)| Some((view.iter().find(|(start, _)| *start == cell)?.1, *read));
+    let mut reads: Vec<(Stamp, &Call)> = reads.iter().filter_map(seen).collect();
+    let is_foreign =
+        |(stamp, read): &&(Stamp, &Call)| writes.get(stamp).is_some_and(|write| write.mount != read.mount);
+    let published: HashSet<Stamp> = reads.iter().filter(is_foreign).map(|(stamp, _)| *stamp).collect();
+    // A write that never left a host which was then lost may as well never have been made.
+    let is_void = |stamp: &Stamp| {
+        !published.contains(stamp) && writes.get(stamp).is_some_and(|write| history.may_be_lost(write))
+    };
+    reads.retain(|(stamp, _)| !is_void(stamp));
+    let writes = writes.iter().filter(|(stamp, write)| range(write).contains(&cell) && !is_void(stamp));
+    register::check(&writes.map(|(stamp, write)| (*stamp, *write)).collect::<Vec<_>>(), &reads)
+}
+
+fn range(call: &Call) -> Range<u64> {
+    match call.request {
+        Request::Write { offset, length, .. } | Request::Read { offset, length } => offset..offset + length,
+        _ => 0..0,
+    }
+}
+
+fn stamp(call: &Call) -> Option<Stamp> {
+    if let Request::Write { stamp, .. } = call.request { Some(stamp) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::sketch::{Sketch, runs, write};
+
+    fn seeing(sketch: &Sketch, mount: u16, seen: &[(Stamp, u64)]) -> Sketch {
+        sketch.and(mount, "file", Request::Read { offset: 0, length: 32 }, Reply::Runs(runs(seen)))
+    }
+
+    fn written_once() -> (Sketch, u64) {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(0, "file");
+        sketch.through(file, write(0, 32, 1), Reply::Done);
+        sketch.sync(file);
+        (sketch, file)
+    }
+
+    #[test]
+    fn stale_short_torn_and_invented_reads_are_found() {
+        let (mut sketch, file) = written_once();
+        sketch.through(file, write(8, 8, 2), Reply::Done);
+        sketch.begin(file, write(0, 32, 3));
+        let verdict = |seen| seeing(&sketch, 1, seen).verdict(check);
+        assert_eq!(verdict(&[(1, 8), (2, 8), (1, 16)]), "");
+        assert_eq!(verdict(&[(3, 32)]), "");
+        assert!(verdict(&[(1, 32)]).contains("stale"));
+        assert!(verdict(&[(0, 32)]).contains("stale"));
+        assert!(verdict(&[(3, 16)]).contains("short"));
+        assert!(verdict(&[(3, 8), (2, 8), (1, 16)]).contains("torn between"));
+        assert!(verdict(&[(3, 24), (1, 8)]).contains("torn where"));
+        assert!(verdict(&[(9, 32)]).contains("nobody wrote"));
+    }
+
+    #[test]
+    fn a_write_is_lost_only_if_it_was_unsynced_and_unseen_and_its_own_host_was_hit() {
+        let (mut sketch, file) = written_once();
+        sketch.through(file, write(0, 32, 2), Reply::Done);
+        let loses =
+            |sketch: &Sketch, victim| seeing(&sketch.then(|it| it.hit(victim)), 1, &[(1, 32)]).verdict(check);
+        assert_eq!(loses(&seeing(&sketch, 0, &[(2, 32)]), 0), "");
+        assert!(loses(&sketch, 2).contains("stale"));
+        assert!(loses(&sketch.then(|it| it.sync(file)), 0).contains("stale"));
+        assert!(loses(&seeing(&sketch, 1, &[(2, 32)]), 0).contains("stale"));
+    }
+
+    #[test]
+    fn a_woken_host_must_not_flush_over_newer_data() {
+        let (mut sketch, file) = written_once();
+        sketch.through(file, write(0, 32, 2), Reply::Done);
+        sketch.hit(0);
+        let rewritten = sketch.and(1, "file", write(0, 32, 3), Reply::Done);
+        assert!(seeing(&rewritten, 2, &[(2, 32)]).verdict(check).contains("stale"));
+    }
+}

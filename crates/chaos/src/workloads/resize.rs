@@ -1,0 +1,200 @@
+//! One thread writes to a file and truncates it, now through one mount and now another, while all look on.
+//!
+//! Every size and every read must be that of a state which the file could have had at the time. So truncated
+//! bytes never return, and holes read as zeros. The action is near chunk boundaries, and each call keeps to
+//! one chunk, so that it is atomic.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{Workload, either, plain};
+use crate::check::sequence::Sequence;
+use crate::check::{Violation, each_path};
+use crate::history::{Access, Call, Flush, History, Mode, Reply, Request, Run, Stamp};
+use crate::pattern::WORD;
+use crate::recorder::{File, Outcome, Recorder, rest};
+use crate::{CHUNK, Random};
+
+pub const WORKLOAD: Workload = Workload { name: "resize", start, audit, check };
+
+const FILES: [(&str, Flush); 2] =
+    [("resize/buffered", Flush::OnRequest), ("resize/synchronous", Flush::Always)];
+const WINDOW: u64 = 128 << 10;
+const WINDOWS: [u64; 5] = [0, CHUNK - WINDOW, CHUNK, 2 * CHUNK - WINDOW, 2 * CHUNK];
+
+fn start(recorder: &'static Recorder) -> Outcome {
+    for (path, flush) in FILES {
+        recorder.open(0, path, plain(Access::Create))?;
+        recorder.spawn_once(move |random| keep_changing(recorder, path, flush, random));
+        for mount in recorder.mounts() {
+            recorder.spawn(move |random| {
+                let file = recorder.open(mount, path, either(Access::Read, random))?;
+                loop {
+                    (0..20).try_for_each(|_| look(&file, random).inspect(|()| rest(random, 0..20)))?;
+                    recorder.stat(mount, path)?;
+                    rest(random, 0..2000);
+                }
+            });
+        }
+    }
+    Ok(())
+}
+
+fn keep_changing(recorder: &Recorder, path: &str, flush: Flush, random: &mut Random) -> Outcome {
+    let open = |mount| recorder.open(mount, path, Mode { flush, ..either(Access::Update, random) });
+    let files = recorder.spared().map(open).collect::<Outcome<Vec<_>>>()?;
+    loop {
+        let file = files.choose(random).expect("some mounts are spared");
+        for _ in 0..random.random_range(1..6) {
+            change(file, recorder.stamp(), random)?;
+        }
+        look(files.choose(random).expect("some mounts are spared"), random)?;
+        rest(random, 0..60);
+    }
+}
+
+fn change(file: &File, stamp: Stamp, random: &mut Random) -> Outcome {
+    let window = pick_window(random);
+    let offset = random.random_range(0..WINDOW / WORD) * WORD;
+    match random.random_range(0..20) {
+        0 => file.truncate(0),
+        1 => file.truncate(window),
+        2..7 => file.truncate(window + offset),
+        7 => file.sync(false),
+        _ => file.write(window + offset, random.random_range(1..=(WINDOW - offset) / WORD) * WORD, stamp),
+    }
+}
+
+fn look(file: &File, random: &mut Random) -> Outcome {
+    if random.random_bool(0.3) { file.stat() } else { file.read(pick_window(random), WINDOW) }.map(drop)
+}
+
+fn pick_window(random: &mut Random) -> u64 {
+    *WINDOWS.choose(random).expect("there are windows")
+}
+
+fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
+    for (path, _) in FILES {
+        let file = recorder.open(0, path, plain(Access::Read))?;
+        file.stat()?;
+        WINDOWS.iter().try_for_each(|window| file.read(*window, WINDOW).map(drop))?;
+    }
+    Ok(())
+}
+
+/// A file's bytes, from first to last.
+#[derive(Clone, Default)]
+struct Content(Vec<Run>);
+
+impl Content {
+    fn size(&self) -> u64 {
+        self.0.iter().map(|run| run.length).sum()
+    }
+
+    fn part(&self, from: u64, to: u64) -> Self {
+        let (mut part, mut position) = (Self::default(), 0);
+        for run in &self.0 {
+            part.push(run.stamp, (position + run.length).min(to).saturating_sub(position.max(from)));
+            position += run.length;
+        }
+        part
+    }
+
+    fn push(&mut self, stamp: Stamp, length: u64) {
+        match self.0.last_mut() {
+            Some(last) if last.stamp == stamp => last.length += length,
+            _ => self.0.extend((length > 0).then_some(Run { stamp, length })),
+        }
+    }
+
+    fn resize(&mut self, size: u64) {
+        *self = self.part(0, size);
+        self.push(0, size - self.size());
+    }
+
+    fn apply(&mut self, change: &Call) {
+        match change.request {
+            Request::Truncate { size } => self.resize(size),
+            Request::Write { offset, length, stamp } => {
+                let tail = self.part(offset + length, u64::MAX);
+                self.resize(offset);
+                self.push(stamp, length);
+                tail.0.iter().for_each(|run| self.push(run.stamp, run.length));
+            }
+            _ => {}
+        }
+    }
+
+    fn shows(&self, look: &Call) -> bool {
+        match (&look.request, &look.reply) {
+            (&Request::Read { offset, length }, Reply::Runs(runs)) => {
+                self.part(offset, offset + length).0 == *runs
+            }
+            (_, Reply::Found { size, .. }) => self.size() == *size,
+            _ => false,
+        }
+    }
+}
+
+fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
+    each_path(calls, |calls| {
+        let is_change = |call: &&Call| call.writes() || matches!(call.request, Request::Truncate { .. });
+        let changes: Vec<&Call> = calls.iter().copied().filter(is_change).collect();
+        // Any part of what was unsynced may survive a crash, so there is then no one state to expect.
+        let uncertain = changes.iter().any(|change| history.may_be_lost(change));
+        let looks = calls.iter().filter(|call| matches!(call.request, Request::Read { .. } | Request::Stat));
+        let looks = looks.filter(|look| look.answered() && !(uncertain && history.is_audit(look)));
+        let what = "a read or a size is not that of the file at any moment of the call";
+        let sequence = Sequence::new(Content::default(), changes, Content::apply);
+        let looks = looks.map(|look| (*look, ())).collect();
+        Vec::from_iter(sequence.check(looks, what, |content, look, ()| content.shows(look)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::sketch::{Sketch, runs, write};
+    use crate::history::Kind;
+
+    fn reading(sketch: &Sketch, seen: &[(Stamp, u64)]) -> Sketch {
+        sketch.and(1, "file", Request::Read { offset: 0, length: 64 }, Reply::Runs(runs(seen)))
+    }
+
+    fn sizing(sketch: &Sketch, size: u64) -> Sketch {
+        sketch.and(2, "file", Request::Stat, Reply::Found { kind: Kind::File, size })
+    }
+
+    #[test]
+    fn truncated_bytes_must_not_return() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(0, "file");
+        for change in [write(0, 32, 1), Request::Truncate { size: 8 }, write(24, 16, 2)] {
+            sketch.through(file, change, Reply::Done);
+        }
+        assert_eq!(reading(&sketch, &[(1, 8), (0, 16), (2, 16)]).verdict(check), "");
+        assert_ne!(reading(&sketch, &[(1, 24), (2, 16)]).verdict(check), "");
+        assert_eq!(sizing(&sketch, 40).verdict(check), "");
+        assert_ne!(sizing(&sketch, 8).verdict(check), "");
+    }
+
+    #[test]
+    fn a_change_in_progress_is_seen_or_not_but_never_unseen() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(0, "file");
+        sketch.begin(file, write(0, 32, 1));
+        assert_eq!(reading(&sizing(&sketch, 0), &[(1, 32)]).verdict(check), "");
+        assert_ne!(reading(&sizing(&sketch, 32), &[]).verdict(check), "");
+        assert_ne!(reading(&sketch, &[(0, 32)]).verdict(check), "");
+    }
+
+    #[test]
+    fn what_was_synced_survives_the_crash() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(0, "file");
+        sketch.through(file, write(0, 32, 1), Reply::Done);
+        assert_eq!(sizing(&sketch.then(Sketch::crash), 0).verdict(check), "");
+        sketch.sync(file);
+        assert_ne!(sizing(&sketch.then(Sketch::crash), 0).verdict(check), "");
+    }
+}
