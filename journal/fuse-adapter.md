@@ -51,7 +51,7 @@ reported.
 After a failed asynchronous write the kernel truncates the file to the size that it last saw, discarding what other hosts
 have added since. The client refuses a size change through a handle whose write failed. That is not enough: with a bad
 address the write fails before any request is sent, and the truncation is the same on the wire as `ftruncate`. The mount
-asks `/proc` whether the caller is inside `io_submit`.
+asks `/proc` whether the caller is inside `io_submit`. Without that check, the test's file shrank from 8,192 bytes to 5.
 
 Write-back of mapped pages is cut to the true size for the same reason, or it would undo another host's truncation.
 
@@ -61,3 +61,22 @@ The kernel checks no permission on a file that it believes it has just created. 
 kernel's lookup and its create, simply opening that file would let anyone write to it. The mount creates exclusively, opens
 an existing file itself only if the mode plainly allows the caller, and otherwise answers `ESTALE`, so that the kernel
 starts again and checks.
+
+## Read-ahead for mappings
+
+A larger kernel read-ahead looked like a free gain for `mmap`. Two runs each of `catena bench read --access mmap --reopen
+--readers 4`, on a heavily loaded machine, with the mount's `read_ahead_kb` set by hand:
+
+| KiB | 1-8 MiB samples, GiB/s | 4 KiB samples a second |
+|---|---|---|
+| 128 (the default) | 1.20, 1.03 | 3,414, 3,388 |
+| 1,024 | 1.39, 1.34 | 1,591, 1,315 |
+| 4,096 | 0.99, 0.90 | 586, 602 |
+
+A fifth more for large samples would cost small ones over half, so the default stays.
+
+## What could not be removed
+
+Six processes on two mounts that did nothing but make, move and remove the same twelve directories saw `ESTALE` in about
+one call of 500 that changed or found something. `strace` showed that the mount never sent it: the kernel gives up when it
+cannot at once lock a directory that it finds under a new name. It is listed among the limits.
