@@ -225,6 +225,13 @@ impl Volume {
                 hold.mode_granted = claim.serial;
             }
         });
+        if self
+            .leases
+            .get(claim.inode, client)
+            .is_some_and(|hold| hold.mode.epoch().is_some() && hold.mode != claim.mode)
+        {
+            self.doubt_writer(claim.inode, client);
+        }
         if unlinked {
             self.tell_unlinked(claim.inode, client);
         }
@@ -233,13 +240,21 @@ impl Volume {
     fn drop_unclaimed(&mut self, client: ClientId, claimed: &BTreeSet<InodeId>) {
         let unclaimed: Vec<_> = self.session(client).held.difference(claimed).copied().collect();
         for inode in unclaimed {
-            // A write lease whose grant or release was lost. Only the client knows whether it is clean.
             if self.tree.writers.contains(&(inode, client)) {
-                self.send_recall(inode, client, false, true);
+                self.doubt_writer(inode, client);
             } else {
                 self.forget(inode, client);
             }
         }
+    }
+
+    /// The client has a write lease that it does not claim: its grant was lost, or its release is on the way.
+    /// Only the answer to a new recall ends it, and that answer may overtake a report of a failed write.
+    fn doubt_writer(&mut self, inode: InodeId, client: ClientId) {
+        let floor = self.session(client).floor;
+        self.edit_hold(inode, client, |hold| hold.mode_granted = floor);
+        self.suspect(inode);
+        self.send_recall(inode, client, false, true);
     }
 
     fn lapse(&mut self, client: ClientId) {

@@ -229,3 +229,14 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
     rig.send(C, Operation::Release);
     assert!(rig.answer(cut).is_some());
 }
+
+#[test]
+fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 10);
+    let serial = rig.node(A, acquire(inode, Want::Read)).serial;
+    rig.node(A, acquire(inode, Want::Write));
+    rig.fail_over();
+    rig.rejoin(A, vec![Claim { inode, serial, names: true, mode: Mode::Cached, locked: false }]);
+    assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));
+}
