@@ -13,6 +13,8 @@ use catena_types::{ChainId, TargetId};
 /// differences would only turn noise into an uneven spread.
 const SAME_SPEED_FACTOR: f64 = 2.0;
 const SLACK_SECONDS: f64 = 0.002;
+/// Waiting less than this for each MiB means that neither a drive nor a link is holding reads up.
+const MEMORY_PACE: f64 = 0.001;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
 
 const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -23,6 +25,11 @@ const FULL_FOR: Duration = Duration::from_secs(5);
 /// A unit is a MiB, and a request costs a little even if it is empty.
 fn read_units(bytes: usize) -> f64 {
     0.125 + bytes as f64 / f64::from(1 << 20)
+}
+
+/// A target that answers from memory serves its reads side by side, so they are no queue at all.
+fn ahead_at_home(ahead: f64, pace: f64) -> f64 {
+    if pace < MEMORY_PACE { 0.0 } else { (ahead - 1.0).max(0.0) }
 }
 
 /// A sync costs about as much as a MiB.
@@ -106,8 +113,15 @@ pub struct Load {
 }
 
 impl Load {
-    /// Chooses the target that should answer soonest, or among equals the one chosen longest ago.
-    pub fn begin_read(&mut self, candidates: &[TargetId], bytes: usize, now: Instant) -> Option<TargetId> {
+    /// Chooses the target that should answer soonest, or among equals the one chosen longest ago. The
+    /// chunk's `home` is likelier to have it in memory, and so is forgiven some of its queue.
+    pub fn begin_read(
+        &mut self,
+        candidates: &[TargetId],
+        home: Option<TargetId>,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<TargetId> {
         let units = read_units(bytes);
         let unknown = Target::default();
         let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
@@ -118,7 +132,9 @@ impl Load {
             let slowness = (seconds(id) / fastest / SAME_SPEED_FACTOR).max(1.0).powi(2);
             let queue = target.queue.at(now);
             let ahead = (target.read_units / units + queue).round();
-            (((1.0 + ahead) * slowness * 2.0) as u64, target.last_chosen)
+            let is_home = Some(**id) == home;
+            let ahead = if is_home { ahead_at_home(ahead, target.read_pace.at(now)) } else { ahead };
+            (((1.0 + ahead) * slowness * 2.0) as u64, !is_home, target.last_chosen)
         };
         let chosen = *candidates.iter().min_by_key(rank)?;
         self.choices += 1;
@@ -232,7 +248,7 @@ mod tests {
     fn spread(load: &mut Load, now: &mut Instant, wait_ms: impl Fn(usize) -> f64) -> [usize; 3] {
         let mut counts = [0; 3];
         for _ in 0..3000 {
-            let target = load.begin_read(&TARGETS, BYTES, *now).unwrap();
+            let target = load.begin_read(&TARGETS, None, BYTES, *now).unwrap();
             let waited = Duration::from_secs_f64(wait_ms(target.0 as usize) / 1e3);
             *now += waited;
             load.read_answered(target, BYTES, waited, 0, *now);
@@ -270,7 +286,7 @@ mod tests {
     fn reads_go_round_own_requests_and_other_clients_queues() {
         let (mut load, now) = (Load::default(), Instant::now());
         load.read_answered(TARGETS[0], BYTES, Duration::ZERO, 3, now);
-        let chosen: Vec<_> = (0..7).map(|_| load.begin_read(&TARGETS, BYTES, now).unwrap().0).collect();
+        let chosen: Vec<_> = (0..7).map(|_| load.begin_read(&TARGETS, None, BYTES, now).unwrap().0).collect();
         assert_eq!(chosen, [1, 2, 1, 2, 1, 2, 0]);
     }
 

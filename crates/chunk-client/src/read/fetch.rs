@@ -12,6 +12,7 @@ use catena_wire::storage::Read;
 use rustix::event::PollFd;
 
 use super::attempt::{Attempt, Claim, Verdict};
+use super::home::home;
 use super::{Outcome, Piece};
 use crate::call::route;
 use crate::liveness::Standing;
@@ -29,6 +30,7 @@ pub struct Fetch<'a, 'p> {
     shared: &'a Shared,
     piece: &'a mut Piece<'p>,
     chain: Arc<Chain>,
+    is_hot: bool,
     /// Oldest first.
     attempts: Vec<Attempt<'a>>,
     /// Members that have had their chance in this round, and those of them whose copies are corrupt.
@@ -46,6 +48,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
     pub fn new(shared: &'a Shared, chain: Arc<Chain>, piece: &'a mut Piece<'p>) -> Self {
         let mut fetch = Self {
             shared,
+            is_hot: shared.recent.lock().note(piece.chunk),
             piece,
             chain,
             attempts: Vec::new(),
@@ -238,7 +241,8 @@ impl<'a, 'p> Fetch<'a, 'p> {
     fn launch(&mut self, candidates: &[Member]) {
         let targets: Vec<_> = candidates.iter().map(|member| member.target).collect();
         let bytes = self.piece.into.len();
-        let chosen = self.shared.load.lock().begin_read(&targets, bytes, Instant::now());
+        let home = home(self.piece.chunk, &targets).filter(|_| !self.is_hot);
+        let chosen = self.shared.load.lock().begin_read(&targets, home, bytes, Instant::now());
         let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };
         if !self.attempts.is_empty() {
             self.shared.counters.lock().hedges += 1;

@@ -6,12 +6,14 @@
 mod attempt;
 mod body;
 mod fetch;
+mod home;
 mod repair;
 
 use std::time::Instant;
 
 use catena_types::{ChainId, ChunkId, Version};
 use fetch::Fetch;
+pub use home::Recent;
 pub use repair::Repairs;
 
 use crate::{Error, Patience, Shared, call};

@@ -1,0 +1,67 @@
+//! Which replica a chunk is usually read from.
+//!
+//! If every replica served every chunk, each would cache it, and the servers' memory would hold a third as
+//! much. So all clients prefer the same one, the chunk's *home*. A hot chunk has none: it is worth three
+//! places in memory, and needs all three servers.
+
+use catena_types::{ChunkId, TargetId};
+use xxhash_rust::xxh3::xxh3_64;
+
+const REMEMBERED_READS: usize = 32;
+const HOT_READS: usize = 3;
+
+/// This client's latest reads.
+#[derive(Default)]
+pub struct Recent {
+    chunks: [Option<ChunkId>; REMEMBERED_READS],
+    next: usize,
+}
+
+impl Recent {
+    /// Notes a read, and says whether its chunk is hot.
+    pub fn note(&mut self, chunk: ChunkId) -> bool {
+        self.chunks[self.next] = Some(chunk);
+        self.next = (self.next + 1) % REMEMBERED_READS;
+        self.chunks.iter().filter(|recent| **recent == Some(chunk)).count() >= HOT_READS
+    }
+}
+
+/// By rendezvous hashing, so that a member that comes or goes moves only its own share of the homes.
+pub fn home(chunk: ChunkId, members: &[TargetId]) -> Option<TargetId> {
+    let weight = |target: &TargetId| {
+        xxh3_64([chunk.inode.0, chunk.generation, chunk.index, target.0].map(u64::to_le_bytes).as_flattened())
+    };
+    members.iter().copied().max_by_key(weight)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chunk(index: u64) -> ChunkId {
+        ChunkId { index, ..ChunkId::default() }
+    }
+
+    #[test]
+    fn homes_are_even_and_survive_a_change_of_members() {
+        let members = [TargetId(1), TargetId(2), TargetId(3)];
+        let homes: Vec<_> = (0..3000).map(|index| home(chunk(index), &members).unwrap()).collect();
+        for member in members {
+            assert!((900..1100).contains(&homes.iter().filter(|home| **home == member).count()));
+        }
+        for (index, before) in (0..).zip(homes).filter(|(_, before)| *before != members[0]) {
+            assert_eq!(home(chunk(index), &[members[2], members[1]]), Some(before));
+        }
+    }
+
+    #[test]
+    fn a_chunk_is_hot_only_while_it_is_read_often() {
+        let mut recent = Recent::default();
+        assert_eq!(
+            [7, 8, 7, 9, 7].map(|index| recent.note(chunk(index))),
+            [false, false, false, false, true]
+        );
+        assert!((100..200).all(|index| !recent.note(chunk(index))));
+        assert!(!recent.note(chunk(7)));
+    }
+}
