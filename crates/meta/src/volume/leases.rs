@@ -155,7 +155,7 @@ impl Volume {
         } else if abandon && hold.mode.epoch().is_some() {
             self.suspect(inode);
         }
-        if forget && hold.described <= serial {
+        if forget && hold.described.max(hold.mode_granted) <= serial {
             self.forget(inode, client);
         }
     }
@@ -173,6 +173,7 @@ impl Volume {
 
     /// Ends a hold that has no write mode.
     pub(super) fn forget(&mut self, inode: InodeId, client: ClientId) {
+        assert!(!self.tree.writers.contains(&(inode, client)), "{client} still writes inode {inode}");
         self.edit_hold(inode, client, |hold| *hold = Hold::default());
         self.leases.holds.remove(&(inode, client));
         self.session(client).held.remove(&inode);

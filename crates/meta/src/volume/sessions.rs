@@ -252,7 +252,7 @@ impl Volume {
     /// Only the answer to a new recall ends it, and that answer may overtake a report of a failed write.
     fn doubt_writer(&mut self, inode: InodeId, client: ClientId) {
         let floor = self.session(client).floor;
-        self.edit_hold(inode, client, |hold| hold.mode_granted = floor);
+        self.edit_hold(inode, client, |hold| (hold.mode_granted, hold.described) = (floor, floor));
         self.suspect(inode);
         self.send_recall(inode, client, false, true);
     }
