@@ -149,7 +149,7 @@ impl Tree {
 }
 
 /// Never stored, so it may change between builds.
-fn digest(directory: InodeId, name: &[u8]) -> u64 {
+pub fn digest(directory: InodeId, name: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(name, directory.0)
 }
 

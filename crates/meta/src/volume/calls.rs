@@ -98,7 +98,11 @@ impl Volume {
     /// Lookups are most of the traffic, and wait only for changes to what they found.
     fn gate(&self, waiter: &Waiter, response: &Response) -> Gate {
         match (&waiter.operation, response) {
-            (Operation::Lookup { parent, .. }, Err(Error::NotFound)) => self.journal.gate_of_absence(*parent),
+            (Operation::Lookup { parent, name, .. }, Err(Error::NotFound))
+                if !self.tree.orphans.contains(parent) =>
+            {
+                self.journal.gate_of_absence(*parent, name)
+            }
             (Operation::Lookup { name, .. }, _) if name == b".." => self.journal.gate(),
             (Operation::Lookup { .. } | Operation::Acquire { .. }, Ok(Reply::Node(node))) => {
                 let durable = self.durable_directory(node.inode).is_some();

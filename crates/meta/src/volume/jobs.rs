@@ -157,9 +157,15 @@ impl Volume {
     }
 
     fn start(&mut self, job: Job, running: Running) {
+        // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A trim
+        // destroys bytes, so the size that it trims to must be durable.
+        let gate = match running {
+            Running::Write { .. } => self.journal.gate_of_period(job.inode),
+            Running::Repair => self.journal.gate_of_inode(job.inode),
+        };
         let earlier = self.running.insert(job.inode, running);
         assert!(earlier.is_none(), "inode {} has one job at a time", job.inode);
-        self.journal.send(self.journal.gate_of_inode(job.inode), Output::Job(job));
+        self.journal.send(gate, Output::Job(job));
     }
 
     fn finish_write(&mut self, inode: InodeId, appends: Vec<Waiter>, result: Result<Layout, JobError>) {

@@ -9,7 +9,7 @@ use catena_types::InodeId;
 
 use super::Output;
 use crate::log::Group;
-use crate::tree::{Change, Record, Tree};
+use crate::tree::{Change, Record, Tree, digest};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gate(u64);
@@ -19,8 +19,9 @@ pub struct Gate(u64);
 struct Footprint {
     /// Each inode's record from before the group.
     inodes: BTreeMap<InodeId, Option<Record>>,
-    /// Directories that lost a name.
-    shrunk: BTreeSet<InodeId>,
+    periods: BTreeSet<InodeId>,
+    /// The [`digest`] of each name that was removed.
+    removed: BTreeSet<u64>,
     held: Vec<Output>,
 }
 
@@ -44,8 +45,11 @@ impl Journal {
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
                 self.open.inodes.entry(inode).or_insert_with(before);
+                self.open.periods.extend(matches!(change, Change::Period { .. }).then_some(inode));
             }
-            Change::Entry { directory, link: None, .. } => _ = self.open.shrunk.insert(directory),
+            Change::Entry { directory, cookie, link: None } => {
+                self.open.removed.insert(digest(directory, &tree.entries[&(directory, cookie)].name));
+            }
             _ => {}
         }
     }
@@ -60,13 +64,15 @@ impl Journal {
     }
 
     pub fn gate_of_inode(&self, inode: InodeId) -> Gate {
-        let affects = |footprint: &Footprint| footprint.inodes.contains_key(&inode);
-        self.gate_where(affects(&self.open), affects)
+        self.gate_of(|footprint| footprint.inodes.contains_key(&inode))
     }
 
-    pub fn gate_of_absence(&self, directory: InodeId) -> Gate {
-        let affects = |footprint: &Footprint| footprint.shrunk.contains(&directory);
-        self.gate_where(affects(&self.open), affects)
+    pub fn gate_of_period(&self, inode: InodeId) -> Gate {
+        self.gate_of(|footprint| footprint.periods.contains(&inode))
+    }
+
+    pub fn gate_of_absence(&self, directory: InodeId, name: &[u8]) -> Gate {
+        self.gate_of(|footprint| footprint.removed.contains(&digest(directory, name)))
     }
 
     /// The last gate that has passed.
@@ -101,6 +107,10 @@ impl Journal {
 
     pub fn take_ready(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.ready)
+    }
+
+    fn gate_of(&self, affects: impl Fn(&Footprint) -> bool) -> Gate {
+        self.gate_where(affects(&self.open), affects)
     }
 
     fn gate_where(&self, in_open: bool, affects: impl Fn(&Footprint) -> bool) -> Gate {
