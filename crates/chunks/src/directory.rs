@@ -30,8 +30,12 @@ pub struct Directory {
 impl Directory {
     pub fn lock(disk: Arc<dyn Disk>, path: &Path) -> Result<Self> {
         let refuse = |reason: String| Error::Refused(format!("drive {}: {reason}", path.display()));
-        let lock = File::open(path)
-            .map_err(|error| refuse(format!("{error}; create the directory, or mount the drive there")))?;
+        let lock = File::open(path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::NotADirectory | io::ErrorKind::PermissionDenied => {
+                refuse(format!("{error}; create the directory, or mount the drive there"))
+            }
+            _ => Error::Failed(at(path)(error).to_string()),
+        })?;
         if !lock.metadata()?.is_dir() {
             return Err(refuse("not a directory; name an empty directory on the drive".into()));
         }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use catena_chunks::{Drive, Error, Options};
 use catena_types::{ChainId, ChainVersion, TargetId};
 use catena_wire::manager::{Manager, Request, Response};
@@ -25,13 +25,31 @@ pub struct Server {
     pub endpoint: Endpoint,
     pub nudge: Nudge,
     peers: Arc<Peers>,
-    /// One for each drive. It is empty while a damaged drive waits to be started over.
-    bays: Vec<RwLock<Option<Arc<Target>>>>,
+    /// One for each drive.
+    bays: Vec<RwLock<Bay>>,
+}
+
+enum Bay {
+    InUse(Arc<Target>),
+    /// The drive waits to be started over.
+    Damaged,
+    /// The drive could not be opened. Its data may be whole, so it is left alone.
+    Failed,
+}
+
+impl Bay {
+    fn target(&self) -> Option<&Arc<Target>> {
+        if let Self::InUse(target) = self { Some(target) } else { None }
+    }
+
+    fn is_damaged(&self) -> bool {
+        matches!(self, Self::Damaged) || self.target().is_some_and(|target| target.is_damaged())
+    }
 }
 
 impl Server {
     pub fn open(config: Config, endpoint: Endpoint) -> anyhow::Result<Self> {
-        let bays = config.drives.iter().map(|_| RwLock::new(None)).collect();
+        let bays = config.drives.iter().map(|_| RwLock::new(Bay::Failed)).collect();
         let server =
             Self { peers: Peers::new(&endpoint).into(), nudge: Nudge::default(), bays, config, endpoint };
         let opened: Vec<_> = std::thread::scope(|scope| {
@@ -45,24 +63,29 @@ impl Server {
         for (bay, drive) in opened.into_iter().enumerate() {
             let directory = server.config.drives[bay].display();
             match drive {
-                Err(error @ Error::Damaged(..)) => {
-                    tracing::error!(%directory, %error, "serving without this drive")
+                Err(error @ (Error::Damaged(_) | Error::Failed(_))) => {
+                    tracing::error!(%directory, %error, "serving without this drive");
+                    if matches!(error, Error::Damaged(_)) {
+                        *server.bays[bay].write() = Bay::Damaged;
+                    }
                 }
                 drive => {
                     server.insert(bay, drive.with_context(|| format!("cannot use the drive {directory}"))?)
                 }
             }
         }
+        let has_hope = server.bays.iter().any(|bay| !matches!(*bay.read(), Bay::Failed));
+        ensure!(has_hope, "no drive can be opened; the lines above say why");
         Ok(server)
     }
 
     /// With the position of each one's drive.
     pub fn targets(&self) -> impl Iterator<Item = (u16, Arc<Target>)> + '_ {
-        (0..).zip(&self.bays).filter_map(|(position, bay)| Some((position, bay.read().clone()?)))
+        (0..).zip(&self.bays).filter_map(|(position, bay)| Some((position, bay.read().target()?.clone())))
     }
 
     pub fn target(&self, id: TargetId) -> Option<Arc<Target>> {
-        self.bays.iter().find_map(|bay| bay.read().as_ref().filter(|target| target.id == id).cloned())
+        self.bays.iter().find_map(|bay| bay.read().target().filter(|target| target.id == id).cloned())
     }
 
     /// A sender that knows a newer chain version than the replica does brings the next heartbeat forward.
@@ -79,9 +102,8 @@ impl Server {
     pub fn replace_damaged_drives(&self) -> ! {
         let manager = Leader::<Manager>::new(&self.endpoint, &self.config.managers);
         loop {
-            let damaged =
-                |bay: &usize| self.bays[*bay].read().as_ref().is_none_or(|target| target.is_damaged());
-            let damaged: Vec<_> = (0..self.bays.len()).filter(damaged).collect();
+            let damaged: Vec<_> =
+                (0..self.bays.len()).filter(|&bay| self.bays[bay].read().is_damaged()).collect();
             std::thread::sleep(REFORMAT_AFTER);
             if !damaged.is_empty() && every_chain_is_served(&manager) {
                 damaged.into_iter().for_each(|bay| self.reformat(bay));
@@ -90,7 +112,9 @@ impl Server {
     }
 
     fn reformat(&self, bay: usize) {
-        self.bays[bay].write().take();
+        let old = std::mem::replace(&mut *self.bays[bay].write(), Bay::Damaged);
+        // Closing a drive waits for the disk, and the heartbeat must not wait for this lock meanwhile.
+        drop(old);
         let directory = &self.config.drives[bay];
         // This fails, and is tried again, until the old target's last thread has let go of the drive.
         match Drive::reformat(directory, self.endpoint.credentials.cluster(), self.options()) {
@@ -104,7 +128,7 @@ impl Server {
     fn insert(&self, bay: usize, drive: Drive) {
         tracing::info!(directory = %self.config.drives[bay].display(), target = %drive.id(), "opened a drive");
         let write_memory_bytes = (self.config.write_memory_mib as usize) << 20;
-        *self.bays[bay].write() = Some(Target::start(drive, self.peers.clone(), write_memory_bytes));
+        *self.bays[bay].write() = Bay::InUse(Target::start(drive, self.peers.clone(), write_memory_bytes));
     }
 
     fn options(&self) -> Options {
