@@ -55,6 +55,11 @@ impl Cuts {
         self.blamed.contains(&server)
     }
 
+    /// Whether the server was at either end of a cut in the last minute.
+    pub fn remembers(&self, server: ServerId) -> bool {
+        self.cuts.keys().any(|&(low, high)| low == server || high == server)
+    }
+
     /// The servers that this one is kept apart from.
     pub fn opponents(&self, server: ServerId) -> impl Iterator<Item = ServerId> {
         self.active()

@@ -16,6 +16,9 @@ use super::laggards::Pace;
 use super::leases::{Withheld, with_drift};
 use super::record::{ChainRecord, Intent, Key, Seat, ServerId, ServerRecord, TargetRecord};
 
+/// What the repair of even an empty chain counts as, so that those spread out too.
+const LEAST_REPAIR_BYTES: u64 = 256 << 10;
+
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
     pub servers: BTreeMap<ServerId, Server>,
@@ -23,6 +26,8 @@ pub(super) struct Fleet {
     pub targets: BTreeMap<TargetId, Target>,
     /// The keys of `targets`, to draw samples from.
     pub target_list: Vec<TargetId>,
+    /// The size at which each chain was added to `Usage::repair_bytes`, so that the same is taken off again.
+    counted_sizes: BTreeMap<ChainId, u64>,
     lease: Duration,
     now: Moment,
     /// A clock that stands still while the manager is paused, starved or unsure that it leads.
@@ -74,6 +79,8 @@ pub(super) struct Usage {
     pub memberships: i32,
     pub heads: i32,
     pub tails: i32,
+    /// What it has to read and write for the chains that have lost a member.
+    pub repair_bytes: i128,
     pub inbound: Joins,
     pub outbound: Joins,
 }
@@ -131,6 +138,7 @@ impl Fleet {
             by_name: BTreeMap::new(),
             targets: BTreeMap::new(),
             target_list: Vec::new(),
+            counted_sizes: BTreeMap::new(),
             lease,
             now,
             listened: Duration::ZERO,
@@ -370,6 +378,9 @@ impl Fleet {
             self.usage(target).load += sign;
         }
         chain.members.iter().for_each(|seat| self.usage(seat.target).memberships += sign);
+        if !chain.former.is_empty() {
+            self.count_repair(chain, sign);
+        }
         let (Some(head), Some(tail)) = (chain.members.first(), chain.members.last()) else { return };
         self.usage(head.target).heads += sign;
         self.usage(tail.target).tails += sign;
@@ -381,6 +392,27 @@ impl Fleet {
             count(&mut self.usage(joiner.target).inbound);
             count(&mut self.usage(tail.target).outbound);
         }
+    }
+
+    fn count_repair(&mut self, chain: &ChainRecord, sign: i32) {
+        let bytes = self.counted_sizes.remove(&chain.id).unwrap_or_else(|| {
+            let bytes = self.size_of(chain).unwrap_or(0).max(LEAST_REPAIR_BYTES);
+            *self.counted_sizes.entry(chain.id).or_insert(bytes)
+        });
+        let bytes = i128::from(bytes) * i128::from(sign);
+        for seat in &chain.members {
+            self.usage(seat.target).repair_bytes += bytes / chain.members.len() as i128;
+        }
+        if let Some((joiner, _)) = chain.joiner {
+            self.usage(joiner.target).repair_bytes += bytes;
+        }
+    }
+
+    /// As of a few seconds ago. Unknown until a member has reported its holdings in this term.
+    pub fn size_of(&self, chain: &ChainRecord) -> Option<u64> {
+        let holdings =
+            chain.members.iter().filter_map(|seat| self.targets[&seat.target].report.holdings.as_ref());
+        holdings.map(|holdings| holdings.get(&chain.id).map_or(0, |holding| holding.bytes)).max()
     }
 }
 

@@ -11,17 +11,17 @@ use std::time::Duration;
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
-use catena_types::{JoinStage, TargetId};
+use catena_types::{JoinStage, Moment, TargetId};
 
 use super::Planner;
 use super::fleet::{Joins, Target};
 use super::membership::Outcome;
 use super::record::{ChainRecord, Intent, Seat};
 
-/// A chain of at most this size is copied in a moment, so its joiner goes live at once.
+/// A chain of at most this size is copied in a moment.
 const SMALL_CHAIN_BYTES: u64 = 8 << 20;
 
-/// A former member that is back within this has missed little, and goes live at once.
+/// A former member that is back within this has missed little.
 const SHORT_ABSENCE: Duration = Duration::from_secs(5);
 
 const BROKEN_JOINER_BACKOFF: Duration = Duration::from_secs(5);
@@ -35,12 +35,14 @@ const MOVE_LIMIT: Joins = Joins { all: 8, copying: 2 };
 #[derive(Clone, Copy)]
 pub(super) struct Pass {
     stage: JoinStage,
+    /// It will not hold a drive for long, so it need not queue behind the joins that do.
+    is_brief: bool,
     limit: Joins,
 }
 
 impl Pass {
     pub fn fits(self, joins: Joins) -> bool {
-        joins.all < self.limit.all && (self.stage == JoinStage::Live || joins.copying < self.limit.copying)
+        joins.all < self.limit.all && (self.is_brief || joins.copying < self.limit.copying)
     }
 }
 
@@ -190,16 +192,32 @@ impl Planner {
     }
 
     fn pass(&self, chain: &ChainRecord, joiner: Option<TargetId>, limit: Joins) -> Pass {
-        let has_missed_little = joiner.is_some_and(|target| {
-            chain.has_heir(target) || chain.former.contains(&target) && self.time_short(chain) < SHORT_ABSENCE
-        });
+        let former = joiner.filter(|target| chain.has_heir(*target) || chain.former.contains(target));
+        let has_missed_little =
+            former.is_some_and(|target| chain.has_heir(target) || self.time_short(chain) < SHORT_ABSENCE);
+        let is_brief = has_missed_little || self.is_small(chain);
         // A chain that takes no writes has none to slow down.
-        let is_live = has_missed_little || self.is_small(chain) || !chain.has_enough_to_write();
-        Pass { stage: if is_live { JoinStage::Live } else { JoinStage::Copying }, limit }
+        if !chain.has_enough_to_write()
+            || is_brief && former.is_some_and(|target| self.is_within_reach(target))
+        {
+            return Pass { stage: JoinStage::Live, is_brief: true, limit };
+        }
+        Pass { stage: JoinStage::Copying, is_brief, limit }
+    }
+
+    /// After a cut, other servers may take a second longer than the manager to get through again. A pass in the
+    /// background proves the way from the tail before any write depends on it.
+    fn is_within_reach(&self, target: TargetId) -> bool {
+        let server = self.fleet.host(target);
+        let was_away = |back: Moment| back > server.admitted_at && self.now - back < SHORT_ABSENCE;
+        !server.revived_at.is_some_and(was_away) && !self.cuts.remembers(server.record.id)
     }
 
     fn source_joins(&self, chain: &ChainRecord) -> Joins {
-        chain.members.last().map(|tail| self.fleet.targets[&tail.target].usage.outbound).unwrap_or_default()
+        let tail = chain.members.last().map(|tail| self.fleet.targets[&tail.target].usage.outbound);
+        let Joins { all, copying } = tail.unwrap_or_default();
+        // The other members take their share of the copying.
+        Joins { all, copying: copying / chain.members.len().max(1) as i32 }
     }
 
     fn time_short(&self, chain: &ChainRecord) -> Duration {
@@ -207,14 +225,7 @@ impl Planner {
     }
 
     fn is_small(&self, chain: &ChainRecord) -> bool {
-        self.size_of(chain).is_some_and(|bytes| bytes <= SMALL_CHAIN_BYTES)
-    }
-
-    /// As of a few seconds ago. Unknown until a member has reported its holdings in this term.
-    pub(super) fn size_of(&self, chain: &ChainRecord) -> Option<u64> {
-        let holdings =
-            chain.members.iter().filter_map(|seat| self.fleet.targets[&seat.target].report.holdings.as_ref());
-        holdings.map(|holdings| holdings.get(&chain.id).map_or(0, |holding| holding.bytes)).max()
+        self.fleet.size_of(chain).is_some_and(|bytes| bytes <= SMALL_CHAIN_BYTES)
     }
 }
 

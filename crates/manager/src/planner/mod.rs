@@ -31,6 +31,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -290,7 +291,11 @@ impl Planner {
         let window = (0..count.min(SWEEP_CHAINS)).map(|step| (self.sweep_cursor + step) % count);
         let mut window: Vec<ChainId> = window.map(|index| ChainId(index as u32)).collect();
         self.sweep_cursor = (self.sweep_cursor + window.len()) % count.max(1);
-        window.sort_by_key(|&id| self.table[id].record.members.len());
+        // The largest next, so that the small ones can even out the spares' work.
+        window.sort_by_cached_key(|&id| {
+            let chain = &self.table[id].record;
+            (chain.members.len(), Reverse(chain.former.first().and_then(|_| self.fleet.size_of(chain))))
+        });
         let emptiest = self.emptiest_target();
         for id in window {
             if !batch.is_full() && !batch.has(Key::Chain(id)) {

@@ -2,7 +2,8 @@
 //!
 //! One rule places new chains, spares and moves: take the target with the fewest chains for its size, among
 //! those in a failure domain that the chain does not use yet. A large fleet is sampled, not searched. Ties
-//! fall by a hash, which is what gives every target many different partners.
+//! fall by a hash, which is what gives every target many different partners. A repair alone puts speed before
+//! balance, and takes the target with the least repair work.
 
 use std::collections::BTreeSet;
 
@@ -124,12 +125,21 @@ impl Planner {
 
     /// The best target for one more copy, among those with room for the pass that would bring it there.
     pub(super) fn pick_spare(&self, chain: &ChainRecord, pass: Option<Pass>) -> Option<&Target> {
-        let bytes = pass.and_then(|_| self.size_of(chain)).unwrap_or(0);
+        let bytes = pass.and_then(|_| self.fleet.size_of(chain)).unwrap_or(0);
         let seed = mix(mix(chain.id.0.into(), chain.members.len() as u64), self.round);
+        let is_repair = pass.is_some() && chain.outgoing.is_none();
         let rank = |target: &Target| {
             // What is left of an interrupted join need not be copied again.
             let is_new = target.report.holding(chain.id).is_none();
-            (!self.is_in_good_standing(target), is_new, fullness(target, 1), mix(seed, target.record.id.0))
+            // A rebuild lasts as long as its busiest drive.
+            let traffic = if is_repair { target.usage.repair_bytes } else { 0 };
+            (
+                !self.is_in_good_standing(target),
+                is_new,
+                traffic,
+                fullness(target, 1),
+                mix(seed, target.record.id.0),
+            )
         };
         let has_room = |target: &Target| {
             let needed = bytes.saturating_mul(1 + target.usage.inbound.copying as u64);

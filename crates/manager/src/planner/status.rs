@@ -149,7 +149,7 @@ impl Planner {
             };
             let copied =
                 chain.joiner.and_then(|(seat, _)| self.fleet.targets[&seat.target].report.holding(chain.id));
-            let bytes = self.size_of(chain).unwrap_or(0).saturating_mul(missing as u64);
+            let bytes = self.fleet.size_of(chain).unwrap_or(0).saturating_mul(missing as u64);
             let work = work.entry(kind).or_default();
             work.chains += 1;
             work.bytes =
