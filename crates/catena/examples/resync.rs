@@ -114,12 +114,13 @@ impl Rig<'_> {
             ("twelve 4 KiB overwrites a chunk", 0, 4096, 12),
         ] {
             self.lab.kill(self.victim)?;
-            poll(LIMIT, || Ok(self.total(true, |target| target.chains.into())? == 0))?;
+            self.await_eviction()?;
             let before = self.written_by_others()?;
             self.in_each_file(&client, |handle| {
                 for (chunk, write) in (0..3).flat_map(|chunk| (0..writes).map(move |write| (chunk, write))) {
                     let offset = (first_chunk + chunk) * u64::from(CHUNK_BYTES) + write * 300_000;
                     client.write(handle, offset, &vec![write as u8; bytes as usize])?;
+                    client.fsync(handle)?;
                 }
                 Ok(())
             })?;
@@ -145,13 +146,19 @@ impl Rig<'_> {
         Ok(())
     }
 
-    /// Wipes the victim. Returns the MiB that it copied, and the seconds from its start until it was in sync.
+    /// Wipes the victim, and starts it once its lease has run out. Returns the MiB that it then copied, and
+    /// the seconds from its start until it was in sync.
     fn refill(&self) -> Result<(f64, f64)> {
         self.lab.wipe(self.victim)?;
+        self.await_eviction()?;
         let began = Instant::now();
         self.lab.start(self.victim)?;
         let seconds = self.time_until_whole(began)?;
         Ok((self.total(true, |target| target.counters.copied_bytes)? as f64 / MIB as f64, seconds))
+    }
+
+    fn await_eviction(&self) -> Result<()> {
+        poll(LIMIT, || Ok(self.total(true, |target| target.chains.into())? == 0)).map(drop)
     }
 
     fn time_until_whole(&self, began: Instant) -> Result<f64> {
@@ -169,7 +176,8 @@ impl Rig<'_> {
         bench.arg(format!("--data={}M", self.data_mib()));
         bench.arg(format!("--checkpoint-size={}M", self.data_mib() / 16));
         let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-        let mut phases = BufReader::new(bench.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
+        let mut phases =
+            BufReader::new(bench.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
         let mut said: Vec<_> = phases.by_ref().take_while(|phase| !phase.contains("measuring")).collect();
         let outcome = meanwhile();
         let output = bench.wait_with_output()?;

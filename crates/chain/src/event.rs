@@ -4,7 +4,7 @@ use catena_types::{
     Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, Refusal, Version, Write,
 };
 
-use crate::Envelope;
+use crate::{Envelope, Scope};
 
 /// The driver's name for a client's request. Each gets exactly one answer, unless the chain is stuck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,8 +88,8 @@ pub enum Action {
         envelope: Envelope,
         payload: Payload,
     },
-    /// Send a [`crate::Message::Copy`] with this committed version's verified bytes. Pin it before the
-    /// replica's next step.
+    /// Send a [`crate::Message::Copy`] with the verified bytes that its scope asks for, from this committed
+    /// version. Pin it before the replica's next step.
     SendCopy {
         to: Member,
         envelope: Envelope,
@@ -111,6 +111,7 @@ pub enum Action {
     Install {
         chunk: ChunkId,
         state: Option<ChunkState>,
+        scope: Scope,
         payload: Payload,
     },
 }

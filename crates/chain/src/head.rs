@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 
 use catena_types::sabotage::Bug;
 use catena_types::{
-    ChainVersion, ChunkId, ChunkState, InodeId, Operation, Patch, Payload, Refusal, Version, Write, Writer,
+    ChainVersion, ChunkId, ChunkState, InodeId, Operation, Overwrite, Patch, Payload, Refusal, Version,
+    Write, Writer,
 };
 
 use crate::replica::Step;
 use crate::{Action, Replica, Stage, Ticket};
 
 const QUEUED_WRITES: usize = 1024;
+/// A copy that has missed more writes to a chunk than this must fetch it whole.
+const REMEMBERED_OVERWRITES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct QueuedWrite {
@@ -161,10 +164,10 @@ fn next_state(
     version: Version,
     remembered: usize,
 ) -> ChunkState {
+    note_overwrite(&mut state, patch);
     state.version = version;
     state.length = patch.length_after(state.length);
     state.deleted = write.operation == Operation::Delete;
-    state.damaged &= patch.keep > 0;
     if write.operation == Operation::Fence {
         state.fence = state.fence.max(write.epoch);
     }
@@ -174,4 +177,17 @@ fn next_state(
         state.forgotten = state.writers.remove(0).version;
     }
     state
+}
+
+/// Lets a copy that misses this write catch up on its bytes alone. `before` is the version that it patches.
+fn note_overwrite(before: &mut ChunkState, patch: Patch) {
+    let range = patch.offset..patch.offset + patch.length;
+    let leaves_nothing = before.length == 0 || range.start == 0 && range.end >= before.length;
+    if leaves_nothing || range.is_empty() || patch.keep < before.length {
+        return before.overwrites.clear();
+    }
+    before.overwrites.push(Overwrite { base: before.version, range });
+    if before.overwrites.len() > REMEMBERED_OVERWRITES {
+        before.overwrites.remove(0);
+    }
 }

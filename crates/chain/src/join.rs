@@ -6,6 +6,9 @@
 //! the second the joiner is in the write path, so whatever changes behind its cursor reaches it live,
 //! and when that pass ends the joiner holds everything.
 //!
+//! Of a chunk that was only overwritten in places, just those places are sent. In the background the joiner
+//! fetches from whichever member owes it least, so a repair draws on all the drives that survive.
+//!
 //! A copy cannot overtake a live write, because the two exclude each other chunk by chunk: no fetch
 //! starts while a live write of the chunk is pending here, and a live write that meets a fetch, or lacks
 //! its base, is held until the copy has landed. The tail cannot commit it meanwhile.
@@ -14,15 +17,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChunkId, ChunkState, Moment, Payload, Version};
+use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, Version};
 
 use crate::replica::Step;
-use crate::{Action, Message, Replica, Stage};
+use crate::{Action, Message, Replica, Scope, Stage};
 
 /// Background copies that may be in transit or on their way to the disk.
 const COPY_WINDOW: usize = 4;
 const LIST_RETRY: Duration = Duration::from_millis(100);
 const FETCH_RETRY: Duration = Duration::from_millis(500);
+/// A member that answers a fetch this many times and sends no copy may have a stalled drive.
+const ASKS_OF_ONE_SOURCE: u32 = 60;
 const GIVE_UP_AFTER_TICKS: u32 = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,7 +40,7 @@ pub(crate) struct Join {
     listing: Option<Asked>,
     /// Chunks that may differ, and are yet to be fetched.
     wanted: BTreeSet<ChunkId>,
-    fetching: BTreeMap<ChunkId, Asked>,
+    fetching: BTreeMap<ChunkId, Fetching>,
     /// Live writes that wait for a copy.
     held: BTreeMap<ChunkId, (Stage, Payload)>,
     unanswered_ticks: u32,
@@ -45,6 +50,29 @@ pub(crate) struct Join {
 struct Asked {
     nonce: u64,
     retry_at: Moment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Fetching {
+    asked: Asked,
+    source: Member,
+    asks: u32,
+    /// The source has said nothing since it was last asked.
+    is_unanswered: bool,
+}
+
+impl Fetching {
+    /// Moves on to the next of `sources` if this one is silent or stuck.
+    fn next_source(&mut self, sources: &[Member]) -> Member {
+        if self.is_unanswered || self.asks >= ASKS_OF_ONE_SOURCE {
+            let next = sources.iter().skip_while(|member| **member != self.source).nth(1);
+            self.source = *next.or(sources.first()).unwrap_or(&self.source);
+            self.asks = 0;
+        }
+        self.asks += 1;
+        self.is_unanswered = true;
+        self.source
+    }
 }
 
 impl Join {
@@ -58,8 +86,19 @@ impl Join {
         self.caught_up
     }
 
-    pub fn heard_from_source(&mut self) {
-        self.unanswered_ticks = 0;
+    pub fn heard_from(&mut self, member: Member, is_tail: bool) {
+        if is_tail || self.listing.is_none() {
+            self.unanswered_ticks = 0;
+        }
+        for fetching in self.fetching.values_mut().filter(|fetching| fetching.source == member) {
+            fetching.is_unanswered = false;
+        }
+    }
+
+    /// Among equals the last, so that the tail serves a chain with just one chunk to copy.
+    fn least_busy(&self, sources: &[Member]) -> Option<Member> {
+        let owed = |member: &&Member| self.fetching.values().filter(|it| it.source == **member).count();
+        sources.iter().rev().min_by_key(owed).copied()
     }
 
     fn new_question(&mut self) -> Asked {
@@ -69,7 +108,7 @@ impl Join {
 
     /// Ends a fetch, if this is the answer to it.
     fn end_fetch(&mut self, nonce: u64, chunk: ChunkId) -> bool {
-        self.fetching.get(&chunk).is_some_and(|asked| asked.nonce == nonce)
+        self.fetching.get(&chunk).is_some_and(|fetching| fetching.asked.nonce == nonce)
             && self.fetching.remove(&chunk).is_some()
     }
 }
@@ -134,13 +173,22 @@ impl Replica {
         nonce: u64,
         chunk: ChunkId,
         state: Option<ChunkState>,
+        scope: Scope,
         payload: Payload,
     ) {
-        let length = state.as_ref().map_or(0, |state| state.length as usize);
-        let is_whole = payload.offset() == 0 && payload.bytes().len() == length;
-        if is_whole && self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
+        let length = match (&state, &scope) {
+            (_, Scope::Whole { .. }) => Some(state.as_ref().map_or(0, |state| state.length as usize)),
+            (Some(state), &Scope::Since(base))
+                if step.index.state(chunk).is_some_and(|it| it.version == base) =>
+            {
+                state.changed_since(base).map(|ranges| ranges.iter().map(ExactSizeIterator::len).sum())
+            }
+            _ => None,
+        };
+        let is_complete = payload.offset() == 0 && Some(payload.bytes().len()) == length;
+        if is_complete && self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
             self.installing.insert(chunk);
-            step.actions.push(Action::Install { chunk, state, payload });
+            step.actions.push(Action::Install { chunk, state, scope, payload });
         }
     }
 
@@ -174,7 +222,7 @@ impl Replica {
         }
         match join.fetching.get_mut(&chunk) {
             // Ask again at once: the copy has become urgent.
-            Some(asked) => asked.retry_at = Moment::ZERO,
+            Some(fetching) => fetching.asked.retry_at = Moment::ZERO,
             None => drop(join.wanted.insert(chunk)),
         }
         join.held.insert(chunk, (stage, payload));
@@ -204,10 +252,11 @@ impl Replica {
             } else if pending.is_none_or(|orphan| orphan.is_resting_orphan())
                 && !self.installing.contains(&chunk)
                 && !join.fetching.contains_key(&chunk)
+                && let Some(source) = join.least_busy(self.sources())
             {
                 join.wanted.remove(&chunk);
                 let asked = join.new_question();
-                join.fetching.insert(chunk, asked);
+                join.fetching.insert(chunk, Fetching { asked, source, asks: 0, is_unanswered: false });
             }
         }
     }
@@ -218,12 +267,16 @@ impl Replica {
             asked.retry_at = now + LIST_RETRY;
             self.send(step, tail, Message::List { nonce: asked.nonce, after: join.cursor });
         }
-        for (&chunk, asked) in join.fetching.iter_mut().filter(|(_, asked)| now >= asked.retry_at) {
-            asked.retry_at = now + FETCH_RETRY;
-            // Only a copy gets rid of an orphan, so with one here the joiner claims to have nothing.
-            let local = step.index.state(chunk).filter(|_| !self.pending.contains_key(&chunk));
-            let (have, urgent) = (local.map(|state| state.version), join.held.contains_key(&chunk));
-            self.send(step, tail, Message::Fetch { nonce: asked.nonce, chunk, have, urgent });
+        for (&chunk, fetching) in join.fetching.iter_mut().filter(|(_, it)| now >= it.asked.retry_at) {
+            fetching.asked.retry_at = now + FETCH_RETRY;
+            let fetch = Message::Fetch {
+                nonce: fetching.asked.nonce,
+                chunk,
+                have: step.index.state(chunk).map(|state| state.version),
+                has_orphan: self.pending.contains_key(&chunk),
+                urgent: join.held.contains_key(&chunk),
+            };
+            self.send(step, fetching.next_source(self.sources()), fetch);
         }
     }
 }

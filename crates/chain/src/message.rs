@@ -1,6 +1,8 @@
 //! What replicas say to each other. Only `Stage` and `Copy` come with a payload.
 
-use catena_types::{ChainId, ChainVersion, ChunkId, ChunkState, Patch, TargetId, Version};
+use std::ops::Range;
+
+use catena_types::{ChainId, ChainVersion, ChunkId, ChunkState, Patch, Payload, TargetId, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -10,6 +12,16 @@ pub struct Envelope {
     pub from: TargetId,
     pub to: TargetId,
     pub message: Message,
+}
+
+impl Envelope {
+    /// The parts of the chunk that go with a copy, end to end. No other message has any.
+    pub fn copied_ranges(&self) -> Vec<Range<u32>> {
+        match &self.message {
+            Message::Copy { state: Some(state), scope, .. } => scope.ranges(state),
+            _ => Vec::new(),
+        }
+    }
 }
 
 /// A new version of a chunk, as a patch on the one before it.
@@ -22,6 +34,35 @@ pub struct Stage {
     pub patch: Patch,
     /// The head has nothing pending below this, so any such message is a straggler.
     pub settled_below: Version,
+}
+
+/// What the payload of a copy holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// The whole chunk. The blocks with these numbers are corrupt at every member, and must read as corrupt
+    /// at the joiner too: holding the chunk back would keep the rest of its chain from ever being copied.
+    Whole { lost_blocks: Vec<u32> },
+    /// The ranges that [`ChunkState::changed_since`] gives for the joiner's committed version, end to end.
+    Since(Version),
+}
+
+impl Scope {
+    pub const WHOLE: Self = Self::Whole { lost_blocks: Vec::new() };
+
+    /// The parts of the chunk that the payload holds.
+    fn ranges(&self, state: &ChunkState) -> Vec<Range<u32>> {
+        match self {
+            Self::Whole { .. } => std::iter::once(0..state.length).collect(),
+            Self::Since(base) => state.changed_since(*base).unwrap_or_default(),
+        }
+    }
+
+    /// Cuts a copy's payload up again, and puts each part at its place in the chunk.
+    pub fn unpack(&self, state: &ChunkState, payload: &Payload) -> Vec<Payload> {
+        let mut rest = payload.bytes().clone();
+        let part = |range: Range<u32>| Payload::seal(range.start, rest.split_to(range.len()));
+        self.ranges(state).into_iter().map(part).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,7 +111,7 @@ pub enum Message {
         committed: Vec<(ChunkId, Option<Version>)>,
     },
 
-    // Between the joiner and the tail.
+    // Between the joiner and the tail. A joiner that is not yet live may fetch from any member.
     List {
         nonce: u64,
         after: Option<ChunkId>,
@@ -80,11 +121,13 @@ pub enum Message {
         chunks: Vec<(ChunkId, Version)>,
         is_last: bool,
     },
-    /// `urgent` if a live write is waiting for the copy.
+    /// `have` is the joiner's committed version. `has_orphan` if it also holds a staged one, which only a copy
+    /// gets rid of. `urgent` if a live write is waiting for the copy.
     Fetch {
         nonce: u64,
         chunk: ChunkId,
         have: Option<Version>,
+        has_orphan: bool,
         urgent: bool,
     },
     /// The joiner should keep what it has.
@@ -92,10 +135,11 @@ pub enum Message {
         nonce: u64,
         chunk: ChunkId,
     },
-    /// The whole chunk, or word that there is none.
+    /// The chunk, or word that there is none.
     Copy {
         nonce: u64,
         chunk: ChunkId,
         state: Option<ChunkState>,
+        scope: Scope,
     },
 }

@@ -144,7 +144,6 @@ impl Replica {
 fn serve(step: &mut Step, ticket: Ticket, chunk: ChunkId, state: Option<&ChunkState>) {
     match state.filter(|state| !state.deleted) {
         None => step.refuse(ticket, Refusal::Absent),
-        Some(state) if state.damaged => step.refuse(ticket, Refusal::Corrupt),
         Some(state) => step.actions.push(Action::Serve { ticket, chunk, version: state.version }),
     }
 }

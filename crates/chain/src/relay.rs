@@ -113,7 +113,7 @@ impl Replica {
         step.actions.push(Action::Stage { chunk, state, patch, payload });
     }
 
-    pub(crate) fn take_stage(&mut self, step: &mut Step, mut stage: Stage, payload: Payload) {
+    pub(crate) fn take_stage(&mut self, step: &mut Step, stage: Stage, payload: Payload) {
         let (chunk, version) = (stage.chunk, stage.state.version);
         self.forget_below(stage.settled_below);
         if !carries(stage.patch, &payload) || !self.is_news(step, chunk, version) {
@@ -131,7 +131,6 @@ impl Replica {
             self.round.broken = true;
             return;
         }
-        stage.state.damaged |= stage.patch.keep > 0 && local.is_some_and(|state| state.damaged);
         if step.index.reserve(chunk, stage.patch) {
             self.begin(step, stage, payload, None);
         } else if self.is_member() {

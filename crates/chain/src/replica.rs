@@ -13,6 +13,7 @@ use crate::head::QueuedWrite;
 use crate::join::Join;
 use crate::read::Queries;
 use crate::relay::Pending;
+use crate::source::Fetch;
 use crate::{Action, Envelope, Event, Index, Message, Ticket};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -211,8 +212,8 @@ impl Replica {
         if from_successor {
             self.round.unanswered_ticks = 0;
         }
-        if from_tail && let Some(join) = &mut self.round.join {
-            join.heard_from_source();
+        if let (Some(member), Some(join)) = (member, &mut self.round.join) {
+            join.heard_from(member, from_tail);
         }
         match envelope.message {
             Message::Stage(stage) if predecessor.is_some() => self.take_stage(step, stage, payload),
@@ -232,15 +233,18 @@ impl Replica {
             Message::List { nonce, after } if is_tail && let Some(joiner) = joiner => {
                 self.take_list(step, joiner, nonce, after);
             }
-            Message::Fetch { nonce, chunk, have, urgent } if is_tail && let Some(joiner) = joiner => {
-                self.take_fetch(step, joiner, nonce, chunk, have, urgent);
+            Message::Fetch { nonce, chunk, have, has_orphan, urgent }
+                if let Some(joiner) =
+                    joiner.filter(|_| self.sources().iter().any(|it| it.target == self.me)) =>
+            {
+                self.take_fetch(step, joiner, Fetch { nonce, chunk, have, has_orphan, urgent });
             }
             Message::Page { nonce, chunks, is_last } if from_tail => {
                 self.take_page(step, nonce, chunks, is_last)
             }
-            Message::Keep { nonce, chunk } if from_tail => self.take_keep(step, nonce, chunk),
-            Message::Copy { nonce, chunk, state } if from_tail => {
-                self.take_copy(step, nonce, chunk, state, payload)
+            Message::Keep { nonce, chunk } if member.is_some() => self.take_keep(step, nonce, chunk),
+            Message::Copy { nonce, chunk, state, scope } if member.is_some() => {
+                self.take_copy(step, nonce, chunk, state, scope, payload)
             }
             _ => {}
         }

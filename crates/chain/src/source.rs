@@ -1,11 +1,28 @@
-//! The tail's side of a resync: it lists its chunks and hands out copies. It keeps no state for this.
+//! The members' side of a resync: the tail lists its chunks, and they hand out copies. They keep no state
+//! for this.
 
 use catena_types::{ChunkId, Member, Version};
 
 use crate::replica::Step;
-use crate::{Action, Message, Replica};
+use crate::{Action, Message, Replica, Scope};
+
+/// A [`Message::Fetch`].
+pub(crate) struct Fetch {
+    pub nonce: u64,
+    pub chunk: ChunkId,
+    pub have: Option<Version>,
+    pub has_orphan: bool,
+    pub urgent: bool,
+}
 
 impl Replica {
+    /// The members that the joiner may fetch from. Any member's committed version will do in the background,
+    /// because the live pass checks everything against the tail.
+    pub(crate) fn sources(&self) -> &[Member] {
+        let members = &self.chain.members[..];
+        if self.chain.live_joiner().is_some() { &members[members.len().saturating_sub(1)..] } else { members }
+    }
+
     pub(crate) fn take_list(&mut self, step: &mut Step, joiner: Member, nonce: u64, after: Option<ChunkId>) {
         // A write from an earlier chain version may have been committed, and read, without the joiner.
         // The joiner must not finish its last pass until it has those.
@@ -20,15 +37,8 @@ impl Replica {
         self.send(step, joiner, Message::Page { nonce, chunks, is_last });
     }
 
-    pub(crate) fn take_fetch(
-        &mut self,
-        step: &mut Step,
-        joiner: Member,
-        nonce: u64,
-        chunk: ChunkId,
-        have: Option<Version>,
-        urgent: bool,
-    ) {
+    pub(crate) fn take_fetch(&mut self, step: &mut Step, joiner: Member, fetch: Fetch) {
+        let Fetch { nonce, chunk, have, has_orphan, urgent } = fetch;
         let pending = self.pending.get(&chunk).map(|pending| pending.state.version);
         let is_live = self.chain.live_joiner().is_some();
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
@@ -40,12 +50,14 @@ impl Replica {
         let state = step.index.state(chunk);
         let committed = state.as_ref().map(|state| state.version);
         // The joiner commits before the tail does, so it can be one version ahead.
-        let is_current = have.is_some() && (have == committed || have == pending);
+        let is_current = !has_orphan && have.is_some() && (have == committed || have == pending);
         let left_for_live_pass = pending.is_some() && !is_live;
         if is_current || left_for_live_pass {
             return self.send(step, joiner, Message::Keep { nonce, chunk });
         }
-        let copy = Message::Copy { nonce, chunk, state };
+        let is_ancestor = |have: &Version| state.as_ref().is_some_and(|it| it.changed_since(*have).is_some());
+        let scope = have.filter(is_ancestor).map_or(Scope::WHOLE, Scope::Since);
+        let copy = Message::Copy { nonce, chunk, state, scope };
         let Some(version) = committed else { return self.send(step, joiner, copy) };
         self.send(step, joiner, Message::Working);
         step.actions.push(Action::SendCopy {

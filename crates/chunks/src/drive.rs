@@ -240,8 +240,45 @@ impl Drive {
         copy: Option<(ChunkState, &Payload)>,
     ) -> Result<()> {
         let claim = self.claim((chain, chunk))?;
-        let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload));
+        let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload, &[]));
         claim.change_durably(Change::Replace(record.transpose()?))
+    }
+
+    /// Like [`Self::install`], but the blocks with these numbers read as corrupt, whatever the payload holds.
+    pub fn install_with_losses(
+        &self,
+        chain: ChainId,
+        chunk: ChunkId,
+        (state, payload): (ChunkState, &Payload),
+        lost_blocks: &[u32],
+    ) -> Result<()> {
+        let claim = self.claim((chain, chunk))?;
+        claim.change_durably(Change::Replace(Some(self.write_whole(
+            (chain, chunk),
+            state,
+            payload,
+            lost_blocks,
+        )?)))
+    }
+
+    /// Like [`Self::install`], for a copy that is the committed version with `parts` laid over it. They are in
+    /// order, and no two touch the same block.
+    pub fn amend(&self, chain: ChainId, chunk: ChunkId, state: ChunkState, parts: &[Payload]) -> Result<()> {
+        let claim = self.claim((chain, chunk))?;
+        let mut record = claim.entry.committed.clone().unwrap_or_default();
+        let patches = parts.iter().map(|part| Patch::overwrite(part.offset(), part.bytes().len() as u32));
+        let reservations: Vec<_> =
+            patches.map(|patch| self.reserve(chain, chunk, patch)).collect::<Result<_>>()?;
+        let length =
+            reservations.iter().fold(record.state.length, |length, it| it.patch.length_after(length));
+        if length != state.length {
+            return Err(Error::Invalid("the parts do not give the chunk the stated length"));
+        }
+        for (reservation, part) in reservations.into_iter().zip(parts) {
+            let length = reservation.patch.length_after(record.state.length);
+            record = self.write(reservation, &record, ChunkState { length, ..state.clone() }, part)?;
+        }
+        claim.change_durably(Change::Replace(Some(Record { state, ..Arc::unwrap_or_clone(record) }.into())))
     }
 
     /// Rewrites the pinned version from a good, whole copy. It does nothing unless that version is the
@@ -250,7 +287,12 @@ impl Drive {
         let state = &pinned.record.state;
         let current = |entry: &Entry| entry.staged.is_none() && has_version(&entry.committed, state.version);
         let Some(claim) = self.engine.claim(pinned.key, current)? else { return Ok(()) };
-        claim.change_durably(Change::Replace(Some(self.write_whole(pinned.key, state.clone(), payload)?)))
+        claim.change_durably(Change::Replace(Some(self.write_whole(
+            pinned.key,
+            state.clone(),
+            payload,
+            &[],
+        )?)))
     }
 
     /// Lazily removes the tombstone `version`, if it is still committed and nothing is being staged.
@@ -300,9 +342,21 @@ impl Drive {
         Ok(self.engine.claim(key, |_| true)?.expect("any entry is wanted"))
     }
 
-    fn write_whole(&self, (chain, chunk): Key, state: ChunkState, payload: &Payload) -> Result<Arc<Record>> {
+    fn write_whole(
+        &self,
+        (chain, chunk): Key,
+        state: ChunkState,
+        payload: &Payload,
+        lost_blocks: &[u32],
+    ) -> Result<Arc<Record>> {
         let reservation = self.reserve(chain, chunk, Patch::replace(state.length))?;
-        self.write(reservation, &Record::default(), state, payload)
+        let mut record = self.write(reservation, &Record::default(), state, payload)?;
+        for (number, checksum) in (0..).zip(&mut Arc::make_mut(&mut record).checksums) {
+            if lost_blocks.contains(&number) {
+                checksum.0 = !checksum.0;
+            }
+        }
+        Ok(record)
     }
 
     /// Puts a new version's bytes in free space. The batch that logs its record syncs them first.

@@ -6,11 +6,12 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_chain::{Envelope, Event, Message};
-use catena_chunks::Pinned;
+use catena_chain::{Envelope, Event, Message, Scope};
+use catena_chunks::{Error, Pinned};
 use catena_types::{CHUNK_BYTES, ChainId, ChainVersion, ChunkId, Payload, TargetId, Version};
 use catena_wire::storage::Request;
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{self, COPY_HOP};
+use crate::repair::Salvage;
 use crate::server::Server;
 use crate::slot::Slot;
 use crate::workers::Workers;
@@ -110,7 +112,7 @@ impl Slot {
         });
     }
 
-    /// Sends a whole chunk to the joiner.
+    /// Sends the joiner a chunk, or what it lacks of one.
     pub fn send_copy(
         self: &Arc<Self>,
         to: SocketAddr,
@@ -129,13 +131,29 @@ impl Slot {
             if slot.chain().version != envelope.version {
                 return;
             }
-            let Some((payload, is_lost)) = slot.read_for_copy(chunk, version, &pinned) else { return };
+            let Some(payload) = slot.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
             drop(turn);
-            if let Message::Copy { state: Some(state), .. } = &mut envelope.message {
-                state.damaged |= is_lost;
-            }
             slot.ship(to, Parcel::new(envelope, COPY_HOP, is_background, &payload), &payload);
         });
+    }
+
+    /// If the copy here is corrupt, the envelope is changed to carry all that can be salvaged of the chunk.
+    fn read_for_copy(
+        &self,
+        envelope: &mut Envelope,
+        chunk: ChunkId,
+        version: Version,
+        pinned: &Pinned,
+    ) -> Option<Payload> {
+        self.target.meter.note_copy();
+        match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
+            (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
+                let Salvage { payload, lost_blocks } = self.repair(chunk, version, pinned)?;
+                *scope = Scope::Whole { lost_blocks };
+                Some(payload)
+            }
+            (outcome, _) => self.target.check(outcome),
+        }
     }
 
     fn dispatch(
@@ -192,6 +210,18 @@ impl Slot {
         lanes.put(lane);
         Ok(())
     }
+}
+
+fn read_end_to_end(pinned: &Pinned, ranges: &[Range<u32>]) -> Result<Payload, Error> {
+    if ranges.first() == Some(&(0..pinned.length())) {
+        return pinned.read(0..pinned.length());
+    }
+    let mut bytes = Vec::new();
+    for range in ranges {
+        let blocks = pinned.read(range.clone())?;
+        bytes.extend_from_slice(&blocks.bytes()[(range.start - blocks.offset()) as usize..][..range.len()]);
+    }
+    Ok(Payload::seal(0, bytes.into()))
 }
 
 impl Server {

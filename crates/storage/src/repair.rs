@@ -1,25 +1,71 @@
-//! Mends a copy whose bytes no longer match their checksums, from another member's copy of the same version.
+//! Mends a copy whose bytes no longer match their checksums, from other members' copies of the same version.
 //!
-//! The chain does not take part: the version stays what it is, so no reader can tell.
+//! It works block by block, so a chunk survives damage to every copy unless all lose the same block. The chain
+//! does not take part: the version stays what it is, so no reader can tell.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, Pinned};
-use catena_types::{Buffer, CHUNK_BYTES, Chain, ChunkId, Member, Payload, Refusal, Version};
+use catena_types::{
+    BLOCK_BYTES, Buffer, CHUNK_BYTES, Chain, ChunkId, Member, Payload, Version, block_pieces, checksum,
+};
 use catena_wire::storage::{Read, Request, Response, Route};
 
 use crate::slot::Slot;
 
 const LONGEST_FETCH: Duration = Duration::from_secs(5);
 
-pub enum Repair {
-    Mended(Payload),
-    /// A member was busy or away, or has another version.
-    NotNow,
-    /// Every member's copy is corrupt.
-    Lost,
+/// As much of a chunk as could be found.
+pub struct Salvage {
+    /// The whole chunk, with zeros for what is lost.
+    pub payload: Payload,
+    /// The numbers of the blocks that are corrupt at every member.
+    pub lost_blocks: Vec<u32>,
+}
+
+/// A chunk that is being pieced together.
+struct Puzzle {
+    bytes: Vec<u8>,
+    /// In order.
+    missing: Vec<Range<usize>>,
+}
+
+impl Puzzle {
+    fn from_own_copy(pinned: &Pinned) -> Self {
+        let mut bytes = vec![0; pinned.length() as usize];
+        let mut missing: Vec<_> = block_pieces(0, bytes.len()).collect();
+        missing.retain(|block| {
+            let read = pinned.read(block.start as u32..block.end as u32);
+            read.map(|good| bytes[block.clone()].copy_from_slice(good.bytes())).is_err()
+        });
+        Self { bytes, missing }
+    }
+
+    /// From the first missing block to the last.
+    fn gap(&self) -> Option<Range<usize>> {
+        Some(self.missing.first()?.start..self.missing.last()?.end)
+    }
+
+    /// Takes what is missing and intact from a member's bytes, which start at `offset`.
+    fn fill(&mut self, offset: usize, theirs: &[u8], checksums: &[u32]) {
+        self.missing.retain(|block| {
+            let found = &theirs[block.start - offset..][..block.len()];
+            let is_intact =
+                checksums.get((block.start - offset) / BLOCK_BYTES as usize) == Some(&checksum(found));
+            if is_intact {
+                self.bytes[block.clone()].copy_from_slice(found);
+            }
+            !is_intact
+        });
+    }
+
+    fn finish(self) -> Salvage {
+        let lost_blocks = self.missing.iter().map(|block| block.start as u32 / BLOCK_BYTES).collect();
+        Salvage { payload: Payload::seal(0, self.bytes.into()), lost_blocks }
+    }
 }
 
 impl Slot {
@@ -38,66 +84,53 @@ impl Slot {
         }
     }
 
-    pub fn repair(&self, chunk: ChunkId, version: Version, pinned: &Pinned) -> Repair {
+    /// Nothing, if a block is missing that a member may have, but that member is busy, away or on another version.
+    pub fn repair(&self, chunk: ChunkId, version: Version, pinned: &Pinned) -> Option<Salvage> {
         let (chain, target) = (self.chain(), &self.target);
-        let mut outcome = Repair::Lost;
+        let (mut puzzle, mut all_answered) = (Puzzle::from_own_copy(pinned), true);
         for &member in chain.members.iter().filter(|member| member.target != target.id) {
-            match self.fetch(&chain, member, chunk, version) {
-                Ok(Repair::Mended(payload)) => {
-                    match target.drive.repair(pinned, &payload) {
-                        Ok(()) => target.meter.count(|counters| counters.repaired_chunks += 1),
-                        Err(Error::NoSpace) => {}
-                        failed => _ = target.check(failed),
-                    }
-                    tracing::warn!(target = %target.id, %chunk, from = %member.target, "found and mended a corrupt copy");
-                    return Repair::Mended(payload);
-                }
-                Ok(Repair::Lost) => {}
-                Ok(Repair::NotNow) | Err(_) => outcome = Repair::NotNow,
-            }
+            all_answered &= self.fetch_missing(&chain, member, chunk, version, &mut puzzle).is_ok();
         }
-        tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt, and no member has a good one now");
-        outcome
+        let salvage = puzzle.finish();
+        if !salvage.lost_blocks.is_empty() {
+            tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt, and no member has a good one now");
+            return all_answered.then_some(salvage);
+        }
+        match target.drive.repair(pinned, &salvage.payload) {
+            Ok(()) => {
+                target.meter.count(|counters| counters.repaired_chunks += 1);
+                tracing::warn!(target = %target.id, %chunk, "found and mended a corrupt copy");
+            }
+            Err(Error::NoSpace) => {}
+            failed => _ = target.check(failed),
+        }
+        Some(salvage)
     }
 
-    /// The whole chunk for a joiner, and whether it is lost. A lost chunk is copied as a marked blank, which
-    /// reads as corrupt: otherwise it would keep the rest of its chain from ever being copied.
-    pub fn read_for_copy(
+    fn fetch_missing(
         &self,
+        chain: &Chain,
+        member: Member,
         chunk: ChunkId,
         version: Version,
-        pinned: &Pinned,
-    ) -> Option<(Payload, bool)> {
-        match pinned.read(0..CHUNK_BYTES) {
-            Err(Error::Corrupt) => match self.repair(chunk, version, pinned) {
-                Repair::Mended(payload) => Some((payload, false)),
-                Repair::NotNow => None,
-                Repair::Lost => Some((Payload::seal(0, vec![0; pinned.length() as usize].into()), true)),
-            },
-            outcome => Some((self.target.check(outcome)?, false)),
-        }
-    }
-
-    fn fetch(&self, chain: &Chain, member: Member, chunk: ChunkId, version: Version) -> io::Result<Repair> {
+        puzzle: &mut Puzzle,
+    ) -> io::Result<()> {
+        let Some(gap) = puzzle.gap() else { return Ok(()) };
+        let (offset, length) = (gap.start as u32, gap.len() as u32);
         let lanes = &self.target.peers.lanes;
         let mut lane = lanes.get(member.address, Instant::now() + LONGEST_FETCH)?;
         let route = Route { chain: chain.id, version: chain.version, target: member.target };
-        lane.send(&Request::Read(Read {
-            route,
-            chunk,
-            offset: 0,
-            length: CHUNK_BYTES,
-            known: None,
-            verify: false,
-        }))?;
+        lane.send(&Request::Read(Read { route, chunk, offset, length, known: None, verify: false }))?;
         let data = match lane.receive()? {
-            Response::Data(data) if data.version == version && data.length <= CHUNK_BYTES => data,
-            Response::Refused(Refusal::Corrupt) => return Ok(Repair::Lost),
-            _ => return Ok(Repair::NotNow),
+            Response::Data(data) if (data.version, data.offset, data.length) == (version, offset, length) => {
+                data
+            }
+            _ => return Err(io::Error::other("it does not serve that version now")),
         };
-        let mut buffer = Buffer::new(data.length as usize);
+        let mut buffer = Buffer::new(gap.len());
         lane.receive_bytes(&mut buffer)?;
         lanes.put(lane);
-        Ok(Payload::verify(0, buffer.freeze(), &data.checksums).map_or(Repair::Lost, Repair::Mended))
+        puzzle.fill(gap.start, &buffer, &data.checksums);
+        Ok(())
     }
 }

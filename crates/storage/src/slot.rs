@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use catena_chain::{Action, Event, Index, Message, Replica, Ticket};
+use catena_chain::{Action, Event, Index, Message, Replica, Scope, Ticket};
 use catena_chunks::{Error, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
@@ -215,8 +215,8 @@ impl Slot {
             Action::Abort { chunk, version } => self.on_disk(move |slot| {
                 slot.target.drive.abort(slot.id, chunk, version).map(|()| Event::Aborted { chunk })
             }),
-            Action::Install { chunk, state, payload } => {
-                self.on_disk(move |slot| slot.install(chunk, state, &payload))
+            Action::Install { chunk, state, scope, payload } => {
+                self.on_disk(move |slot| slot.install(chunk, state, &scope, &payload))
             }
         }
         None
@@ -248,11 +248,28 @@ impl Slot {
         Ok(Event::Staged { chunk })
     }
 
-    fn install(&self, chunk: ChunkId, state: Option<ChunkState>, payload: &Payload) -> Result<Event, Error> {
+    fn install(
+        &self,
+        chunk: ChunkId,
+        state: Option<ChunkState>,
+        scope: &Scope,
+        payload: &Payload,
+    ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
         state.iter().for_each(|state| tombstones.note(self.id, chunk, state));
+        meter.note_copy();
+        let outcome = match (state, scope) {
+            (None, _) => drive.install(self.id, chunk, None),
+            (Some(state), Scope::Whole { lost_blocks }) => {
+                drive.install_with_losses(self.id, chunk, (state, payload), lost_blocks)
+            }
+            (Some(state), Scope::Since(_)) => {
+                let parts = scope.unpack(&state, payload);
+                drive.amend(self.id, chunk, state, &parts)
+            }
+        };
         meter.count(|counters| counters.copied_bytes += payload.bytes().len() as u64);
-        match drive.install(self.id, chunk, state.map(|state| (state, payload))) {
+        match outcome {
             Err(Error::NoSpace) => Ok(Event::Installed { chunk, fitted: false }),
             outcome => outcome.map(|()| Event::Installed { chunk, fitted: true }),
         }

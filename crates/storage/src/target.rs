@@ -27,7 +27,7 @@ const LONGEST_YIELD: Duration = Duration::from_millis(200);
 
 /// For the target's own thread, which may wait for the drive where the network's threads must not.
 enum Mail {
-    Message(Arc<Slot>, Envelope),
+    Message(Arc<Slot>, Box<Envelope>),
     NewChain(Arc<Slot>),
 }
 
@@ -89,7 +89,7 @@ impl Target {
 
     /// Drops the message if too many are waiting. The protocol repeats what matters.
     pub fn post(&self, slot: Arc<Slot>, envelope: Envelope) {
-        let _ = self.mail.try_send(Mail::Message(slot, envelope));
+        let _ = self.mail.try_send(Mail::Message(slot, envelope.into()));
     }
 
     pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
@@ -168,7 +168,7 @@ impl Target {
         while !self.has_failed() {
             match mailbox.recv_timeout(tick_at.saturating_duration_since(Instant::now())) {
                 Ok(Mail::Message(slot, envelope)) => {
-                    slot.step(Event::Peer { envelope, payload: Payload::default() })
+                    slot.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
                 }
                 Ok(Mail::NewChain(slot)) => slot.step(Event::Tick),
                 Err(_) => {}

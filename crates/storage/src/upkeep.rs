@@ -22,9 +22,13 @@ const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(15);
 const SHORTEST_REST: Duration = Duration::from_secs(60);
 const LONGEST_REST: Duration = Duration::from_secs(24 * 3600);
 const IDLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+const BUSY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// However busy the drive is, a scrub is paced to end within this time.
 const LONGEST_SCRUB: Duration = Duration::from_secs(14 * 24 * 3600);
-const LEAST_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+/// Short of that limit, a drive with other work rests this many times as long as a chunk's scrub took.
+const BUSY_REST_FACTOR: u32 = 50;
+/// How soon a drive that has run out of other work is noticed.
+const REST_STEP: Duration = Duration::from_millis(250);
 const PAGE_CHUNKS: usize = 256;
 
 #[derive(Default)]
@@ -80,7 +84,9 @@ fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
     let target = &slot.target;
     let turn = target.yield_to_clients();
     let Some(pinned) = slot.pin(chunk, state.version) else { return Some(()) };
+    let began = Instant::now();
     let outcome = pinned.scrub();
+    let took = began.elapsed();
     drop(turn);
     match outcome {
         Err(Error::Corrupt) => drop(slot.repair(chunk, state.version, &pinned)),
@@ -88,13 +94,25 @@ fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
     }
     drop(pinned);
     target.meter.count(|counters| counters.scrubbed_bytes += u64::from(state.length));
-    rest(target, Duration::from_secs_f64(f64::from(state.length) / bytes_per_second(target)))
+    while let Some(left) = interval(target, state.length, took).checked_sub(began.elapsed()) {
+        rest(target, left.min(REST_STEP))?;
+    }
+    Some(())
 }
 
-fn bytes_per_second(target: &Target) -> f64 {
+/// From the start of a chunk's scrub, which `took` so long, to the start of the next.
+fn interval(target: &Target, bytes: u32, took: Duration) -> Duration {
+    let at = |bytes_per_second: f64| Duration::from_secs_f64(f64::from(bytes) / bytes_per_second);
+    let is_busy = target.meter.has_active_clients()
+        || target.meter.has_active_copies()
+        || target.drive.queue_depth() > 0;
+    let polite = if is_busy {
+        at(BUSY_BYTES_PER_SECOND).max(took * BUSY_REST_FACTOR)
+    } else {
+        at(IDLE_BYTES_PER_SECOND)
+    };
     let (capacity, free) = target.drive.space();
-    let needed = capacity.saturating_sub(free) as f64 / LONGEST_SCRUB.as_secs_f64();
-    needed.max(if target.meter.has_active_clients() { LEAST_BYTES_PER_SECOND } else { IDLE_BYTES_PER_SECOND })
+    polite.min(at(capacity.saturating_sub(free).max(1) as f64 / LONGEST_SCRUB.as_secs_f64()))
 }
 
 /// Drops tombstones meanwhile. Nothing, if the target has failed.

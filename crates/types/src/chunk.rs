@@ -1,10 +1,11 @@
 //! What a chain knows about a chunk, the writes that change it, and the reasons to refuse one.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CHUNK_BYTES, Chain, ChainVersion, ChunkId, Epoch, RequestId};
+use crate::{BLOCK_BYTES, CHUNK_BYTES, Chain, ChainVersion, ChunkId, Epoch, RequestId};
 
 /// Orders the writes of a chain. The chain version is part of it, so a new head cannot reuse a number.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,14 +35,40 @@ pub struct ChunkState {
     pub length: u32,
     /// A tombstone: it reads as absent, and stays a while so that retries are still recognised.
     pub deleted: bool,
-    /// Every copy was corrupt when this one was made. It reads as corrupt until it is replaced whole.
-    pub damaged: bool,
     /// On a fence chunk, the lowest epoch that may still write the file.
     pub fence: Epoch,
     /// The latest write of each recent client, oldest first.
     pub writers: Vec<Writer>,
     /// The newest write that has been dropped from `writers`.
     pub forgotten: Version,
+    /// The latest writes, oldest first, back to the last one that did more than put bytes in place.
+    pub overwrites: Vec<Overwrite>,
+}
+
+/// A write that changed nothing of the version before it but these bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Overwrite {
+    pub base: Version,
+    pub range: Range<u32>,
+}
+
+impl ChunkState {
+    /// The ranges of this version that, laid over `base`, turn it into this version; nothing if that is not
+    /// known. They are in order, and no two touch the same block.
+    pub fn changed_since(&self, base: Version) -> Option<Vec<Range<u32>>> {
+        let since = self.overwrites.iter().skip_while(|overwrite| overwrite.base != base);
+        let mut ranges: Vec<_> = since.map(|overwrite| overwrite.range.clone()).collect();
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, range| {
+            let share_a_block = next.start / BLOCK_BYTES < range.end.div_ceil(BLOCK_BYTES);
+            if share_a_block {
+                range.end = range.end.max(next.end);
+            }
+            share_a_block
+        });
+        let is_sane = ranges.iter().all(|range| range.start < range.end && range.end <= self.length);
+        (is_sane && (base == self.version || !ranges.is_empty())).then_some(ranges)
+    }
 }
 
 /// Cuts a chunk to at most `keep` bytes, then writes `length` bytes at `offset`. A gap reads as zeros,
@@ -128,4 +155,28 @@ pub enum Refusal {
     Invalid,
     #[error("these credentials do not allow that")]
     Forbidden,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_are_known_only_since_a_recorded_ancestor_and_share_no_block() {
+        let version = |sequence| Version { chain: ChainVersion(1), sequence };
+        let block = BLOCK_BYTES;
+        let writes = [
+            (2, 9 * block..9 * block + 1),
+            (4, block + 50..block + 60),
+            (5, 0..block),
+            (7, block..block + 5),
+        ];
+        let overwrites = writes.map(|(base, range)| Overwrite { base: version(base), range }).into();
+        let state =
+            ChunkState { version: version(8), length: CHUNK_BYTES, overwrites, ..ChunkState::default() };
+
+        assert_eq!(state.changed_since(version(4)), Some(vec![0..block, block..block + 60]));
+        assert_eq!(state.changed_since(version(8)), Some(vec![]));
+        assert_eq!([1, 3, 9].map(|other| state.changed_since(version(other))), [None, None, None]);
+    }
 }

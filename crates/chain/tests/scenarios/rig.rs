@@ -74,11 +74,17 @@ impl Drive {
                 self.staged.remove(&chunk);
                 Event::Aborted { chunk }
             }
-            Action::Install { chunk, state, payload } => {
+            Action::Install { chunk, state, scope, payload } => {
                 self.copies_received += 1;
                 self.staged.remove(&chunk);
-                self.committed.remove(&chunk);
-                self.committed.extend(state.map(|state| (chunk, (state, payload.bytes().to_vec()))));
+                let mut bytes = self.committed.remove(&chunk).unwrap_or_default().1;
+                if let Some(state) = state {
+                    bytes.resize(state.length as usize, 0);
+                    for part in scope.unpack(&state, &payload) {
+                        bytes[part.offset() as usize..][..part.bytes().len()].copy_from_slice(part.bytes());
+                    }
+                    self.committed.insert(chunk, (state, bytes));
+                }
                 Event::Installed { chunk, fitted: true }
             }
             other => unreachable!("{other:?} is not for the disk"),
@@ -247,7 +253,9 @@ impl Rig {
                 Action::Refuse { ticket, refusal } => answer(ticket, Answer::Refused(refusal)),
                 Action::Send { envelope, payload, .. } => self.network.push_back((envelope, payload)),
                 Action::SendCopy { envelope, chunk, version, .. } => {
-                    self.network.push_back((envelope, Payload::seal(0, drive.bytes(chunk, version).into())));
+                    let bytes = drive.bytes(chunk, version);
+                    let copied = envelope.copied_ranges().into_iter().flatten().map(|at| bytes[at as usize]);
+                    self.network.push_back((envelope, Payload::seal(0, copied.collect())));
                 }
                 for_disk => drive.work.push_back(for_disk),
             }

@@ -2,8 +2,8 @@
 //! can be told from any other.
 
 use std::fmt;
+use std::ops::Range;
 
-use bytes::Bytes;
 use catena_types::{Patch, Payload};
 
 pub const CELLS: u32 = 3;
@@ -26,12 +26,13 @@ impl Content {
         self
     }
 
-    pub fn of(payload: &Payload) -> Self {
-        Self::default().patched(Patch::EMPTY, payload.bytes())
+    pub fn overwritten(self, payload: &Payload) -> Self {
+        self.patched(Patch::overwrite(payload.offset(), payload.bytes().len() as u32), payload.bytes())
     }
 
-    pub fn payload(&self) -> Payload {
-        Payload::seal(0, Bytes::copy_from_slice(self.bytes()))
+    /// These ranges, end to end.
+    pub fn payload(&self, ranges: Vec<Range<u32>>) -> Payload {
+        Payload::seal(0, ranges.into_iter().flatten().map(|at| self.bytes()[at as usize]).collect())
     }
 
     fn bytes(&self) -> &[u8] {

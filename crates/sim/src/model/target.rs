@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catena_chain::{Action, Envelope, Event, Index, Limits, Replica, Ticket};
+use catena_chain::{Action, Envelope, Event, Index, Limits, Replica, Scope, Ticket};
 use catena_types::{ChainId, ChunkId, ChunkState, Member, Moment, Patch, Payload, Refusal, Version};
 
 use super::drive::Work;
@@ -101,7 +101,8 @@ impl View<'_> {
             Action::Refuse { ticket, refusal } => Ok(Output::Reply(ticket, Err(refusal))),
             Action::Send { to, envelope, payload } => Ok(Output::Send(to, envelope.into(), payload)),
             Action::SendCopy { to, envelope, chunk, version, .. } => {
-                Ok(Output::Send(to, envelope.into(), self.read(chunk, version)?.payload()))
+                let payload = self.read(chunk, version)?.payload(envelope.copied_ranges());
+                Ok(Output::Send(to, envelope.into(), payload))
             }
             Action::Stage { chunk, state, patch, payload } => {
                 let before = self.drive.committed((self.chain, chunk)).map(|copy| copy.content);
@@ -109,8 +110,13 @@ impl View<'_> {
                 self.start(chunk, Work::Stage(Arc::new(Copy { state, content })))
             }
             Action::Abort { chunk, .. } => self.start(chunk, Work::Abort),
-            Action::Install { chunk, state, payload } => {
-                let copy = state.map(|state| Arc::new(Copy { state, content: Content::of(&payload) }));
+            Action::Install { chunk, state, scope, payload } => {
+                let base = self.drive.committed((self.chain, chunk)).filter(|_| scope != Scope::WHOLE);
+                let base = base.map(|copy| copy.content).unwrap_or_default();
+                let copy = state.map(|state| {
+                    let content = scope.unpack(&state, &payload).iter().fold(base, Content::overwritten);
+                    Arc::new(Copy { state, content })
+                });
                 self.start(chunk, Work::Install(copy))
             }
         }

@@ -35,6 +35,7 @@ paths! {
     RollForward "stages sent on from an earlier chain version",
     Abort "writes dropped for want of room downstream",
     Copy "chunks copied to a joiner",
+    ChangesCopied "copies of only the bytes that a joiner had missed",
     UrgentCopy "copies that a live write waited for",
     ExtraRemoved "chunks that a resync removed",
     LaterPage "resync pages after the first",

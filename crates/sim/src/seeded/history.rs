@@ -146,7 +146,7 @@ mod tests {
     }
 
     fn bytes(stamp: u16) -> Outcome {
-        Outcome::Bytes(Content::of(&stamped(Patch::replace(2), stamp)))
+        Outcome::Bytes(Content::default().overwritten(&stamped(Patch::replace(2), stamp)))
     }
 
     /// Whether `calls`, one after another, can happen while `background` stays unanswered.
