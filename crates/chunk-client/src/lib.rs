@@ -140,6 +140,12 @@ impl ChunkClient {
         placement::looks_healthy(&self.0, chain)
     }
 
+    /// Whether a server on the chain's write path has stopped answering. A write talks only to the head, so
+    /// asking also has the others probed: ask again while the write waits.
+    pub fn has_gone_silent(&self, chain: ChainId) -> bool {
+        placement::has_gone_silent(&self.0, chain)
+    }
+
     /// How long a write of this size has lately taken, at the median. Nothing before the first write.
     pub fn usual_write_time(&self, bytes: usize) -> Option<Duration> {
         self.0.load.lock().usual_write_time(bytes)

@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 /// A server that owes an answer is probed once it has said nothing, to any thread, for this long.
 pub const QUIET: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
+/// On a host that is short of processor time, a first handshake alone can outlast `SILENT_AFTER`.
+const STOPPED_AFTER: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -72,6 +74,13 @@ impl Liveness {
             self.question(address, now, now);
         }
         standing
+    }
+
+    /// A surer verdict than `Silent`, for decisions that are costly when wrong. It keeps the server probed.
+    pub fn has_stopped(&self, address: SocketAddr, now: Instant) -> bool {
+        self.question(address, now - 2 * PROBE_INTERVAL, now);
+        let standing_earlier = |server: &Server| server.standing(now - (STOPPED_AFTER - SILENT_AFTER));
+        self.servers.lock().get(&address).is_some_and(|server| standing_earlier(server) >= Standing::Silent)
     }
 
     /// Probes a server unless it has been heard after `since`.

@@ -27,6 +27,11 @@ pub fn looks_healthy(shared: &Shared, id: ChainId) -> bool {
     fitness == Some(Fitness::Healthy)
 }
 
+pub fn has_gone_silent(shared: &Shared, id: ChainId) -> bool {
+    let (Some(chain), now) = (shared.table.chain(id), Instant::now()) else { return false };
+    chain.write_path().any(|member| shared.liveness.has_stopped(member.address, now))
+}
+
 pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
     let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(SMALLEST_SAMPLE);
     let mut rated = rate_sample(shared, sample, shunned);

@@ -42,6 +42,8 @@ const LAG_FACTOR: u32 = 3;
 const LAG_SLACK: Duration = Duration::from_millis(30);
 /// With no peers to compare it with, a write lags after this long.
 const LONE_LAG: Duration = Duration::from_millis(750);
+/// A write that has waited this long checks that its chain's servers are alive.
+const SILENCE_AFTER: Duration = Duration::from_millis(100);
 const HEDGES_FOR_EACH_WRITE: f64 = 0.025;
 const HEDGE_BURST: f64 = 4.0;
 /// A write that lags this many times over is hedged whatever the budget says.
@@ -225,6 +227,10 @@ impl Race<'_> {
     }
 
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
+        // Behind deep queues its peers are slow too, and the eviction would come before the write lagged.
+        if Moment::now() - began >= SILENCE_AFTER && self.core.chunks.has_gone_silent(chain) {
+            return true;
+        }
         let is_suspect = !self.core.chunks.looks_healthy(chain);
         self.core.hedging.lock().should_hedge(
             self.new.payload.bytes().len(),
