@@ -103,9 +103,6 @@ pub(crate) struct Core {
     /// The part of the write budget that is on its way to the chains.
     pub sending_bytes: AtomicUsize,
     pub read_budget: Arc<Budget>,
-    /// Reads that are waiting for chains, and the threads that they may use between them.
-    pub fetching: AtomicUsize,
-    pub hands: usize,
     pub hedging: Mutex<Hedging>,
     pub pages: OnceLock<Arc<Pages>>,
     // Jobs may wait for those of a pool above their own, never below.
@@ -196,8 +193,6 @@ impl Core {
             ),
             sending_bytes: AtomicUsize::new(0),
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
-            fetching: AtomicUsize::new(0),
-            hands: std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).min(4)),
             hedging: Mutex::default(),
             pages: OnceLock::new(),
             senders: Pool::new("sender", 32),

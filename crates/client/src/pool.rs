@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::interrupt;
-
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -57,27 +55,4 @@ impl Pool {
             }
         }
     }
-}
-
-/// For work that borrows from its caller, and so cannot go to a pool. The last item, which is usually the
-/// only one, is done on this thread.
-pub(crate) fn in_parallel<T: Send, R: Send>(
-    items: impl Iterator<Item = T>,
-    work: impl Fn(T) -> R + Sync,
-) -> Vec<R> {
-    let (mut items, work) = (Vec::from_iter(items), &work);
-    let last = items.pop();
-    std::thread::scope(|scope| {
-        let start = |item| {
-            let interrupt = interrupt::current();
-            scope.spawn(move || interrupt.guard(|| work(item)))
-        };
-        let threads = Vec::from_iter(items.into_iter().map(start));
-        let last = last.map(work);
-        threads
-            .into_iter()
-            .map(|thread| thread.join().expect("the work does not panic"))
-            .chain(last)
-            .collect()
-    })
 }

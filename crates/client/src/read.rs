@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use catena_chunk_client::{Outcome, Piece as Request};
 use catena_types::{InodeId, Layout, Moment, Place};
@@ -16,12 +15,8 @@ use crate::client::Core;
 use crate::file::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
-use crate::pool::in_parallel;
 use crate::read_ahead::Segment;
 use crate::{Client, Error, Handle, Result};
-
-/// Less than this is not worth starting a thread for.
-const SLICE_BYTES_MIN: usize = 1 << 20;
 
 /// Each piece of a range, and its place unless it is a hole.
 type Map = Vec<(Piece, Option<Place>)>;
@@ -131,39 +126,14 @@ impl Core {
         }
         let sources =
             if state.mode == Mode::Cached { self.read_ahead(file, state, range.clone()) } else { Vec::new() };
-        let (map, is_cached) = (map(&state.layout, range.clone()), state.mode == Mode::Cached);
+        let map = map(&state.layout, range.clone());
         Guard::unlocked(state, || {
             let copy = |source: &Arc<Segment>| source.copy_out(range.start, into);
             if !sources.is_empty() && sources.iter().try_for_each(copy).is_ok() {
                 return Ok(());
             }
-            let fetching = self.fetching.fetch_add(1, Ordering::Relaxed) + 1;
-            let hands = if is_cached { (into.len() / SLICE_BYTES_MIN).min(self.hands / fetching) } else { 1 };
-            let outcome = self.fetch_with_help(inode.id, &map, into, hands.max(1));
-            self.fetching.fetch_sub(1, Ordering::Relaxed);
-            outcome
+            self.fetch(inode.id, &map, into)
         })
-    }
-
-    /// One thread cannot receive and check bytes as fast as the servers send them, so a reader that has the
-    /// host to itself borrows some more. A slice may end inside a chunk: only for files that cannot change.
-    fn fetch_with_help(
-        &self,
-        id: InodeId,
-        map: &[(Piece, Option<Place>)],
-        into: &mut [u8],
-        hands: usize,
-    ) -> Result<()> {
-        if hands == 1 {
-            return self.fetch(id, map, into);
-        }
-        let (start, slice_bytes) = (map[0].0.start(), into.len().div_ceil(hands));
-        let slices = (start..).step_by(slice_bytes).zip(into.chunks_mut(slice_bytes));
-        let fetch = |(start, slice): (u64, &mut [u8])| {
-            let place = |piece: Piece| (piece, map[(piece.index - map[0].0.index) as usize].1);
-            self.fetch(id, &Vec::from_iter(pieces(start..start + slice.len() as u64).map(place)), slice)
-        };
-        in_parallel(slices, fetch).into_iter().collect()
     }
 
     /// Returns segments that hold all of `range`, or none.

@@ -11,7 +11,6 @@ use catena_wire::meta::{self, Mode, Operation, Reply, Tenure};
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
 use crate::piece::{Piece, pieces, touches_hole};
-use crate::pool::in_parallel;
 use crate::{Error, Result, interrupt};
 
 /// The chunks that a call has changed already. If the call is redone under another lease, changing them
@@ -59,7 +58,7 @@ impl Core {
             progress.remaining(range.clone()).map(|piece| Some((piece, state.layout.place(piece.index)?)));
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
         let outcomes = Guard::unlocked(state, || {
-            in_parallel(work.iter(), |&(piece, place)| {
+            in_parallel(&work, |&(piece, place)| {
                 self.write_piece(inode, epoch, piece, place, &bytes[piece.in_buffer(offset)])
             })
         });
@@ -151,4 +150,23 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     state.layout.overlay(&reserved.bound);
     state.attributes.size = state.attributes.size.max(reserved.size);
     Ok(reserved.extends)
+}
+
+/// The last item, and so usually the only one, is done on this thread.
+fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
+    let Some((last, others)) = items.split_last() else { return Vec::new() };
+    std::thread::scope(|scope| {
+        let work = &work;
+        let start = |item| {
+            let interrupt = interrupt::current();
+            scope.spawn(move || interrupt.guard(|| work(item)))
+        };
+        let threads: Vec<_> = others.iter().map(start).collect();
+        let last = work(last);
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a write does not panic"))
+            .chain([last])
+            .collect()
+    })
 }
