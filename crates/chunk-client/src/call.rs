@@ -76,7 +76,7 @@ impl<'a> Call<'a> {
         }
         if let Some(unsent) = &mut self.unsent {
             let before = unsent.len();
-            let done = lane.try_send(unsent)?;
+            let done = lane.try_lend(unsent)?;
             if unsent.len() < before {
                 self.last_progress = Instant::now();
             }

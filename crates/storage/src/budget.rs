@@ -8,8 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use catena_types::{Buffer, CHUNK_BYTES};
+use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Payload};
 use catena_wire::{Lane, runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -62,13 +61,22 @@ impl<C> AsRef<[u8]> for Charged<C> {
     }
 }
 
-/// Receives bytes that hold their `charges` until the last reference to them is dropped.
-pub fn receive(lane: &mut Lane, length: u32, charges: impl Send + 'static) -> io::Result<Bytes> {
-    let mut buffer = Buffer::new(length as usize);
-    let mut received = 0;
-    while received < buffer.len() {
-        lane.set_deadline(Instant::now() + LONGEST_SILENCE);
-        received += lane.receive_some(&mut buffer[received..])?;
+impl<C> AsMut<[u8]> for Charged<C> {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.buffer
     }
-    Ok(Bytes::from_owner(Charged { buffer, _charges: charges }))
+}
+
+/// Receives a payload that holds its `charges` until the last reference to it is dropped.
+pub fn receive(
+    lane: &mut Lane,
+    (offset, length): (u32, u32),
+    checksums: &[u32],
+    charges: impl Send + 'static,
+) -> io::Result<Result<Payload, BadChecksum>> {
+    let buffer = Charged { buffer: Buffer::new(length as usize), _charges: charges };
+    Payload::receive(offset, buffer, checksums, |into| {
+        lane.set_deadline(Instant::now() + LONGEST_SILENCE);
+        lane.receive_some(into)
+    })
 }

@@ -199,7 +199,7 @@ impl Slot {
         lane.queue(&Request::Peer)?;
         lane.queue(parcel)?;
         let mut bytes = &payload.bytes()[..];
-        while !lane.try_send(&mut bytes)? {
+        while !lane.try_lend(&mut bytes)? {
             if !lane.writable_within(PATIENCE) {
                 still_wanted()?;
             }
@@ -231,8 +231,8 @@ impl Server {
         let slot = self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
         let slot = slot.ok_or(io::ErrorKind::NotFound)?;
         let charge = slot.target.budget(hop).take(length).ok_or(io::ErrorKind::TimedOut)?;
-        let bytes = budget::receive(lane, length, charge)?;
-        let payload = Payload::verify(offset, bytes, &checksums).map_err(io::Error::other)?;
+        let payload =
+            budget::receive(lane, (offset, length), &checksums, charge)?.map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
         slot.step(Event::Peer { envelope, payload });
         drop(turn);

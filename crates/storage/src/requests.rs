@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::Event;
 use catena_chunks::{Error, Pinned, Span};
-use catena_types::{BLOCK_BYTES, ChunkId, Operation, Payload, Refusal, Write};
+use catena_types::{BLOCK_BYTES, ChunkId, Operation, Refusal, Write};
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
@@ -101,7 +101,7 @@ impl Server {
             Ok(admitted) => admitted,
             Err(refusal) => return skip(lane, length).and_then(|()| refuse(lane, refusal)),
         };
-        let Ok(payload) = Payload::verify(offset, budget::receive(lane, length, charges)?, checksums) else {
+        let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges)? else {
             return refuse(lane, Refusal::Corrupt);
         };
         let answers =

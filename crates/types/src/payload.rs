@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::BLOCK_BYTES;
 
+/// Little enough to stay in the second-level cache.
+const RECEIVE_STEP_BYTES: usize = 256 << 10;
+
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
@@ -48,6 +51,27 @@ impl Payload {
         if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) }
     }
 
+    /// As [`Self::verify`], for bytes that `source` has yet to put in `buffer`. It is called like `read`, and
+    /// each block is checked while it is still in the processor's cache.
+    pub fn receive<E>(
+        offset: u32,
+        mut buffer: impl AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
+        checksums: &[u32],
+        mut source: impl FnMut(&mut [u8]) -> Result<usize, E>,
+    ) -> Result<Result<Self, BadChecksum>, E> {
+        let bytes = buffer.as_mut();
+        let (mut received, mut found) = (0, Vec::with_capacity(checksums.len()));
+        for piece in block_pieces(offset, bytes.len()) {
+            while received < piece.end {
+                let end = bytes.len().min(received + RECEIVE_STEP_BYTES);
+                received += source(&mut bytes[received..end])?;
+            }
+            found.push(checksum(&bytes[piece]));
+        }
+        let payload = Self { offset, bytes: Bytes::from_owner(buffer), checksums: found };
+        Ok(if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) })
+    }
+
     /// Where in the chunk the bytes start.
     pub fn offset(&self) -> u32 {
         self.offset
@@ -83,6 +107,20 @@ mod tests {
         let pieces: Vec<_> = block_pieces(BLOCK_BYTES - 10, block + 15).collect();
         assert_eq!(pieces, [0..10, 10..block + 10, block + 10..block + 15]);
         assert_eq!(block_pieces(7, 0).count(), 0);
+    }
+
+    #[test]
+    fn bytes_that_trickle_in_are_checked_like_any_others() {
+        let mut bytes: Vec<u8> = (0..700_000u32).map(|index| (index % 251) as u8).collect();
+        let sealed = Payload::seal(5, bytes.clone().into());
+        let receive = |mut rest: &[u8]| {
+            let source =
+                |into: &mut [u8]| std::io::Read::read(&mut std::io::Read::take(&mut rest, 50_001), into);
+            Payload::receive(5, vec![0; 700_000], sealed.checksums(), source).unwrap()
+        };
+        assert_eq!(receive(&bytes).as_ref(), Ok(&sealed));
+        bytes[699_999] ^= 1;
+        assert_eq!(receive(&bytes), Err(BadChecksum));
     }
 
     #[test]

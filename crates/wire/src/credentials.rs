@@ -221,7 +221,8 @@ impl Authority {
 }
 
 fn new_key() -> KeyPair {
-    KeyPair::generate().expect("the system provides random numbers")
+    // A handshake costs a fraction of what it does with the NIST curves, and every new lane makes one.
+    KeyPair::generate_for(&rcgen::PKCS_ED25519).expect("the system provides random numbers")
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! have agreed. It belongs to one thread at a time, and has no buffer in the way of the bytes. After any
 //! error, or with an exchange left unfinished, the only thing to do with it is to drop it.
 
+mod lend;
 mod pool;
 mod server;
 mod transport;
@@ -142,6 +143,21 @@ impl Lane {
             *bytes = &bytes[sent - of_headers..];
         }
         self.transport.try_flush()
+    }
+
+    /// As [`Self::try_send`], but large bytes are not copied. They must stay as they are until the peer has
+    /// answered, and must come with checksums, which are what tells it if they did not.
+    pub fn try_lend(&mut self, bytes: &mut &[u8]) -> io::Result<bool> {
+        while !self.is_encrypted() && bytes.len() >= lend::LEAST_BYTES {
+            if !self.try_send(&mut &[][..])? {
+                return Ok(false);
+            }
+            match self.transport.try_lend(bytes)? {
+                0 => return Ok(false),
+                sent => *bytes = &bytes[sent..],
+            }
+        }
+        self.try_send(bytes)
     }
 
     pub fn receive<H: DeserializeOwned>(&mut self) -> io::Result<H> {

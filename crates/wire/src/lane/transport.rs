@@ -61,6 +61,13 @@ impl Transport {
         progress(rustix::net::send(&self.socket, bytes, flags).map_err(Into::into))
     }
 
+    pub fn try_lend(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        assert!(!self.is_encrypted());
+        progress(
+            super::lend::try_send(self.socket.as_fd(), bytes).unwrap_or_else(|| self.socket.write(bytes)),
+        )
+    }
+
     pub fn try_send_file(
         &mut self,
         file: BorrowedFd<'_>,
