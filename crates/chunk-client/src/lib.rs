@@ -17,6 +17,7 @@ mod write;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use catena_types::{Chain, ChainId, ChunkId, Epoch, InodeId, Operation, Payload, Version};
@@ -43,6 +44,8 @@ struct Shared {
     liveness: Liveness,
     load: Mutex<Load>,
     recent: Mutex<read::Recent>,
+    /// Calls to `read` in progress.
+    reads: AtomicUsize,
     turns: Turns,
     repairs: read::Repairs,
     counters: Mutex<Counters>,
@@ -58,6 +61,7 @@ impl ChunkClient {
             lanes,
             load: Mutex::default(),
             recent: Mutex::default(),
+            reads: AtomicUsize::new(0),
             turns: Turns::new(),
             repairs: read::Repairs::default(),
             counters: Mutex::default(),

@@ -171,6 +171,11 @@ impl Load {
         *pace = Fading::pace(2.0 * pace.value.clamp(at_least, 4.0 * at_least), read_units(bytes), now);
     }
 
+    /// Whether nearly all reads come from memory, over links with room to spare.
+    pub fn reads_are_quick(&self) -> bool {
+        self.slow_read_pace.0.is_some_and(|pace| pace < MEMORY_PACE)
+    }
+
     /// How long a read may wait before it is unusually late.
     pub fn hedge_delay(&self, bytes: usize) -> Duration {
         let pace = self.slow_read_pace.0.unwrap_or(0.01);

@@ -45,10 +45,10 @@ pub struct Fetch<'a, 'p> {
 
 impl<'a, 'p> Fetch<'a, 'p> {
     /// Sends the first request.
-    pub fn new(shared: &'a Shared, chain: Arc<Chain>, piece: &'a mut Piece<'p>) -> Self {
+    pub fn new(shared: &'a Shared, chain: Arc<Chain>, piece: &'a mut Piece<'p>, is_hot: bool) -> Self {
         let mut fetch = Self {
             shared,
-            is_hot: shared.recent.lock().note(piece.chunk),
+            is_hot,
             piece,
             chain,
             attempts: Vec::new(),

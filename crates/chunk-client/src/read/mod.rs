@@ -6,9 +6,11 @@
 mod attempt;
 mod body;
 mod fetch;
+mod gang;
 mod home;
 mod repair;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use catena_types::{ChainId, ChunkId, Version};
@@ -54,13 +56,28 @@ pub fn read(
     pieces: &mut [Piece<'_>],
     patience: Patience<'_>,
 ) -> Result<Vec<Outcome>, Error> {
+    let hot: Vec<_> = pieces.iter().map(|piece| shared.recent.lock().note(piece.chunk)).collect();
+    let reads = shared.reads.fetch_add(1, Relaxed) + 1;
+    // A hot chunk may well be changing, and then its parts would not match.
+    let helped = if hot.contains(&true) { None } else { gang::try_read(shared, pieces, reads) };
+    let outcomes = helped.map_or_else(|| fetch_all(shared, pieces, &hot, patience), Ok);
+    shared.reads.fetch_sub(1, Relaxed);
+    outcomes
+}
+
+fn fetch_all(
+    shared: &Shared,
+    pieces: &mut [Piece<'_>],
+    hot: &[bool],
+    patience: Patience<'_>,
+) -> Result<Vec<Outcome>, Error> {
     let mut outcomes = vec![Outcome::Absent; pieces.len()];
-    let mut waiting = pieces.iter_mut().zip(&mut outcomes);
+    let mut waiting = pieces.iter_mut().zip(hot).zip(&mut outcomes);
     let mut active = Vec::new();
     loop {
-        for (piece, outcome) in waiting.by_ref().take(PARALLEL_PIECES - active.len()) {
+        for ((piece, &is_hot), outcome) in waiting.by_ref().take(PARALLEL_PIECES - active.len()) {
             let chain = shared.table.wait_for_chain(piece.chain, patience)?;
-            active.push((Fetch::new(shared, chain, piece), outcome));
+            active.push((Fetch::new(shared, chain, piece, is_hot), outcome));
         }
         let before = active.len();
         for index in (0..before).rev() {

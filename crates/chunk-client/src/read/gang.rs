@@ -1,0 +1,116 @@
+//! Lends idle cores to a lone reader.
+//!
+//! When bytes come from the servers' memory, a read takes as long as one thread needs to copy and check
+//! them. So a large read on a quiet client is cut into parts, which several threads fetch at once. It is
+//! only a short cut: if the parts of a piece are not all of one version, or anything is late or fails, the
+//! read is made again in the ordinary way.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use catena_types::BLOCK_BYTES;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+
+use super::{Outcome, Piece, fetch_all};
+use crate::{Patience, Shared};
+
+const PARTS: usize = 4;
+const LEAST_PART_BYTES: usize = 512 << 10;
+/// A reader gets help if there are this many cores for each read in progress.
+const CORES_FOR_EACH_READ: usize = 8;
+const MOST_READS: usize = 3;
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+
+static MOST_HELPED: LazyLock<usize> = LazyLock::new(|| {
+    MOST_READS.min(std::thread::available_parallelism().map_or(1, usize::from) / CORES_FOR_EACH_READ)
+});
+
+static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    ThreadPoolBuilder::new().num_threads(*MOST_HELPED * PARTS).thread_name(|_| "gang".into()).build().ok()
+});
+
+/// `reads` counts those in progress, this one included.
+pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Option<Vec<Outcome>> {
+    let bytes: usize = pieces.iter().map(|piece| piece.into.len()).sum();
+    let is_plain = pieces.len() <= PARTS && pieces.iter().all(|piece| piece.known.is_none());
+    if reads > *MOST_HELPED
+        || bytes < 2 * LEAST_PART_BYTES
+        || !is_plain
+        || !shared.load.lock().reads_are_quick()
+    {
+        return None;
+    }
+    let part_bytes = LEAST_PART_BYTES.max(bytes / PARTS);
+    let mut parts: Vec<Vec<_>> = pieces.iter_mut().map(|piece| cut(piece, part_bytes)).collect();
+    let fetch = |(part, outcome): &mut (Piece<'_>, Option<Outcome>)| {
+        let outcomes =
+            fetch_all(shared, std::slice::from_mut(part), &[false], Patience::within(LONGEST_WAIT));
+        *outcome = outcomes.ok().and_then(|mut outcomes| outcomes.pop());
+    };
+    HELPERS.as_ref()?.in_place_scope(|scope| {
+        let mut parts = parts.iter_mut().flatten();
+        let own = parts.next();
+        parts.for_each(|part| scope.spawn(|_| fetch(part)));
+        own.map(fetch);
+    });
+    parts.iter().map(|parts| parts.iter().map(|(_, outcome)| *outcome).reduce(join)?).collect()
+}
+
+/// Cuts at block boundaries, so that no block is sent twice.
+fn cut<'a>(piece: &'a mut Piece<'_>, part_bytes: usize) -> Vec<(Piece<'a>, Option<Outcome>)> {
+    let (mut offset, mut rest) = (piece.offset as usize, &mut *piece.into);
+    let mut parts = Vec::new();
+    for left in (1..=((rest.len() + part_bytes / 2) / part_bytes).max(1)).rev() {
+        let end = (offset + rest.len() / left).next_multiple_of(BLOCK_BYTES as usize);
+        let (into, after) = rest.split_at_mut((end - offset).min(rest.len()));
+        parts.push((Piece::new(piece.chain, piece.chunk, offset as u32, into), None));
+        (offset, rest) = (end, after);
+    }
+    parts
+}
+
+fn join(first: Option<Outcome>, next: Option<Outcome>) -> Option<Outcome> {
+    match (first?, next?) {
+        (
+            Outcome::Filled { version, bytes, chunk_length },
+            Outcome::Filled { version: same, bytes: more, .. },
+        ) => (version == same).then_some(Outcome::Filled { version, bytes: bytes + more, chunk_length }),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use catena_types::{ChainId, ChainVersion, ChunkId, Version};
+
+    use super::*;
+
+    #[test]
+    fn parts_cover_the_piece_and_meet_at_block_boundaries() {
+        for (offset, length) in [(0, 4 << 20), (12_345, 3_000_001), (4_000_000, 7), (99, 0)] {
+            let mut bytes = vec![0; length];
+            let mut piece = Piece::new(ChainId(0), ChunkId::default(), offset, &mut bytes);
+            let mut reached = offset;
+            for (part, _) in cut(&mut piece, LEAST_PART_BYTES) {
+                assert!(part.offset == reached && (reached == offset || reached % BLOCK_BYTES == 0));
+                reached += part.into.len() as u32;
+            }
+            assert_eq!(reached, offset + length as u32);
+        }
+    }
+
+    #[test]
+    fn parts_of_different_versions_are_never_joined() {
+        let filled = |sequence, bytes| {
+            Some(Outcome::Filled {
+                version: Version { chain: ChainVersion(1), sequence },
+                bytes,
+                chunk_length: 9,
+            })
+        };
+        assert_eq!(join(filled(1, 5), filled(1, 4)), filled(1, 9));
+        assert_eq!(join(filled(1, 5), filled(2, 4)), None);
+        assert_eq!(join(filled(1, 5), Some(Outcome::Absent)), None);
+        assert_eq!(join(None, filled(1, 4)), None);
+    }
+}
