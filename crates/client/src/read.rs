@@ -69,9 +69,9 @@ impl Core {
             if state.tenure != tenure {
                 break;
             }
-            // Had a shared file grown meanwhile, a write across its old end could be cut in two here.
+            // Had the file grown meanwhile, a write across its old end could be cut in two here.
             let is_cut_short = length > 0 && length < into.len() && !size.is_multiple_of(CHUNK);
-            if state.is_shared() && is_cut_short {
+            if is_cut_short {
                 known_size = self.size_for_read(&file.inode, state, &wanted)?;
             }
             if known_size == Some(size) {

@@ -198,3 +198,22 @@ fn an_open_that_races_a_rename_gets_the_old_file_or_the_new() {
         (1..100).for_each(publish)
     });
 }
+
+#[test]
+fn an_owner_never_reads_part_of_its_own_write_across_the_end() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    let (writer, reader) = (File::open(&client, "growing"), File::open(&client, "growing"));
+    // Each write starts in the middle of the last, so the file ends with 200 equal bytes at every moment.
+    writer.write(0, &[0; 200]);
+    let watch = || {
+        let bytes = reader.read(0, MIB);
+        assert!(bytes[bytes.len() - 200..].iter().all(|byte| Some(byte) == bytes.last()), "a torn write");
+    };
+    while_watching(vec![Box::new(watch)], || {
+        for step in 1..200 {
+            writer.sync();
+            writer.write(100 * step, &[step as u8; 200]);
+        }
+    });
+}
