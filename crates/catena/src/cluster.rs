@@ -33,14 +33,20 @@ pub struct Cluster {
 
 impl Address {
     pub fn connect(&self) -> Result<Cluster> {
+        let (credentials, managers) = self.resolve()?;
+        Cluster::new(&credentials, &managers)
+    }
+
+    /// The credentials' file, and the managers.
+    pub fn resolve(&self) -> Result<(PathBuf, Vec<SocketAddr>)> {
         match (&self.lab, &self.credentials) {
             (Some(directory), _) => {
                 let lab = Lab::open(directory, &std::env::current_exe()?)?;
                 lab.check_managed()?;
-                Cluster::new(&lab.credentials(Role::Admin), &lab.plan().managers())
+                Ok((lab.credentials(Role::Admin), lab.plan().managers()))
             }
             (None, Some(credentials)) if !self.managers.is_empty() => {
-                Cluster::new(credentials, &self.managers)
+                Ok((credentials.clone(), self.managers.clone()))
             }
             _ => bail!("say which cluster: give a lab's directory, or both --managers and --credentials"),
         }

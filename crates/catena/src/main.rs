@@ -3,6 +3,7 @@
 mod cluster;
 mod demo;
 mod drives;
+mod graft;
 mod lab;
 mod status;
 mod terminal;
@@ -30,6 +31,8 @@ enum Command {
     Drain(drives::Drain),
     /// Declare a dead server or drive gone for good, and rebuild its chains at once
     Forget(drives::Selection),
+    /// Make a further volume appear as a directory, when one is not enough for the files or the opens
+    Graft(graft::Graft),
     /// Run a storage server, which keeps chunks on this machine's drives
     Storage(catena_storage::Config),
     /// Run a manager, which places the chains and grants storage servers their leases
@@ -78,6 +81,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(options) => status::run(&options),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),
+        Command::Graft(graft) => graft::run(&graft),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => catena_manager::run(config),
         Command::Meta(config) => catena_meta::run(config),

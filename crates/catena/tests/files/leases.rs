@@ -168,7 +168,9 @@ fn a_grafted_volume_is_a_directory_that_renames_cannot_leave() {
     let _meta = Killed(meta.arg("--credentials").arg(cluster.credentials(Role::Server)).spawn().unwrap());
 
     let [writer, reader] = cluster.clients();
-    writer.graft(ROOT, b"other", VolumeId(1)).unwrap();
+    let mut graft = Command::new(env!("CARGO_BIN_EXE_catena"));
+    graft.arg("graft").arg(cluster.directory().root()).args(["--volume", "1", "--at", "/other"]);
+    eventually("volume 1 has a leader, and is grafted", || graft.output().unwrap().status.success());
     let root = writer.lookup(ROOT, b"other").unwrap().inode;
     let (file, handle) = writer.create(root, b"file", CREATOR, WRITE).unwrap();
     writer.write(handle, 0, b"elsewhere").unwrap();

@@ -1,0 +1,49 @@
+//! Makes a further volume appear in the namespace.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_client::{Client, Config, ROOT};
+use catena_wire::meta::VolumeId;
+
+use crate::cluster::Address;
+use crate::terminal::say;
+
+#[derive(clap::Args)]
+pub struct Graft {
+    #[command(flatten)]
+    cluster: Address,
+    /// The volume, whose meta servers must be running. Its number must be above that of the volume around it
+    #[arg(long, value_name = "N")]
+    volume: u16,
+    /// Where it appears, from the root of the file system. The name must be new, and can never be changed
+    #[arg(long, value_name = "PATH")]
+    at: PathBuf,
+}
+
+pub fn run(graft: &Graft) -> Result<()> {
+    let Graft { cluster, volume, at } = graft;
+    let metas = cluster.connect()?.status()?.metas;
+    ensure!(
+        metas.iter().any(|meta| meta.volume == u32::from(*volume) && meta.term.is_some()),
+        "no meta server leads volume {volume}: start `catena meta --volume {volume}` first"
+    );
+    let (credentials, managers) = cluster.resolve()?;
+    let client = Client::connect(Config::new(credentials, managers))?;
+    let outcome = attach(&client, graft).with_context(|| format!("cannot graft at {}", at.display()));
+    client.shutdown()?;
+    outcome?;
+    say(format!("Volume {volume} is at {}.", at.display()))
+}
+
+fn attach(client: &Client, graft: &Graft) -> Result<()> {
+    let mut names = graft.at.components().filter(|part| *part != Component::RootDir);
+    let Some(Component::Normal(last)) = names.next_back() else { bail!("the path must end in a new name") };
+    let parent = names.try_fold(ROOT, |parent, name| {
+        client.lookup(parent, name.as_os_str().as_bytes()).map(|attributes| attributes.inode)
+    })?;
+    let around = VolumeId::of(parent).0;
+    ensure!(graft.volume > around, "that lies in volume {around}, which takes only higher volumes");
+    Ok(client.graft(parent, last.as_bytes(), VolumeId(graft.volume))?)
+}
