@@ -100,7 +100,7 @@ impl Engine {
     pub fn vital<T>(&self, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
         result.map_err(|error| {
             let first = self.failure.get_or_init(|| {
-                let error = error.into();
+                let error = self.index.write_failure().unwrap_or_else(|| error.into());
                 tracing::error!(drive = %self.directory.path().display(), "{error}");
                 error
             });

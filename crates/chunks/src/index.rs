@@ -6,7 +6,7 @@
 mod backend;
 
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use catena_types::{ChainId, ChunkId, ChunkState, InodeId};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
@@ -36,7 +36,10 @@ pub struct Summary {
     pub holdings: Holdings,
 }
 
-pub struct Index(Database);
+pub struct Index {
+    tree: Database,
+    write_failure: Arc<OnceLock<String>>,
+}
 
 impl Index {
     pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
@@ -53,21 +56,25 @@ impl Index {
     }
 
     fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
-        Ok(Self(
-            Database::builder()
-                .set_cache_size(cache_bytes)
-                .create_with_backend(backend::SealedFile::new(file))?,
-        ))
+        let write_failure = Arc::default();
+        let file = backend::SealedFile::new(file, Arc::clone(&write_failure));
+        let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(file)?;
+        Ok(Self { tree, write_failure })
+    }
+
+    /// The write or sync that failed, if one has. The tree tells other threads only that something did.
+    pub fn write_failure(&self) -> Option<Error> {
+        self.write_failure.get().cloned().map(Error::Failed)
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        let summary = self.0.begin_read()?.open_table(SUMMARY)?.get(())?.map(|row| decode(row.value()));
+        let summary = self.tree.begin_read()?.open_table(SUMMARY)?.get(())?.map(|row| decode(row.value()));
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
     }
 
     /// A chunk's committed [`Record`], or just the [`ChunkState`] that it starts with.
     pub fn committed<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>> {
-        get(&self.0.begin_read()?.open_table(COMMITTED)?, key)
+        get(&self.tree.begin_read()?.open_table(COMMITTED)?, key)
     }
 
     pub fn list(
@@ -76,7 +83,7 @@ impl Index {
         after: Option<ChunkId>,
         limit: usize,
     ) -> Result<Vec<(ChunkId, ChunkState)>> {
-        let table = self.0.begin_read()?.open_table(COMMITTED)?;
+        let table = self.tree.begin_read()?.open_table(COMMITTED)?;
         let (start, end) = chain_range(chain, after);
         let rows = table.range((start.map(stored), end.map(stored)))?.take(limit);
         rows.map(|row| {
@@ -88,7 +95,7 @@ impl Index {
 
     /// Every chunk that has a staged version.
     pub fn staged(&self) -> Result<Vec<(Key, Entry)>> {
-        let table = self.0.begin_read()?.open_table(STAGED)?;
+        let table = self.tree.begin_read()?.open_table(STAGED)?;
         let entries = table.iter()?.map(|row| {
             let (key, record) = row?;
             let key = key_of(key.value());
@@ -98,7 +105,7 @@ impl Index {
     }
 
     pub fn for_each_used(&self, mut visit: impl FnMut(Run) -> Result<()>) -> Result<()> {
-        let table = self.0.begin_read()?.open_table(USED)?;
+        let table = self.tree.begin_read()?.open_table(USED)?;
         table.iter()?.try_for_each(|row| {
             let (start, end) = row?;
             visit(start.value()..end.value())
@@ -111,7 +118,7 @@ impl Index {
     }
 
     fn transact(&self, mut summary: Summary, changes: &[(Key, Change)]) -> Result<()> {
-        let mut transaction = self.0.begin_write()?;
+        let mut transaction = self.tree.begin_write()?;
         transaction.set_quick_repair(true);
         apply(&transaction, &mut summary.holdings, changes)?;
         transaction.open_table(SUMMARY)?.insert((), &encode(&summary)[..])?;

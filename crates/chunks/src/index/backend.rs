@@ -4,7 +4,7 @@
 //! answer or a panic. Here each of its pages is spread over nine sealed sectors, so it gets an I/O error.
 
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use redb::{BackendError, StorageBackend};
 
@@ -21,12 +21,12 @@ const SHARE_BYTES: u64 = PAGE_BYTES.div_ceil(PAGE_SECTORS);
 pub struct SealedFile {
     file: DiskFile,
     /// redb ignores a write that fails while it trims its cache. Remembering it fails the commit.
-    failure: OnceLock<String>,
+    failure: Arc<OnceLock<String>>,
 }
 
 impl SealedFile {
-    pub fn new(file: DiskFile) -> Self {
-        Self { file, failure: OnceLock::new() }
+    pub fn new(file: DiskFile, failure: Arc<OnceLock<String>>) -> Self {
+        Self { file, failure }
     }
 
     fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
