@@ -2,6 +2,11 @@
 
 CARGO := scripts/cargo
 
+# In a fresh clone nothing would use the incremental state, which takes time and gigabytes to write.
+ifeq ($(wildcard target/debug/incremental/*),)
+export CARGO_INCREMENTAL := 0
+endif
+
 .PHONY: build test conformance demo lint
 
 build:
