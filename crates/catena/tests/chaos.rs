@@ -1,0 +1,44 @@
+//! Short runs of `catena lab chaos`. Each ends with SIGKILL for every process, a restart and an audit.
+//!
+//! Stalls are reported but not judged, since tests must pass on a machine that is too busy to keep time.
+
+use std::process::Command;
+
+use catena_lab::{Options, ScratchLab};
+
+const CATENA: &str = env!("CARGO_BIN_EXE_catena");
+
+fn chaos(mounts: u16, etcd: bool, flags: &str) {
+    let options =
+        Options { servers: Some(4), drives: Some(1), mounts: Some(mounts), etcd, ..Options::default() };
+    let lab = ScratchLab::up(CATENA, &options).unwrap();
+    let mut command = Command::new(CATENA);
+    command
+        .args(["lab", "chaos", "--seed=1", "--ignore-stalls"])
+        .arg(lab.directory().root())
+        .args(flags.split(' '));
+    let output = command.output().unwrap();
+    let [progress, report] = [output.stderr, output.stdout].map(|text| String::from_utf8(text).unwrap());
+    assert!(output.status.success(), "{progress}{report}");
+    println!("{progress}{report}");
+}
+
+#[test]
+fn three_mounts_see_one_state() {
+    chaos(3, false, "--seconds=6 --overlap=0 --gibps=0 --workloads=overwrite,resize,names,checkpoint");
+}
+
+#[test]
+fn eight_mounts_append_to_one_file_and_fill_another_in_slices() {
+    chaos(8, false, "--seconds=6 --overlap=0 --gibps=0 --workloads=append,slices");
+}
+
+#[test]
+fn killing_the_meta_leader_gives_no_error_and_no_stale_answer() {
+    chaos(3, true, "--seconds=10 --overlap=1 --faults=kill --on=meta --gibps=0.02");
+}
+
+#[test]
+fn every_promise_holds_under_random_faults() {
+    chaos(4, true, "--seconds=25 --gibps=0.02");
+}
