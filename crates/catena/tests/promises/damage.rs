@@ -44,8 +44,11 @@ fn write_and_spoil(lab: &Lab, path: &Path, servers: u16) -> Vec<u8> {
 #[test]
 fn one_good_copy_is_enough() {
     on_lab(Options::default(), |lab, mounts| {
-        let bytes = write_and_spoil(lab, &mounts[0].join("file"), 2);
-        mounts.iter().for_each(|mount| assert_holds(&mount.join("file"), &bytes));
+        // Which server a chain restarts from is a matter of chance, and it must not matter.
+        for name in (0..8).map(|number| number.to_string()) {
+            let bytes = write_and_spoil(lab, &mounts[0].join(&name), 2);
+            mounts.iter().for_each(|mount| assert_holds(&mount.join(&name), &bytes));
+        }
     });
 }
 
