@@ -5,12 +5,11 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, Pinned};
 use catena_types::{
-    BLOCK_BYTES, Buffer, CHUNK_BYTES, Chain, ChunkId, Member, Payload, Version, block_pieces, checksum,
+    BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, Version, block_pieces, checksum,
 };
 use catena_wire::storage::{Read, Request, Response, Route};
 
@@ -69,19 +68,30 @@ impl Puzzle {
 }
 
 impl Slot {
-    pub fn repair_soon(self: &Arc<Self>, chunk: ChunkId, version: Version) {
-        if self.repairing.lock().insert(chunk) {
-            let slot = self.clone();
-            self.target.background_workers.run(move || {
-                // The reader may have been one of many, and the copy mended since.
-                if let Some(pinned) =
-                    slot.pin(chunk, version).filter(|pinned| pinned.read(0..CHUNK_BYTES).is_err())
-                {
-                    slot.repair(chunk, version, &pinned);
-                }
-                slot.repairing.lock().remove(&chunk);
-            });
+    /// Whole blocks, verified. If they are corrupt here the reader waits for their repair, because every other
+    /// member may be missing some other block of the same range.
+    pub fn read_or_repair(
+        &self,
+        chunk: ChunkId,
+        version: Version,
+        pinned: &Pinned,
+        range: Range<u32>,
+    ) -> Result<Payload, Refusal> {
+        match pinned.read(range.clone()) {
+            Err(Error::Corrupt) => {}
+            outcome => return self.target.check(outcome).ok_or(Refusal::Unavailable),
         }
+        let _turn = self.repair_turn.lock();
+        // The reader may be one of many, and the copy mended since.
+        let pinned = self.pin(chunk, version).ok_or(Refusal::Unavailable)?;
+        pinned.read(range.clone()).or_else(|_| {
+            let Salvage { payload, lost_blocks } =
+                self.repair(chunk, version, &pinned).ok_or(Refusal::Unavailable)?;
+            if lost_blocks.iter().any(|block| range.contains(&(block * BLOCK_BYTES))) {
+                return Err(Refusal::Corrupt);
+            }
+            Ok(Payload::seal(range.start, payload.bytes().slice(range.start as usize..range.end as usize)))
+        })
     }
 
     /// Nothing, if a block is missing that a member may have, but that member is busy, away or on another version.

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use catena_chain::Event;
-use catena_chunks::{Error, Pinned, Span};
+use catena_chunks::{Pinned, Span};
 use catena_types::{BLOCK_BYTES, ChunkId, Operation, Refusal, Write};
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
@@ -147,19 +147,14 @@ fn send_verified(
     pinned: &Pinned,
     data: Data,
 ) -> io::Result<()> {
-    match pinned.read(data.offset..data.offset + data.length) {
+    let outcome = slot.read_or_repair(chunk, data.version, pinned, data.offset..data.offset + data.length);
+    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    match outcome {
         Ok(payload) => {
             lane.queue(&Response::Data(Data { checksums: payload.checksums().to_vec(), ..data }))?;
             lane.send_bytes(payload.bytes())
         }
-        Err(Error::Corrupt) => {
-            slot.repair_soon(chunk, data.version);
-            refuse(lane, Refusal::Corrupt)
-        }
-        Err(error) => {
-            slot.target.check::<()>(Err(error));
-            refuse(lane, Refusal::Unavailable)
-        }
+        Err(refusal) => refuse(lane, refusal),
     }
 }
 

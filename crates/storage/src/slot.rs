@@ -3,7 +3,7 @@
 //! Grants are left at the door rather than delivered, because the lock may be held by a thread that waits
 //! for the drive. Every step collects them first, so a lease is handed back once it has been left there.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -30,8 +30,8 @@ pub struct Slot {
     pub id: ChainId,
     /// This chain's share of the head's budget, so that a stuck chain leaves room for the others.
     pub budget: Budget,
-    /// Corrupt chunks that readers have reported, and that wait for their repair.
-    pub repairing: Mutex<HashSet<ChunkId>>,
+    /// Readers that find corruption take turns to mend it.
+    pub repair_turn: Mutex<()>,
     door: Mutex<Door>,
     room: Mutex<Room>,
     is_busy: AtomicBool,
@@ -61,7 +61,7 @@ impl Slot {
             target,
             id,
             budget: Budget::new(budget_bytes),
-            repairing: Mutex::default(),
+            repair_turn: Mutex::default(),
             door: Mutex::default(),
             room: room.into(),
             is_busy: AtomicBool::new(false),

@@ -39,7 +39,7 @@ pub struct Target {
     pub tombstones: Tombstones,
     /// For whatever a client is waiting on.
     pub disk_workers: Workers,
-    /// For copies, repairs and discards.
+    /// For copies and discards.
     pub background_workers: Workers,
     budgets: Vec<Budget>,
     write_memory_bytes: usize,
