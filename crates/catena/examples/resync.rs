@@ -17,7 +17,9 @@ use clap::{Parser, Subcommand};
 use serde_json::Value;
 
 const MIB: u64 = 1 << 20;
-const FILES: u64 = 16;
+const WRITERS: u64 = 16;
+/// Until the loaders have filled their queues, they read faster than they were asked to.
+const WARM_UP_SECONDS: u64 = 15;
 const LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Parser)]
@@ -33,6 +35,9 @@ struct Arguments {
     /// What each server holds, counting every copy
     #[arg(long, global = true, default_value_t = 512)]
     server_mib: u64,
+    /// The files that the data is cut into; those under 4 MiB make chunks of their own size
+    #[arg(long, global = true, default_value_t = 16)]
+    files: u64,
 }
 
 #[derive(Subcommand)]
@@ -41,7 +46,7 @@ enum Measurement {
     Idle,
     /// Refill a wiped server under the main job at 70% of its peak
     Loaded {
-        #[arg(long, default_value_t = 60)]
+        #[arg(long, default_value_t = 90)]
         seconds: u32,
     },
     /// Count the bytes that a server copies after missing some writes
@@ -87,18 +92,23 @@ impl Rig<'_> {
     }
 
     fn loaded(&self, seconds: u32) -> Result<()> {
-        let peak = self.train(&["--seconds=10".into()], || Ok(()))?.0["gib_per_second"].as_f64();
+        let peak = self.train(&["--seconds=20".into()], || Ok(()))?.0["gib_per_second"].as_f64();
         let asked = 0.7 * peak.context("the benchmark found no peak")?;
         let flags = [format!("--gibps={asked}"), format!("--seconds={seconds}")];
-        let (report, (mib, took)) = self.train(&flags, || self.refill())?;
+        let (report, (mib, took)) = self.train(&flags, || {
+            std::thread::sleep(Duration::from_secs(WARM_UP_SECONDS));
+            self.refill()
+        })?;
         let timeline = report["operations"]["read"]["timeline"].as_array().context("no timeline")?;
         let rates = timeline.iter().filter_map(|second| second["bytes"].as_f64());
-        let rates: Vec<f64> = rates.take((took.ceil() as usize).min(seconds as usize)).collect();
+        let rates: Vec<f64> =
+            rates.take(seconds as usize).skip(WARM_UP_SECONDS as usize).take(took as usize + 3).collect();
         let kept = 100.0 * rates.iter().sum::<f64>() / rates.len() as f64 / (asked * f64::from(1 << 30));
         println!(
             "loaded: {mib:.0} MiB in {took:.1} s of a {seconds} s run at {:.0} MiB/s; reads kept {kept:.0}% \
-             of that rate meanwhile, and the longest took {:.0} ms",
+             of that rate meanwhile, accelerators were {:.0}% busy, and the longest read took {:.0} ms",
             asked * 1024.0,
+            report["accelerator_use_percent"].as_f64().unwrap_or_default(),
             report["longest_ms"].as_f64().unwrap_or_default()
         );
         Ok(())
@@ -106,7 +116,7 @@ impl Rig<'_> {
 
     fn outage(&self) -> Result<()> {
         let client = self.fill()?;
-        let chunks = self.data_mib() * MIB / u64::from(CHUNK_BYTES) / FILES;
+        let chunks = self.data_mib() * MIB / u64::from(CHUNK_BYTES) / self.arguments.files;
         for (what, first_chunk, bytes, writes) in [
             ("new chunks", chunks, 4 * MIB, 1),
             ("one 1 MiB overwrite a chunk", 0, MIB, 1),
@@ -124,7 +134,8 @@ impl Rig<'_> {
                 }
                 Ok(())
             })?;
-            let missed = (3 * FILES * 3 * writes * bytes).saturating_sub(self.written_by_others()? - before);
+            let missed = (3 * self.arguments.files * 3 * writes * bytes)
+                .saturating_sub(self.written_by_others()? - before);
             self.lab.start(self.victim)?;
             self.lab.wait(Goal::Whole, LIMIT)?;
             let copied = self.total(true, |target| target.counters.copied_bytes)?;
@@ -195,7 +206,8 @@ impl Rig<'_> {
         let client = Client::connect(Config::new(self.lab.credentials(Role::Client), plan.managers()))?;
         let mib = vec![7; MIB as usize];
         self.in_each_file(&client, |handle| {
-            (0..self.data_mib() / FILES).try_for_each(|at| client.write(handle, at * MIB, &mib).map(drop))
+            (0..self.data_mib() / self.arguments.files)
+                .try_for_each(|at| client.write(handle, at * MIB, &mib).map(drop))
         })?;
         self.lab.end_faults()?;
         // Until the manager has heard what every drive holds.
@@ -217,7 +229,13 @@ impl Rig<'_> {
             client.release(handle)
         };
         std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..FILES).map(|number| scope.spawn(move || in_file(number))).collect();
+            let threads: Vec<_> = (0..WRITERS)
+                .map(|first| {
+                    scope.spawn(move || {
+                        (first..self.arguments.files).step_by(WRITERS as usize).try_for_each(in_file)
+                    })
+                })
+                .collect();
             threads.into_iter().try_for_each(|thread| Ok(thread.join().expect("it does not panic")?))
         })
     }
