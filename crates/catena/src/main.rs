@@ -1,5 +1,6 @@
 //! The one binary: every kind of node, and the tools for those who run them.
 
+mod abandon;
 mod cluster;
 mod demo;
 mod drives;
@@ -33,6 +34,8 @@ enum Command {
     Forget(drives::Selection),
     /// Make a further volume appear as a directory, when one is not enough for the files or the opens
     Graft(graft::Graft),
+    /// Give up on the chains whose every copy is lost, so that their files fail at once and can be deleted
+    Abandon(abandon::Options),
     /// Run a storage server, which keeps chunks on this machine's drives
     Storage(catena_storage::Config),
     /// Run a manager, which places the chains and grants storage servers their leases
@@ -82,6 +85,7 @@ fn run(command: Command) -> Result<()> {
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),
         Command::Graft(graft) => graft::run(&graft),
+        Command::Abandon(options) => abandon::run(&options),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => catena_manager::run(config),
         Command::Meta(config) => catena_meta::run(config),

@@ -13,6 +13,8 @@ pub enum Error {
     Refused { chain: ChainId, refusal: Refusal },
     #[error("every copy of chunk {chunk} on chain {chain} is corrupt")]
     Corrupt { chain: ChainId, chunk: ChunkId },
+    #[error("every copy of chain {0} was lost, and it has been abandoned")]
+    Abandoned(ChainId),
     #[error("too many clients wrote chunk {chunk} during a failover to tell whether this write took effect")]
     Indeterminate { chunk: ChunkId },
     #[error("cannot get the chain table: {0}")]

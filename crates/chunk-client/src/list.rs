@@ -21,6 +21,9 @@ pub fn list(
     let mut backoff = Backoff::default();
     loop {
         let chain = shared.table.wait_for_chain(id, patience)?;
+        if chain.abandoned {
+            return Ok(Vec::new());
+        }
         let mut members = chain.members.clone();
         members.shuffle(&mut rand::rng());
         members.sort_by_cached_key(|it| {

@@ -45,6 +45,12 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
     let mut backoff = Backoff::default();
     loop {
         let chain = shared.table.wait_for_chain(change.chain, patience)?;
+        match change.operation {
+            Operation::Patch { .. } if chain.abandoned => return Err(Error::Abandoned(chain.id)),
+            // Nothing is left there, and nothing can ever be written there.
+            Operation::Delete | Operation::Fence if chain.abandoned => return Ok(Version::default()),
+            _ => {}
+        }
         if let Some(version) = writing.attempt(&chain)? {
             shared.turns.saw(change.chain, version);
             let mut counters = shared.counters.lock();

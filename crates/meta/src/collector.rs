@@ -105,7 +105,9 @@ impl Collector {
 
     fn delete(&self, chain: ChainId, chunk: ChunkId) -> bool {
         let chunks = &self.term.chunks;
-        if self.term.has_ended() || chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) {
+        if self.term.has_ended()
+            || chunks.chain(chain).is_none_or(|chain| !chain.takes_writes() && !chain.abandoned)
+        {
             return false;
         }
         let patience = Patience::within(PATIENCE).without_waiting_for_copies();

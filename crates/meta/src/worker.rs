@@ -139,8 +139,8 @@ impl Worker<'_> {
         let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
         match self.patch(index, place, operation, &Payload::default()) {
             // A lost chunk has no stray bytes, and must not make the rest of the file unreadable.
-            Err(error) if error.refusal() != Some(&Refusal::Absent) => Err(self.judge(&error)),
-            _ => Ok(()),
+            Ok(()) | Err(Error::Refused { refusal: Refusal::Absent, .. } | Error::Abandoned(_)) => Ok(()),
+            Err(error) => Err(self.judge(&error)),
         }
     }
 
@@ -160,7 +160,8 @@ impl Worker<'_> {
         match error {
             Error::Refused { refusal: Refusal::NoSpace, .. } => JobError::NoSpace,
             Error::Refused { refusal: Refusal::Absent | Refusal::Corrupt | Refusal::Invalid, .. }
-            | Error::Corrupt { .. } => JobError::Damaged,
+            | Error::Corrupt { .. }
+            | Error::Abandoned(_) => JobError::Damaged,
             _ => JobError::Stalled,
         }
     }

@@ -42,6 +42,8 @@ pub struct Chain {
     pub heirs: Vec<TargetId>,
     /// With fewer members than this, the chain serves reads and refuses new writes.
     pub min_copies: u8,
+    /// The operator has given its data up for lost. It has no members, and never will again.
+    pub abandoned: bool,
 }
 
 impl Chain {

@@ -103,6 +103,8 @@ pub enum Admin {
     /// Declares drives that are down gone for good: their chains are rebuilt at once, and they leave the
     /// status. Refused while one of them is the last hope of a chain.
     Forget(Drives),
+    /// Gives up on chains whose every holder is down or gone, for good. Their data is an error from then on.
+    Abandon(Vec<ChainId>),
 }
 
 /// One drive of a server, or all of them.
@@ -133,6 +135,8 @@ pub struct Status {
     pub chains: ChainHealth,
     /// Chains that serve nothing until one of their last holders returns.
     pub unavailable: Vec<UnavailableChain>,
+    /// Chains that have been given up for lost. They count nowhere else.
+    pub abandoned: Vec<ChainId>,
     pub activities: Vec<Activity>,
     pub servers: Vec<ServerStatus>,
     pub metas: Vec<MetaServer>,

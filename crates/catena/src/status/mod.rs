@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use catena_types::ChainId;
 use catena_wire::Leader;
 use catena_wire::manager::Status;
 use catena_wire::meta::{Meta, Reply, Request};
@@ -26,6 +27,9 @@ pub struct Options {
     /// List every drive, in place of every server
     #[arg(long)]
     drives: bool,
+    /// Print only the paths of the files that had data on abandoned chains, one on each line
+    #[arg(long, conflicts_with_all = ["drives", "json"])]
+    lost_files: bool,
     /// Print everything as one JSON object
     #[arg(long)]
     json: bool,
@@ -58,12 +62,22 @@ enum FilesAtRisk {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let report = Report::gather(&options.address.connect()?)?;
+    let cluster = options.address.connect()?;
+    if options.lost_files {
+        let status = cluster.status()?;
+        return search(&cluster, &status, &status.abandoned, Duration::MAX, say);
+    }
+    let report = Report::gather(&cluster)?;
     say(if options.json {
         serde_json::to_string_pretty(&report)?
     } else {
         render::report(&report, options.drives)
     })
+}
+
+/// The chains that serve nothing, and the files that depend on them.
+pub fn losses(cluster: &Cluster, status: &Status) -> String {
+    render::losses(status, &files_at_risk(cluster, status))
 }
 
 impl Report {
@@ -75,35 +89,49 @@ impl Report {
             _ if status.is_whole() => Health::Healthy,
             _ => Health::Degraded,
         };
-        let files_at_risk = (health == Health::Unavailable).then(|| {
-            files_at_risk(cluster, &status)
-                .unwrap_or_else(|error| FilesAtRisk::Unknown { reason: format!("{error:#}") })
-        });
+        let files_at_risk = (health == Health::Unavailable).then(|| files_at_risk(cluster, &status));
         Ok(Self { health, status, files_at_risk })
     }
 }
 
-/// Searches the namespace of every volume, and gives up after [`SEARCH`].
-fn files_at_risk(cluster: &Cluster, status: &Status) -> Result<FilesAtRisk> {
+fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
+    let (mut count, mut paths) = (0, Vec::new());
+    let outcome = search(cluster, status, &chains, SEARCH, |path| {
+        count += 1;
+        paths.extend((paths.len() < MAX_PATHS).then_some(path));
+        Ok(())
+    });
+    match outcome {
+        Ok(()) => FilesAtRisk::Known { count, paths },
+        Err(error) => FilesAtRisk::Unknown { reason: format!("{error:#}") },
+    }
+}
+
+/// Searches the namespace of every volume for the files with data on these chains.
+fn search(
+    cluster: &Cluster,
+    status: &Status,
+    chains: &[ChainId],
+    limit: Duration,
+    mut found: impl FnMut(String) -> Result<()>,
+) -> Result<()> {
     let volumes: BTreeSet<_> = status.metas.iter().map(|meta| meta.volume).collect();
     ensure!(!volumes.is_empty(), "no meta server has announced itself");
-    let (deadline, mut count, mut paths) = (Instant::now() + SEARCH, 0, Vec::new());
+    let began = Instant::now();
     for volume in volumes {
         let metas = status.metas.iter().filter(|meta| meta.volume == volume).map(|meta| meta.address);
         let leader = Leader::<Meta>::new(&cluster.endpoint, &metas.collect::<Vec<_>>());
         let prefix = if volume == 0 { String::new() } else { format!("volume {volume}: ") };
         let mut page = Some(None);
         while let Some(after) = page {
-            let request = Request::Survey { chains: chains.clone(), after };
-            let reply =
-                leader.call_blocking(&request, ATTEMPT, deadline.min(Instant::now() + PATIENCE))??;
-            let Reply::Survey { paths: found, next } = reply else { bail!("the meta answered {reply:?}") };
-            count += found.len() as u64;
-            let named = found.iter().take(MAX_PATHS - paths.len());
-            paths.extend(named.map(|path| format!("{prefix}{}", String::from_utf8_lossy(path))));
+            ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());
+            let request = Request::Survey { chains: chains.into(), after };
+            let reply = leader.call_blocking(&request, ATTEMPT, Instant::now() + PATIENCE)??;
+            let Reply::Survey { paths, next } = reply else { bail!("the meta answered {reply:?}") };
+            paths.iter().try_for_each(|path| found(format!("{prefix}{}", String::from_utf8_lossy(path))))?;
             page = next.map(Some);
         }
     }
-    Ok(FilesAtRisk::Known { count, paths })
+    Ok(())
 }

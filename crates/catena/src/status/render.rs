@@ -17,11 +17,14 @@ pub fn report(report: &Report, every_drive: bool) -> String {
         list("Warnings", status.warnings.clone()),
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
-        list("Chains that serve nothing", unavailable_chains(status)),
-        report.files_at_risk.as_ref().map(files_at_risk).unwrap_or_default(),
+        report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
         if every_drive { drives(status) } else { servers(status) },
     ];
     sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n\n")
+}
+
+pub fn losses(status: &Status, files: &FilesAtRisk) -> String {
+    format!("{}\n\n{}", list("Chains that serve nothing", unavailable_chains(status)), files_at_risk(files))
 }
 
 /// One line, for beside a spinner.
@@ -60,6 +63,7 @@ fn chains(status: &Status) -> String {
         (chains.degraded, "short of copies"),
         (chains.read_only, "read-only"),
         (chains.unavailable, "unavailable"),
+        (status.abandoned.len() as u32, "more abandoned (see --lost-files)"),
     ];
     let others = others.into_iter().filter(|(count, _)| *count > 0);
     others.fold(whole, |text, (count, state)| format!("{text}, {count} {state}"))

@@ -154,6 +154,9 @@ impl<'a, 'p> Fetch<'a, 'p> {
     /// Decides whether another request should go out.
     fn tend(&mut self, now: Instant) -> Result<(), Error> {
         self.follow_chain();
+        if self.chain.abandoned {
+            return Err(Error::Abandoned(self.chain.id));
+        }
         let least_waited = self.least_wait_of_hopeful_attempts(now);
         if self.next_round.take_if(|due| *due <= now).is_some() {
             self.begin_round();

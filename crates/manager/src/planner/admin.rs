@@ -1,22 +1,60 @@
-//! The operator's orders. Each one only records an intent for some targets; `joins` does the rest.
+//! The operator's orders. One about drives only records an intent for their targets; `joins` does the rest.
+//!
+//! A chain whose data is lost is abandoned, never restarted empty: an empty chain could not tell a chunk that it
+//! has lost from one that was never written. New chains take its place as the table grows.
 
 use std::collections::BTreeSet;
 
-use catena_types::{Moment, TargetId};
+use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{Admin, Drives, Response};
 
 use super::fleet::Target;
-use super::record::{Intent, Key, Record, TargetRecord};
+use super::record::{ChainRecord, Intent, Key, Record, TargetRecord};
 use super::{Batch, Planner};
 
 impl Planner {
     /// Answers `NotYet` until the order has been committed, and then `Done`; or `Refused`.
     pub fn admin(&mut self, order: &Admin, now: Moment) -> Response {
         self.advance(now);
-        let (targets, intent) = match self.check(order) {
-            Ok(checked) => checked,
-            Err(reason) => return Response::Refused(reason),
+        let outcome = match order {
+            Admin::Drain(drives) => self.intend(drives, Intent::Drain),
+            Admin::Undrain(drives) => self.intend(drives, Intent::Serve),
+            Admin::Forget(drives) => self.intend(drives, Intent::Forget),
+            Admin::Abandon(chains) => self.abandon(chains),
         };
+        outcome.unwrap_or_else(Response::Refused)
+    }
+
+    fn abandon(&mut self, chains: &[ChainId]) -> Result<Response, String> {
+        for &id in chains {
+            let chain = &self.table.get(id).ok_or_else(|| format!("there is no chain {id}"))?.record;
+            if let Some(holder) = self.hopeful_holder(chain) {
+                let server = &self.fleet.host(holder).record.name;
+                return Err(format!(
+                    "chain {id} is not lost: {server} holds it, and is not known to be down"
+                ));
+            }
+        }
+        let left: Vec<_> = chains.iter().filter(|id| !self.table.abandoned.contains(id)).collect();
+        self.abandoning.extend(left.iter().copied());
+        self.watched.extend(left.iter().copied());
+        Ok(if left.is_empty() { Response::Done } else { Response::NotYet })
+    }
+
+    /// A holder that may yet bring the chain back without the operator's help.
+    pub(super) fn hopeful_holder(&self, chain: &ChainRecord) -> Option<TargetId> {
+        let holders = chain.holders().filter(|&seat| !self.fleet.is_void(seat));
+        holders.map(|seat| seat.target).find(|id| !self.is_down(&self.fleet.targets[id]))
+    }
+
+    fn is_down(&self, target: &Target) -> bool {
+        !self.fleet.is_present(target)
+            || target.report.failure.is_some()
+            || self.fleet.host(target.record.id).dead
+    }
+
+    fn intend(&mut self, drives: &Drives, intent: Intent) -> Result<Response, String> {
+        let targets = self.check(drives, intent)?;
         let is_durable = |id: &TargetId| {
             self.fleet.targets[id].record.intent == intent
                 && !self.orders.contains_key(id)
@@ -26,18 +64,13 @@ impl Planner {
                 })
         };
         if targets.iter().all(is_durable) {
-            return Response::Done;
+            return Ok(Response::Done);
         }
         self.orders.extend(targets.into_iter().map(|id| (id, intent)));
-        Response::NotYet
+        Ok(Response::NotYet)
     }
 
-    fn check(&self, order: &Admin) -> Result<(BTreeSet<TargetId>, Intent), String> {
-        let (drives, intent) = match order {
-            Admin::Drain(drives) => (drives, Intent::Drain),
-            Admin::Undrain(drives) => (drives, Intent::Serve),
-            Admin::Forget(drives) => (drives, Intent::Forget),
-        };
+    fn check(&self, drives: &Drives, intent: Intent) -> Result<BTreeSet<TargetId>, String> {
         let targets = self.resolve(drives)?;
         match intent {
             Intent::Serve => {}
@@ -46,7 +79,7 @@ impl Planner {
                 targets.iter().try_for_each(|id| self.check_dispensable(drives, &self.fleet.targets[id]))?
             }
         }
-        Ok((targets, intent))
+        Ok(targets)
     }
 
     fn resolve(&self, drives: &Drives) -> Result<BTreeSet<TargetId>, String> {
@@ -81,7 +114,7 @@ impl Planner {
 
     fn check_dispensable(&self, drives: &Drives, target: &Target) -> Result<(), String> {
         let id = target.record.id;
-        if self.fleet.is_present(target) && target.report.failure.is_none() && !self.fleet.host(id).dead {
+        if !self.is_down(target) {
             return Err(format!("{drives} is not down; drain it, stop it, and then forget it"));
         }
         let mut chains =
@@ -90,9 +123,10 @@ impl Planner {
             chain.holders().any(|seat| seat.target == id)
                 && !chain.members.iter().any(|&seat| self.fleet.is_serving(seat))
         }) {
-            Some(chain) => {
-                Err(format!("{drives} may hold the last copy of chain {}; bring it back", chain.id))
-            }
+            Some(chain) => Err(format!(
+                "{drives} may hold the last copy of chain {}; bring it back, or see `catena abandon`",
+                chain.id
+            )),
             None => Ok(()),
         }
     }

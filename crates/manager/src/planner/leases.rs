@@ -140,11 +140,12 @@ impl Planner {
 
     fn unneeded_copies(&self, report: &TargetReport) -> impl Iterator<Item = (TargetId, ChainId)> {
         let is_unneeded = |chain: &ChainRecord| {
-            chain.targets().all(|target| target != report.id)
-                && chain.members.len() >= usize::from(self.settings.copies)
-                && chain.members.iter().all(|&seat| self.fleet.is_serving(seat))
-                && !self.watched.contains(&chain.id)
-                && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
+            chain.abandoned
+                || chain.targets().all(|target| target != report.id)
+                    && chain.members.len() >= usize::from(self.settings.copies)
+                    && chain.members.iter().all(|&seat| self.fleet.is_serving(seat))
+                    && !self.watched.contains(&chain.id)
+                    && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
         };
         let held = report.holdings.iter().flatten().filter_map(|holding| self.table.get(holding.chain));
         held.filter(move |entry| is_unneeded(&entry.record)).map(|entry| (report.id, entry.record.id))

@@ -92,6 +92,8 @@ pub struct Planner {
     grant_serial: u64,
     claims: BTreeMap<String, Claim>,
     orders: BTreeMap<TargetId, Intent>,
+    /// Chains that the operator has asked to abandon.
+    abandoning: BTreeSet<ChainId>,
     cuts: Cuts,
     outlook: Outlook,
     /// Chains that something has happened to, or that wait for something to happen soon.
@@ -152,6 +154,7 @@ impl Planner {
             grant_serial: 0,
             claims: BTreeMap::new(),
             orders: BTreeMap::new(),
+            abandoning: BTreeSet::new(),
             cuts: Cuts::default(),
             outlook: Outlook::default(),
             watched: BTreeSet::new(),
@@ -307,6 +310,11 @@ impl Planner {
     /// Works out one chain's next version, if it needs one. Given the emptiest target, it also rebalances.
     fn review(&mut self, id: ChainId, emptiest: Option<TargetId>, batch: &mut Batch) {
         let mut next = self.table[id].record.clone();
+        if self.abandoning.remove(&id) && self.hopeful_holder(&next).is_none() {
+            let ChainRecord { version, revision, min_copies, .. } = next;
+            next =
+                ChainRecord { id, version, revision, min_copies, abandoned: true, ..ChainRecord::default() };
+        }
         let outcome = self.settle_members(&mut next);
         self.settle_joiner(&mut next, outcome, emptiest);
 

@@ -33,21 +33,22 @@ fn fullness(target: &Target, extra: i32) -> i128 {
 }
 
 impl Planner {
-    /// Makes the first chains, and more whenever the fleet has doubled.
+    /// Makes the first chains, and more whenever the fleet has doubled or half of the chains are lost.
     pub(super) fn grow(&mut self, batch: &mut Batch) {
         let wanted = |targets: usize| {
             (targets * self.settings.chains_per_target).div_ceil(self.settings.copies.into())
         };
         let count = self.table.len();
         if count >= self.growing_to {
-            if count * 2 > wanted(self.fleet.targets.len())
-                || count > 0 && !self.is_at_rest()
+            let living = count - self.table.abandoned.len();
+            if living * 2 > wanted(self.fleet.targets.len())
+                || living > 0 && !self.is_at_rest()
                 || self.obstacle_to_growth().is_some()
             {
                 return;
             }
             let wanted = wanted(self.usable_targets().count());
-            self.growing_to = if count * 2 <= wanted { wanted } else { count };
+            self.growing_to = if living * 2 <= wanted { count + wanted - living } else { count };
         }
         for index in (count..self.growing_to).take(NEW_CHAINS_PER_BATCH) {
             let Some(chain) = self.new_chain(ChainId(index as u32)) else {

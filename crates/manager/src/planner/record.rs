@@ -106,6 +106,7 @@ pub struct ChainRecord {
     pub former: Vec<TargetId>,
     /// The member that leaves once the chain has one copy too many.
     pub outgoing: Option<TargetId>,
+    pub abandoned: bool,
 }
 
 impl ChainRecord {
@@ -117,6 +118,7 @@ impl ChainRecord {
             joiner: self.joiner.map(|(seat, stage)| Joiner { member: seat.member(), stage }),
             heirs: self.heirs.iter().map(|seat| seat.target).collect(),
             min_copies: self.min_copies,
+            abandoned: self.abandoned,
         }
     }
 

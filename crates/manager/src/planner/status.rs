@@ -60,6 +60,7 @@ impl Planner {
             space: self.space(),
             chains,
             unavailable,
+            abandoned: self.table.abandoned.iter().copied().collect(),
             activities: self.work().into_iter().map(|(kind, work)| self.activity(kind, work)).collect(),
             servers: self
                 .fleet
@@ -114,11 +115,11 @@ impl Planner {
 
     fn health(&self) -> (ChainHealth, Vec<UnavailableChain>) {
         // Chains that are still to be made have no copies yet.
-        let total = self.table.len().max(self.growing_to) as u32;
-        let mut health =
-            ChainHealth { total, unavailable: total - self.table.len() as u32, ..ChainHealth::default() };
+        let unmade = self.growing_to.saturating_sub(self.table.len()) as u32;
+        let total = (self.table.len() - self.table.abandoned.len()) as u32 + unmade;
+        let mut health = ChainHealth { total, unavailable: unmade, ..ChainHealth::default() };
         let mut unavailable = Vec::new();
-        for chain in self.table.records() {
+        for chain in self.table.records().filter(|chain| !chain.abandoned) {
             let serving = chain.members.iter().filter(|&&seat| self.fleet.is_serving(seat)).count();
             if serving == 0 {
                 health.unavailable += 1;

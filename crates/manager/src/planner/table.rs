@@ -1,6 +1,6 @@
 //! The committed chains, by number and in the order of their last change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
 
 use catena_types::{ChainId, Moment, TargetId};
@@ -11,6 +11,7 @@ use super::record::ChainRecord;
 pub(super) struct Table {
     entries: Vec<Entry>,
     by_revision: BTreeMap<u64, ChainId>,
+    pub abandoned: BTreeSet<ChainId>,
 }
 
 #[derive(Clone, Debug)]
@@ -48,6 +49,7 @@ impl Table {
     pub fn adopt(&mut self, record: ChainRecord, copies: u8, now: Moment) {
         let is_short = record.members.len() < usize::from(copies);
         self.by_revision.insert(record.revision, record.id);
+        self.abandoned.extend(record.abandoned.then_some(record.id));
         if let Some(entry) = self.entries.get_mut(record.id.0 as usize) {
             assert!(record.version > entry.record.version, "versions rise: {record:?}");
             self.by_revision.remove(&entry.record.revision);
