@@ -167,6 +167,19 @@ impl Replica {
         }
     }
 
+    /// Commit marks are lazy, so after a crash most orphans are writes that did commit. An orphan stays as it
+    /// is for as long as its fetch lasts.
+    pub(crate) fn take_confirm(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
+        if let Some(join) = &mut self.round.join
+            && join.end_fetch(nonce, chunk)
+        {
+            join.wanted.insert(chunk);
+            if let Some(orphan) = self.pending.remove(&chunk) {
+                step.index.commit(chunk, orphan.state.version);
+            }
+        }
+    }
+
     pub(crate) fn take_copy(
         &mut self,
         step: &mut Step,
@@ -273,7 +286,7 @@ impl Replica {
                 nonce: fetching.asked.nonce,
                 chunk,
                 have: step.index.state(chunk).map(|state| state.version),
-                has_orphan: self.pending.contains_key(&chunk),
+                orphan: self.pending.get(&chunk).map(|orphan| orphan.state.version),
                 urgent: join.held.contains_key(&chunk),
             };
             self.send(step, fetching.next_source(self.sources()), fetch);

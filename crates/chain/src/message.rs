@@ -121,17 +121,22 @@ pub enum Message {
         chunks: Vec<(ChunkId, Version)>,
         is_last: bool,
     },
-    /// `have` is the joiner's committed version. `has_orphan` if it also holds a staged one, which only a copy
-    /// gets rid of. `urgent` if a live write is waiting for the copy.
+    /// `have` is the joiner's committed version, and `orphan` a staged one whose fate it does not know.
+    /// `urgent` if a live write is waiting for the copy.
     Fetch {
         nonce: u64,
         chunk: ChunkId,
         have: Option<Version>,
-        has_orphan: bool,
+        orphan: Option<Version>,
         urgent: bool,
     },
     /// The joiner should keep what it has.
     Keep {
+        nonce: u64,
+        chunk: ChunkId,
+    },
+    /// The joiner's orphan has been committed. It should commit it too, and ask again.
+    Confirm {
         nonce: u64,
         chunk: ChunkId,
     },

@@ -233,15 +233,16 @@ impl Replica {
             Message::List { nonce, after } if is_tail && let Some(joiner) = joiner => {
                 self.take_list(step, joiner, nonce, after);
             }
-            Message::Fetch { nonce, chunk, have, has_orphan, urgent }
+            Message::Fetch { nonce, chunk, have, orphan, urgent }
                 if let Some(joiner) =
                     joiner.filter(|_| self.sources().iter().any(|it| it.target == self.me)) =>
             {
-                self.take_fetch(step, joiner, Fetch { nonce, chunk, have, has_orphan, urgent });
+                self.take_fetch(step, joiner, Fetch { nonce, chunk, have, orphan, urgent });
             }
             Message::Page { nonce, chunks, is_last } if from_tail => {
                 self.take_page(step, nonce, chunks, is_last)
             }
+            Message::Confirm { nonce, chunk } if member.is_some() => self.take_confirm(step, nonce, chunk),
             Message::Keep { nonce, chunk } if member.is_some() => self.take_keep(step, nonce, chunk),
             Message::Copy { nonce, chunk, state, scope } if member.is_some() => {
                 self.take_copy(step, nonce, chunk, state, scope, payload)

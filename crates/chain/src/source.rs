@@ -11,7 +11,7 @@ pub(crate) struct Fetch {
     pub nonce: u64,
     pub chunk: ChunkId,
     pub have: Option<Version>,
-    pub has_orphan: bool,
+    pub orphan: Option<Version>,
     pub urgent: bool,
 }
 
@@ -38,7 +38,7 @@ impl Replica {
     }
 
     pub(crate) fn take_fetch(&mut self, step: &mut Step, joiner: Member, fetch: Fetch) {
-        let Fetch { nonce, chunk, have, has_orphan, urgent } = fetch;
+        let Fetch { nonce, chunk, have, orphan, urgent } = fetch;
         let pending = self.pending.get(&chunk).map(|pending| pending.state.version);
         let is_live = self.chain.live_joiner().is_some();
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
@@ -49,13 +49,16 @@ impl Replica {
         }
         let state = step.index.state(chunk);
         let committed = state.as_ref().map(|state| state.version);
+        let is_ancestor = |old: &Version| state.as_ref().is_some_and(|it| it.changed_since(*old).is_some());
+        if orphan.as_ref().is_some_and(is_ancestor) {
+            return self.send(step, joiner, Message::Confirm { nonce, chunk });
+        }
         // The joiner commits before the tail does, so it can be one version ahead.
-        let is_current = !has_orphan && have.is_some() && (have == committed || have == pending);
+        let is_current = orphan.is_none() && have.is_some() && (have == committed || have == pending);
         let left_for_live_pass = pending.is_some() && !is_live;
         if is_current || left_for_live_pass {
             return self.send(step, joiner, Message::Keep { nonce, chunk });
         }
-        let is_ancestor = |have: &Version| state.as_ref().is_some_and(|it| it.changed_since(*have).is_some());
         let scope = have.filter(is_ancestor).map_or(Scope::WHOLE, Scope::Since);
         let copy = Message::Copy { nonce, chunk, state, scope };
         let Some(version) = committed else { return self.send(step, joiner, copy) };

@@ -36,6 +36,7 @@ paths! {
     Abort "writes dropped for want of room downstream",
     Copy "chunks copied to a joiner",
     ChangesCopied "copies of only the bytes that a joiner had missed",
+    OrphanConfirmed "staged versions that a joiner was told to commit",
     UrgentCopy "copies that a live write waited for",
     ExtraRemoved "chunks that a resync removed",
     LaterPage "resync pages after the first",

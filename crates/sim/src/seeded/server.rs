@@ -302,6 +302,7 @@ fn path_of(envelope: &Envelope) -> Option<Path> {
         Message::Query { .. } => Some(Path::Query),
         Message::List { after: Some(_), .. } => Some(Path::LaterPage),
         Message::Fetch { urgent: true, .. } => Some(Path::UrgentCopy),
+        Message::Confirm { .. } => Some(Path::OrphanConfirmed),
         Message::Copy { scope: catena_chain::Scope::Since(_), .. } => Some(Path::ChangesCopied),
         Message::Copy { state: Some(_), .. } => Some(Path::Copy),
         Message::Copy { state: None, .. } => Some(Path::ExtraRemoved),
