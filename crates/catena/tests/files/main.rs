@@ -4,4 +4,5 @@ mod cluster;
 mod faults;
 mod leases;
 mod model;
+mod repair;
 mod sharing;
