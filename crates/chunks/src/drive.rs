@@ -56,6 +56,12 @@ pub struct Reservation {
     bytes: u64,
 }
 
+impl Reservation {
+    pub fn is_for(&self, chunk: ChunkId, patch: Patch) -> bool {
+        (self.key.1, self.patch) == (chunk, patch)
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.engine.space.lock().withdraw(self.bytes);

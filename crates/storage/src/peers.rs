@@ -47,6 +47,7 @@ impl Handler<ChainService> for Server {
         if peer.role == Role::Server
             && let Some(slot) = self.find(envelope.to, envelope.chain, envelope.version)
         {
+            slot.excuse_delay(&envelope);
             slot.target.clone().post(slot, envelope);
         }
     }
@@ -103,6 +104,17 @@ impl Peers {
 }
 
 impl Slot {
+    /// A neighbour whose probes go unanswered is reported as cut off. One that merely waits for its disk says so.
+    fn excuse_delay(&self, envelope: &Envelope) {
+        if matches!(envelope.message, Message::Probe { .. })
+            && self.target.is_held_up()
+            && let Some(asker) = self.chain().members.iter().find(|member| member.target == envelope.from)
+        {
+            let (from, to, message) = (envelope.to, envelope.from, Message::Working);
+            self.target.peers.send_small(asker.address, &Envelope { from, to, message, ..*envelope });
+        }
+    }
+
     /// Sends a staged write on to the successor.
     pub fn forward(self: &Arc<Self>, to: SocketAddr, hop: u8, envelope: Envelope, payload: Payload) {
         let Message::Stage(stage) = &envelope.message else { return };
@@ -234,7 +246,11 @@ impl Server {
         let payload =
             budget::receive(lane, (offset, length), &checksums, charge)?.map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
-        slot.step(Event::Peer { envelope, payload });
+        let prepared = match &envelope.message {
+            Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch),
+            _ => None,
+        };
+        slot.step_with(prepared, Event::Peer { envelope, payload });
         drop(turn);
         lane.set_deadline(Instant::now() + LONGEST_SEND);
         lane.send(&Receipt::Received)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::Event;
 use catena_chunks::{Pinned, Span};
-use catena_types::{BLOCK_BYTES, ChunkId, Operation, Refusal, Write};
+use catena_types::{BLOCK_BYTES, ChunkId, Operation, Patch, Refusal, Write};
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
@@ -46,8 +46,11 @@ impl Server {
         let Some(slot) = self.route(read.route) else { return refuse(lane, Refusal::Unavailable) };
         let meter = &slot.target.meter;
         let request = meter.request();
-        let answers =
-            slot.ask(|ticket| Event::Read { ticket, chain_version: read.route.version, chunk: read.chunk });
+        let answers = slot.ask(None, |ticket| Event::Read {
+            ticket,
+            chain_version: read.route.version,
+            chunk: read.chunk,
+        });
         let answer = answers.try_recv().or_else(|_| {
             meter.count(|counters| counters.dirty_reads += 1);
             wait(lane, &answers)
@@ -86,10 +89,10 @@ impl Server {
     }
 
     fn write(&self, lane: &mut Lane, route: Route, write: Write, checksums: &[u32]) -> io::Result<()> {
-        let (offset, length) = match write.operation {
-            Operation::Patch { patch, .. } if patch.fits_chunk() => (patch.offset, patch.length),
+        let patch @ Patch { offset, length, .. } = match write.operation {
+            Operation::Patch { patch, .. } if patch.fits_chunk() => patch,
             Operation::Patch { .. } => return refuse_and_close(lane, Refusal::Invalid),
-            Operation::Delete | Operation::Fence => (0, 0),
+            Operation::Delete | Operation::Fence => Patch::EMPTY,
         };
         let admitted = self.route(route).ok_or(Refusal::Unavailable).and_then(|slot| {
             slot.may_serve(route.version)?;
@@ -104,8 +107,12 @@ impl Server {
         let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges)? else {
             return refuse(lane, Refusal::Corrupt);
         };
-        let answers =
-            slot.ask(|ticket| Event::Write { ticket, chain_version: route.version, write, payload });
+        let answers = slot.ask(slot.prepare(write.chunk, patch), |ticket| Event::Write {
+            ticket,
+            chain_version: route.version,
+            write,
+            payload,
+        });
         match wait(lane, &answers)? {
             Answer::Written(version) => lane.send(&Response::Written { version }),
             Answer::Refused(refusal) => refuse(lane, refusal),

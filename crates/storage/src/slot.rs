@@ -99,17 +99,31 @@ impl Slot {
     }
 
     pub fn step(self: &Arc<Self>, event: Event) {
-        self.step_in(&mut self.enter(), event);
+        self.step_with(None, event);
+    }
+
+    pub fn step_with(self: &Arc<Self>, prepared: Option<Reservation>, event: Event) {
+        self.step_in(&mut self.enter(), prepared, event);
+    }
+
+    /// Sets room aside for a write before the lock is taken. Growing a file can wait for the disk's journal,
+    /// and under the lock that would hold up the chain's reads and the target's mail.
+    pub fn prepare(&self, chunk: ChunkId, patch: Patch) -> Option<Reservation> {
+        self.target.drive.reserve(self.id, chunk, patch).ok()
     }
 
     /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
-    pub fn ask(self: &Arc<Self>, request: impl FnOnce(Ticket) -> Event) -> Receiver<Answer> {
+    pub fn ask(
+        self: &Arc<Self>,
+        prepared: Option<Reservation>,
+        request: impl FnOnce(Ticket) -> Event,
+    ) -> Receiver<Answer> {
         let (answer, answered) = sync_channel(1);
         let mut room = self.enter();
         room.last_ticket += 1;
         let ticket = Ticket(room.last_ticket);
         room.waiting.insert(ticket, answer);
-        self.step_in(&mut room, request(ticket));
+        self.step_in(&mut room, prepared, request(ticket));
         answered
     }
 
@@ -149,18 +163,18 @@ impl Slot {
         };
         // The lease and the chain were read together, so the lease is for this version of the chain.
         if room.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
-            self.step_in(&mut room, Event::Chain(Chain::clone(&chain)));
+            self.step_in(&mut room, None, Event::Chain(Chain::clone(&chain)));
         }
-        self.step_in(&mut room, Event::Lease { until });
+        self.step_in(&mut room, None, Event::Lease { until });
         room
     }
 
-    fn step_in(self: &Arc<Self>, room: &mut Room, event: Event) {
+    fn step_in(self: &Arc<Self>, room: &mut Room, prepared: Option<Reservation>, event: Event) {
         let Some(replica) = room.replica.as_mut().filter(|_| !self.target.has_failed()) else {
             return room.waiting.clear();
         };
         let only_the_lease = matches!(event, Event::Lease { .. });
-        let mut index = DriveIndex { target: &self.target, chain: self.id, reserved: Vec::new() };
+        let mut index = DriveIndex { target: &self.target, chain: self.id, prepared, reserved: Vec::new() };
         let actions = replica.step(Moment::now(), &mut index, event);
         if self.target.has_failed() {
             return room.waiting.clear();
@@ -285,6 +299,7 @@ fn recover(target: &Target, id: ChainId) -> Replica {
 struct DriveIndex<'a> {
     target: &'a Target,
     chain: ChainId,
+    prepared: Option<Reservation>,
     /// In the order of the step's `Stage` actions.
     reserved: Vec<Reservation>,
 }
@@ -300,7 +315,8 @@ impl Index for DriveIndex<'_> {
     }
 
     fn reserve(&mut self, chunk: ChunkId, patch: Patch) -> bool {
-        match self.target.drive.reserve(self.chain, chunk, patch) {
+        let prepared = self.prepared.take_if(|prepared| prepared.is_for(chunk, patch));
+        match prepared.map_or_else(|| self.target.drive.reserve(self.chain, chunk, patch), Ok) {
             Err(Error::NoSpace) => false,
             outcome => {
                 self.target.check(outcome).map(|reservation| self.reserved.push(reservation)).is_some()

@@ -20,6 +20,7 @@ use crate::upkeep::{self, Tombstones};
 use crate::workers::{self, Workers};
 
 const MAIL: usize = 16_384;
+const LONGEST_HOLD_UP: Duration = Duration::from_secs(10);
 const DISK_THREADS: usize = 64;
 const COPY_THREADS: usize = 4;
 /// Background work that has waited this long for an idle drive goes ahead anyway, so that it finishes.
@@ -45,6 +46,7 @@ pub struct Target {
     write_memory_bytes: usize,
     slots: RwLock<HashMap<ChainId, Arc<Slot>>>,
     mail: SyncSender<Mail>,
+    last_tick: Mutex<Instant>,
     background_turn: Mutex<()>,
     failure: OnceLock<String>,
     is_damaged: AtomicBool,
@@ -65,6 +67,7 @@ impl Target {
             write_memory_bytes,
             slots: RwLock::default(),
             mail,
+            last_tick: Instant::now().into(),
             background_turn: Mutex::default(),
             failure: OnceLock::new(),
             is_damaged: AtomicBool::new(false),
@@ -136,6 +139,11 @@ impl Target {
         }
     }
 
+    /// Whether the mail is late, though not so late that the drive should be given up.
+    pub fn is_held_up(&self) -> bool {
+        (2 * TICK..LONGEST_HOLD_UP).contains(&self.last_tick.lock().elapsed())
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failure.get().is_some()
     }
@@ -176,6 +184,7 @@ impl Target {
             if Instant::now() >= tick_at {
                 self.slots().iter().filter(|slot| slot.is_busy()).for_each(|slot| slot.step(Event::Tick));
                 self.drive.failure().into_iter().for_each(|reason| self.fail(reason));
+                *self.last_tick.lock() = Instant::now();
                 tick_at = Instant::now() + TICK;
             }
         }
