@@ -3,8 +3,8 @@
 //! Opening a file that this client holds costs no call. The hold keeps the file alive, whoever unlinks it.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use catena_types::InodeId;
 use catena_wire::meta::{self, Kind, NewInode, Tenure, Want};
@@ -50,8 +50,8 @@ pub(crate) struct OpenFile {
     pub inode: Arc<Inode>,
     pub options: OpenOptions,
     faults_at_open: Faults,
-    /// The error of the latest write, if it failed by itself.
-    pub refused_write: Mutex<Option<Error>>,
+    /// The error of the first write that failed.
+    pub refused_write: OnceLock<Error>,
     pub stream: Mutex<Stream>,
     pub page: Mutex<Option<Page>>,
 }
@@ -76,7 +76,7 @@ impl OpenFile {
 
     pub fn check_may_resize(&self) -> Result<()> {
         self.check_writes(&*self.lock_when_in_touch()?)?;
-        self.refused_write.lock().clone().map_or(Ok(()), Err)
+        self.refused_write.get().cloned().map_or(Ok(()), Err)
     }
 }
 

@@ -41,13 +41,27 @@ enum Position {
 impl Client {
     /// Writes all of `bytes`, or fails.
     pub fn write(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_promptly(handle, offset, bytes, &|| ())
+    }
+
+    /// As [`Client::write`], for a caller that passes the outcome on. A write that is only going to be
+    /// buffered calls `accepted` before it copies the bytes: from then on it cannot fail, and every other
+    /// call sees it. The file is locked meanwhile, so `accepted` must be quick and must not call back.
+    pub fn write_promptly(
+        &self,
+        handle: Handle,
+        offset: u64,
+        bytes: &[u8],
+        accepted: &dyn Fn(),
+    ) -> Result<()> {
         self.change(handle, |file| {
             let mut range = range_of(offset, bytes.len() as u64)?;
             while !range.is_empty() {
                 let longest = range.start + STEP_BYTES_MAX as u64;
                 let end = if range.end <= longest { range.end } else { longest / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                self.core.write(file, Position::At(range.start), step)?;
+                let accepted = (end == range.end && !file.options.sync).then_some(accepted);
+                self.core.write(file, Position::At(range.start), step, accepted)?;
                 range.start = end;
             }
             Ok(())
@@ -60,8 +74,8 @@ impl Client {
         self.change(handle, |file| {
             let mut steps = bytes.chunks(STEP_BYTES_MAX);
             let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
-            let offset = self.core.write(file, Position::End, first)?;
-            steps.try_for_each(|step| self.core.write(file, Position::End, step).map(drop))?;
+            let offset = self.core.write(file, Position::End, first, None)?;
+            steps.try_for_each(|step| self.core.write(file, Position::End, step, None).map(drop))?;
             Ok(offset)
         })
     }
@@ -95,8 +109,7 @@ impl Client {
         let file = self.core.handles.writable(handle)?;
         file.check_writes(&file.inode.state.lock())?;
         let outcome = change(&file).map_err(Error::for_open_file);
-        *file.refused_write.lock() = outcome.as_ref().err().cloned();
-        let value = outcome?;
+        let value = outcome.inspect_err(|error| _ = file.refused_write.set(error.clone()))?;
         if file.options.sync {
             self.fsync(handle)?;
         }
@@ -111,7 +124,13 @@ fn range_of(offset: u64, length: u64) -> Result<Range<u64>> {
 
 impl Core {
     /// Returns where the bytes went.
-    fn write(self: &Arc<Self>, file: &OpenFile, position: Position, bytes: &[u8]) -> Result<u64> {
+    fn write(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        position: Position,
+        bytes: &[u8],
+        accepted: Option<&dyn Fn()>,
+    ) -> Result<u64> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
         let mut want = Want::Write;
@@ -147,6 +166,7 @@ impl Core {
             let enough = credit.take().filter(|credit: &crate::budget::Credit| credit.bytes() >= needed);
             match enough.or_else(|| self.write_budget.try_take(needed)) {
                 Some(mut credit) => {
+                    accepted.inspect(|accepted| accepted());
                     for piece in progress.remaining(range) {
                         self.buffer(inode, &mut state, piece, &bytes[piece.in_buffer(offset)], &mut credit);
                     }

@@ -1,5 +1,7 @@
 //! Open files and their bytes.
 
+use std::cell::Cell;
+
 use catena_client::{Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
@@ -43,12 +45,15 @@ impl Adapter {
         memory.read(request.size as usize, call, fill)
     }
 
+    /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
     pub(super) fn write(
         &self,
         inode: InodeId,
         request: TransferIn,
         rest: &mut Arguments,
-    ) -> Result<WriteOut> {
+        reply: &dyn Fn(WriteOut),
+    ) -> Result<Option<WriteOut>> {
+        let unsent = Cell::new(Some(WriteOut { size: request.size, _pad: 0 }));
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.clear_privileges(inode, handle)?;
@@ -58,14 +63,17 @@ impl Adapter {
         } else if request.flags & libc::O_APPEND != 0 {
             // The kernel's offset comes from the size that it last saw.
             self.client.append(handle, bytes).errno()?;
-        } else {
+        } else if request.flags & libc::O_DSYNC != 0 {
             self.client.write(handle, request.offset, bytes).errno()?;
+        } else {
+            let accepted = || unsent.take().into_iter().for_each(reply);
+            self.client.write_promptly(handle, request.offset, bytes, &accepted).errno()?;
         }
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         if request.flags & libc::O_DSYNC != 0 {
             self.client.fsync(handle).errno()?;
         }
-        Ok(WriteOut { size: request.size, _pad: 0 })
+        Ok(unsent.take())
     }
 
     /// A mapping never extends its file, but the kernel may not know that another host has shortened it.

@@ -19,7 +19,7 @@ use zerocopy::{Immutable, IntoBytes};
 use self::privileges::Unprivileged;
 use crate::calls::Call;
 use crate::fuse::Request;
-use crate::fuse::abi::{FlushIn, Rename2In, opcode};
+use crate::fuse::abi::{FlushIn, Rename2In, WriteOut, opcode};
 use crate::memory::{Filled, Memory};
 
 pub struct Adapter {
@@ -47,16 +47,22 @@ impl Adapter {
         Self { client, unprivileged: Unprivileged::default(), lock_waiters: AtomicUsize::new(0) }
     }
 
-    /// Returns `None` for the requests that take no reply.
+    /// Returns `None` for the requests that take no reply, or have had theirs.
     pub fn answer<'memory>(
         &self,
         mut request: Request,
         call: &mut Call,
         memory: &'memory Memory,
+        reply_early: &dyn Fn(&[u8]),
     ) -> Result<Option<Answer<'memory>>> {
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
             opcode::READ => Answer::Read(self.read(arguments.take()?, call, memory)?),
+            opcode::WRITE => {
+                let reply = |written: WriteOut| reply_early(written.as_bytes());
+                let unsent = self.write(InodeId(header.node), arguments.take()?, arguments, &reply)?;
+                return Ok(unsent.map(|written| Answer::Small(encode(written))));
+            }
             opcode::COPY_FILE_RANGE => {
                 Answer::Small(encode(self.copy(header, arguments.take()?, call, memory)?))
             }
@@ -101,7 +107,6 @@ impl Adapter {
 
             opcode::CREATE => self.create(header, arguments.take()?, arguments.name()?),
             opcode::OPEN => self.open(inode, arguments.take()?).map(encode),
-            opcode::WRITE => self.write(inode, arguments.take()?, arguments).map(encode),
             opcode::FALLOCATE => self.fallocate(header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
