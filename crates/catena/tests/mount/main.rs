@@ -3,6 +3,7 @@
 
 mod lifecycle;
 mod locks;
+mod moved_directories;
 mod page_cache;
 mod permissions;
 mod stale_size;

@@ -36,7 +36,11 @@ pub fn kind_of(mode: u32) -> Result<Kind> {
 
 /// Inode numbers are never reused, so the generation stays zero.
 pub fn entry(attributes: Attributes) -> Vec<u8> {
-    encode(EntryOut { node: attributes.inode.0, attr: attr(attributes), ..EntryOut::default() })
+    entry_as(attributes.inode.0, attributes)
+}
+
+pub fn entry_as(node: u64, attributes: Attributes) -> Vec<u8> {
+    encode(EntryOut { node, attr: attr(attributes), ..EntryOut::default() })
 }
 
 pub fn alone(attributes: Attributes) -> Vec<u8> {

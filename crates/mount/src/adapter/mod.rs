@@ -8,6 +8,7 @@ mod attributes;
 mod data;
 mod locks;
 mod names;
+mod nodes;
 mod privileges;
 
 use std::sync::atomic::AtomicUsize;
@@ -16,14 +17,16 @@ use catena_client::{Client, Handle, InodeId};
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::nodes::Nodes;
 use self::privileges::Unprivileged;
 use crate::calls::Call;
 use crate::fuse::Request;
-use crate::fuse::abi::{FlushIn, Rename2In, WriteOut, opcode};
+use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
 use crate::memory::{Filled, Memory};
 
 pub struct Adapter {
     client: Client,
+    nodes: Nodes,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
 }
@@ -44,7 +47,12 @@ impl Answer<'_> {
 
 impl Adapter {
     pub fn new(client: Client) -> Self {
-        Self { client, unprivileged: Unprivileged::default(), lock_waiters: AtomicUsize::new(0) }
+        Self {
+            client,
+            nodes: Nodes::default(),
+            unprivileged: Unprivileged::default(),
+            lock_waiters: AtomicUsize::new(0),
+        }
     }
 
     /// Returns `None` for the requests that take no reply, or have had theirs.
@@ -55,6 +63,8 @@ impl Adapter {
         memory: &'memory Memory,
         reply_early: &dyn Fn(&[u8]),
     ) -> Result<Option<Answer<'memory>>> {
+        let node = request.header.node;
+        request.header.node = self.nodes.inode(node).0;
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
             opcode::READ => Answer::Read(self.read(arguments.take()?, call, memory)?),
@@ -66,18 +76,33 @@ impl Adapter {
             opcode::COPY_FILE_RANGE => {
                 Answer::Small(encode(self.copy(header, arguments.take()?, call, memory)?))
             }
-            // Nothing is kept for the kernel's sake: its names for inodes are Catena's own.
-            opcode::FORGET | opcode::BATCH_FORGET => return Ok(None),
+            opcode::LOOKUP => Answer::Small(self.lookup(node, arguments.name()?)?),
+            opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
+            opcode::RENAME => {
+                let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
+                Answer::Small(self.rename(node, request, arguments)?)
+            }
+            opcode::RENAME2 => Answer::Small(self.rename(node, arguments.take()?, arguments)?),
+            opcode::FORGET => {
+                self.nodes.forget(node, arguments.take()?);
+                return Ok(None);
+            }
+            opcode::BATCH_FORGET => {
+                arguments.take::<BatchForgetIn>()?;
+                while let Ok(ForgetOne { node, lookups }) = arguments.take() {
+                    self.nodes.forget(node, lookups);
+                }
+                return Ok(None);
+            }
             _ => Answer::Small(self.answer_small(request)?),
         }))
     }
 
+    /// For requests that need the inode and not the node.
     fn answer_small(&self, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
         let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
         match header.opcode {
-            opcode::LOOKUP => client.lookup(inode, arguments.name()?).errno().map(attributes::entry),
             opcode::MKNOD => self.mknod(header, arguments.take()?, arguments.name()?),
-            opcode::MKDIR => self.mkdir(header, arguments.take()?, arguments.name()?),
             opcode::SYMLINK => self.symlink(header, arguments.name()?, arguments.name()?),
             opcode::READLINK => client.readlink(inode).errno(),
             opcode::LINK => client
@@ -86,12 +111,6 @@ impl Adapter {
                 .map(attributes::entry),
             opcode::UNLINK => client.unlink(inode, arguments.name()?).errno().map(encode),
             opcode::RMDIR => client.rmdir(inode, arguments.name()?).errno().map(encode),
-            opcode::RENAME => self.rename(
-                inode,
-                Rename2In { new_parent: arguments.take()?, ..Rename2In::default() },
-                arguments,
-            ),
-            opcode::RENAME2 => self.rename(inode, arguments.take()?, arguments),
             opcode::OPENDIR => self.opendir(inode),
             opcode::READDIR => self.readdir(arguments.take()?),
             // Every change to a directory was durable when it returned.

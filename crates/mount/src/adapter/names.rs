@@ -4,7 +4,7 @@ use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, Ren
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::attributes::{entry, kind_bits, kind_of};
+use super::attributes::{entry, entry_as, kind_bits, kind_of};
 use super::data::opened;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
@@ -26,8 +26,26 @@ impl Adapter {
         self.client.mknod(InodeId(header.node), name, kind, request.device, creator).errno().map(entry)
     }
 
-    pub(super) fn mkdir(&self, header: InHeader, request: MkdirIn, name: &[u8]) -> Result<Vec<u8>> {
-        self.client.mkdir(InodeId(header.node), name, creator(header, request.mode)).errno().map(entry)
+    pub(super) fn lookup(&self, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
+        self.client.lookup(self.nodes.inode(parent), name).errno().map(|found| self.entry_in(parent, found))
+    }
+
+    pub(super) fn mkdir(
+        &self,
+        header: InHeader,
+        parent: u64,
+        request: MkdirIn,
+        name: &[u8],
+    ) -> Result<Vec<u8>> {
+        let made = self.client.mkdir(self.nodes.inode(parent), name, creator(header, request.mode));
+        made.errno().map(|made| self.entry_in(parent, made))
+    }
+
+    fn entry_in(&self, parent: u64, attributes: Attributes) -> Vec<u8> {
+        match attributes.kind {
+            Kind::Directory => entry_as(self.nodes.show(attributes.inode, parent), attributes),
+            _ => entry(attributes),
+        }
     }
 
     pub(super) fn symlink(&self, header: InHeader, name: &[u8], target: &[u8]) -> Result<Vec<u8>> {
@@ -77,12 +95,7 @@ impl Adapter {
         Ok(Some((attributes, open)))
     }
 
-    pub(super) fn rename(
-        &self,
-        parent: InodeId,
-        request: Rename2In,
-        names: &mut Arguments,
-    ) -> Result<Vec<u8>> {
+    pub(super) fn rename(&self, parent: u64, request: Rename2In, names: &mut Arguments) -> Result<Vec<u8>> {
         let mode = match request.flags {
             0 => RenameMode::Replace,
             libc::RENAME_NOREPLACE => RenameMode::NoReplace,
@@ -90,7 +103,18 @@ impl Adapter {
             _ => return Err(Errno::INVAL),
         };
         let (name, new_name) = (names.name()?, names.name()?);
-        self.client.rename(parent, name, InodeId(request.new_parent), new_name, mode).errno().map(encode)
+        let (new_parent, inode) = (request.new_parent, |node| self.nodes.inode(node));
+        let moves = [(parent, name, new_parent), (new_parent, new_name, parent)];
+        let moves = moves
+            .into_iter()
+            .take(if mode == RenameMode::Exchange { 2 } else { 1 })
+            .filter(|_| parent != new_parent);
+        let moves = Vec::from_iter(moves.filter_map(|(from, name, to)| {
+            Some((self.client.lookup(inode(from), name).ok()?.inode, from, to))
+        }));
+        self.client.rename(inode(parent), name, inode(new_parent), new_name, mode).errno()?;
+        moves.into_iter().for_each(|(moved, from, to)| self.nodes.note_move(moved, from, to));
+        Ok(Vec::new())
     }
 
     pub(super) fn opendir(&self, inode: InodeId) -> Result<Vec<u8>> {

@@ -106,6 +106,8 @@ structures! {
         _unused: [u32; 7],
     }
     InterruptIn = 8 { unique: u64 }
+    BatchForgetIn = 8 { _count: u32, _pad: u32 }
+    ForgetOne = 16 { node: u64, lookups: u64 }
     InvalInodeOut = 24 { node: u64, offset: i64, length: i64 }
 
     Attr = 88 {

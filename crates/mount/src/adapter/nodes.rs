@@ -1,0 +1,113 @@
+//! The kernel's names for directories.
+//!
+//! A node is normally its inode's number. But the kernel lets a directory have only one parent, and when a
+//! lookup finds one under another it must move its record there, with locks that it may not wait for. It
+//! then fails the call with `ESTALE`, and always does inside a `rename`, which holds those locks itself.
+//! So a directory that another host has moved is shown to the kernel as a new node, with the same inode
+//! number. The old node goes on working for whoever still has it, until the kernel forgets it.
+
+use std::collections::HashMap;
+
+use catena_client::InodeId;
+use parking_lot::Mutex;
+
+/// No volume ever creates enough inodes to set this bit of their numbers.
+const ALIAS_BIT: u64 = 1 << 47;
+
+#[derive(Default)]
+pub struct Nodes(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    /// Every node of each directory that the kernel knows, the one that moved last at the end.
+    directories: HashMap<InodeId, Vec<Known>>,
+    aliases: HashMap<u64, InodeId>,
+    aliases_made: u64,
+}
+
+struct Known {
+    node: u64,
+    /// A node too, so that everything below a moved directory is new to the kernel as well.
+    parent: u64,
+    lookups: u64,
+}
+
+impl Nodes {
+    pub fn inode(&self, node: u64) -> InodeId {
+        let alias = (node & ALIAS_BIT != 0).then(|| self.0.lock().aliases.get(&node).copied());
+        alias.flatten().unwrap_or(InodeId(node))
+    }
+
+    /// The node to put in a reply that shows `directory` in `parent`.
+    pub fn show(&self, directory: InodeId, parent: u64) -> u64 {
+        let Table { directories, aliases, aliases_made } = &mut *self.0.lock();
+        let nodes = directories.entry(directory).or_default();
+        if let Some(known) = nodes.iter_mut().rfind(|known| known.parent == parent) {
+            known.lookups += 1;
+            return known.node;
+        }
+        let mut node = directory.0;
+        if nodes.iter().any(|known| known.node == node) {
+            *aliases_made += 1;
+            node = ALIAS_BIT | *aliases_made;
+            aliases.insert(node, directory);
+        }
+        nodes.push(Known { node, parent, lookups: 1 });
+        node
+    }
+
+    /// After a rename of its own, the kernel moves its record by itself.
+    pub fn note_move(&self, directory: InodeId, from: u64, to: u64) {
+        if let Some(nodes) = self.0.lock().directories.get_mut(&directory)
+            && let Some(position) = nodes.iter().rposition(|known| known.parent == from)
+        {
+            let known = nodes.remove(position);
+            nodes.push(Known { parent: to, ..known });
+        }
+    }
+
+    pub fn forget(&self, node: u64, lookups: u64) {
+        let directory = self.inode(node);
+        let Table { directories, aliases, .. } = &mut *self.0.lock();
+        let Some(nodes) = directories.get_mut(&directory) else { return };
+        let Some(position) = nodes.iter().position(|known| known.node == node) else { return };
+        nodes[position].lookups = nodes[position].lookups.saturating_sub(lookups);
+        if nodes[position].lookups == 0 {
+            nodes.remove(position);
+            aliases.remove(&node);
+        }
+        if nodes.is_empty() {
+            directories.remove(&directory);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DIRECTORY: InodeId = InodeId(7);
+
+    #[test]
+    fn only_a_move_that_the_kernel_did_not_make_gives_a_new_node() {
+        let nodes = Nodes::default();
+        assert_eq!(nodes.show(DIRECTORY, 1), 7);
+        nodes.note_move(DIRECTORY, 1, 2);
+        assert_eq!(nodes.show(DIRECTORY, 2), 7);
+        let alias = nodes.show(DIRECTORY, 3);
+        assert_ne!(alias, 7);
+        assert_eq!((nodes.show(DIRECTORY, 3), nodes.inode(alias)), (alias, DIRECTORY));
+    }
+
+    #[test]
+    fn nothing_is_kept_once_the_kernel_has_forgotten_every_lookup() {
+        let nodes = Nodes::default();
+        let [first, alias, _] = [1, 2, 2].map(|parent| nodes.show(DIRECTORY, parent));
+        nodes.forget(first, 1);
+        nodes.forget(alias, 1);
+        assert_eq!(nodes.inode(alias), DIRECTORY);
+        nodes.forget(alias, 1);
+        let table = nodes.0.lock();
+        assert!(table.directories.is_empty() && table.aliases.is_empty());
+    }
+}
