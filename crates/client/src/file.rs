@@ -193,7 +193,10 @@ impl Core {
         let mut state = inode.state.lock();
         state.opens += 1;
         state.writable_opens += u32::from(options.write);
-        if let Err(error) = self.prepare_to_open(&inode, &mut state, kind, options) {
+        state.opening += 1;
+        let prepared = self.prepare_to_open(&inode, &mut state, kind, options);
+        state.opening -= 1;
+        if let Err(error) = prepared {
             state.note_closed(options);
             return Err(error);
         }

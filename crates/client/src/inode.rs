@@ -92,7 +92,9 @@ pub(crate) struct State {
     pub readers: u32,
     pub shared_writers: u32,
     pub acquirers: u32,
+    pub opening: u32,
 
+    /// Both include calls to `open` in progress.
     pub opens: u32,
     pub writable_opens: u32,
     pub locks: HeldLocks,
@@ -183,6 +185,7 @@ impl State {
             readers: 0,
             shared_writers: 0,
             acquirers: 0,
+            opening: 0,
             opens: 0,
             writable_opens: 0,
             locks: HeldLocks::default(),

@@ -50,6 +50,10 @@ impl Core {
             Guard::unlocked(state, || inode.session.call_releasing(Vec::from_iter(release), operation));
         state.acquirers -= 1;
         inode.changed.notify_all();
+        // `fstat` comes without a handle, but an open file has no path to resolve again either.
+        let is_open = state.opens > state.opening;
+        let answer = answer
+            .map_err(|error| if is_open && !state.is_directory() { error.for_open_file() } else { error });
         let (Reply::Node(node), ticket) = answer? else { return Err(Error::unexpected_reply()) };
         self.adopt(inode, state, &node, ticket.sent);
         Ok(node)

@@ -153,7 +153,9 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     let neighbour = Kind::Storage.node(5);
     let (silent, other) = (cluster.client_at(cluster.plan().address(neighbour).ip()), cluster.client());
     store(&other, "read", b"old");
-    let [wanted, unwanted, read] = ["wanted", "unwanted", "read"].map(|name| File::open(&silent, name));
+    store(&other, "deleted", b"old");
+    let [wanted, unwanted, read, deleted] =
+        ["wanted", "unwanted", "read", "deleted"].map(|name| File::open(&silent, name));
     wanted.write(0, &pattern(1, CHUNK));
     wanted.sync();
     assert_eq!(read.contents(), b"old");
@@ -163,6 +165,9 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     unwanted.write(0, b"only stalled");
     store(&other, "wanted", &pattern(3, CHUNK));
     store(&other, "read", b"new");
+    other.unlink(ROOT, b"deleted").unwrap();
+    let chains = Chains::of(&cluster);
+    eventually("the deleted file is collected", || chains.chunks_of(deleted.inode).is_empty());
     std::thread::scope(|scope| {
         scope.spawn(|| assert_eq!(read.contents(), b"new"));
         scope.spawn(|| assert_eq!(errno(silent.write(wanted.handle, 0, b"late")), Some(libc::EIO)));
@@ -170,6 +175,8 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     });
     assert_eq!(errno(silent.fsync(wanted.handle)), Some(libc::EIO));
     assert_eq!(wanted.try_read(0, 1), Err(libc::EIO));
+    assert_eq!(deleted.try_read(0, 1), Err(libc::EIO));
+    assert_eq!(errno(silent.getattr(deleted.inode)), Some(libc::EIO));
     unwanted.close();
     assert_eq!(load(&other, "unwanted"), b"only stalled");
     [&other, &silent].iter().for_each(|client| assert_same(&load(client, "wanted"), &pattern(3, CHUNK)));
