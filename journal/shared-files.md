@@ -1,0 +1,47 @@
+# The end of a file that many hosts write
+
+**Problem.** Meta owns the size and the chains own the bytes, so no step changes both. Many hosts write unaligned slices of one
+checkpoint, append to one log, and die halfway; a reader must see no torn write and no debris.
+
+| Writing past the end | Verdict |
+|---|---|
+| Grow, then patch | Readers see zeros that nobody wrote |
+| Patch, then grow | Another host's smaller growth can put the size inside the write, and show half of it |
+| Send the bytes through meta | Right, but one process would carry a whole checkpoint |
+| **Reserve the range, patch, grow** | Chosen. Reservations never overlap, so the size never rests inside one. Two commits for a write that extends the file, none for one inside it |
+
+A write that starts inside the file and ends past it takes ownership instead; slices never do that. *What we missed:* a
+reader that learns the size, and reads after the file has grown, can still cut a later overwrite in two. The client now confirms the size
+after a short read. `catena lab chaos` then found the same tear inside one mount, between an owner's reader and its writer.
+
+**Appends** go through the leader, which writes each batch past the end and commits the size together with the calls'
+identities. A durable mark comes first, so that its successor knows to fence the last chunk before it appends.
+
+At first each batch waited for the commit of the one before. It need not: if that commit is lost, both lie past the size.
+`catena bench append MOUNT... --writers N --seconds 3`, one writer a mount, on `lab up --etcd --mounts 64`, on disk, alternately.
+Over 120 other threads wanted the 32 cores, so take the ratios and not the rates.
+
+| Appends a second | 2 mounts | 64 mounts |
+|---|---|---|
+| Write after the last commit (as in 8bbc164) | 300, 340, 148 | 3,260, 2,899, 3,178 |
+| **Write during it** | 290, 224, 338 | 2,864, 4,249, 4,341 |
+
+It was faster in two runs of three with 64 mounts, and no different with two. Sixty-four reached 9.9, 19 and 13 times the rate of two.
+Writers on *one* mount did not gain: 64 of them on four mounts made 352 a second against 294 for two, probably because the kernel lets one append
+at a time into a file.
+
+## Truncation without a copy
+
+The first design gave a truncated file a fresh copy of its boundary chunk. That reads and writes up to 4 MiB, and fails on full
+drives, which is when people truncate. But a lost writer needs "fence, then clear what lies past the size" anyway. So truncation is one commit
+with no chunk I/O, and marks the file *ragged*. It can be read at once. Before it next grows, meta fences that one chain
+and trims the chunk in place: two small writes. The price is that growth waits if that chain takes no writes, where a copy could have gone
+elsewhere. We did not build the copy.
+
+## Collection
+
+A chunk is garbage once no layout names it and its generation is closed, and neither is ever undone. So deletion needs no
+coordination with readers or later leaders; a reader with an old layout meets a missing chunk, never wrong bytes. Chunks that a commit
+unbinds are listed in that commit. Those that no commit ever named could be found by having owners declare each chain before they use it, which
+would put a commit in front of every hedge. Instead a sweep reads the chains' indexes: at once for a file whose writer was lost, and at up
+to 100,000 chunks a second for the whole volume. For 10^10 chunks in one volume that would be over a day (extrapolated).
