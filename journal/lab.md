@@ -54,3 +54,17 @@ only if their chunk was dirty when it went. A manager's failover fits inside a l
 | Early promotion of a joiner | **Nothing.** The simulator catches it |
 
 So random histories are not enough, which is why the stale-replica tests talk to the deposed server directly.
+
+## Fitting `make test` on two cores
+
+On a Debian 12 with no compiler, Rust, etcd, FUSE or nftables, `.ci/run` passed, but took 29 CPU-minutes: at the limit of 15 minutes on
+two cores before any more tests were written. Most of it was compiling. CPU-seconds from cold, one run each, on a busy machine:
+
+| Development profile | `cargo clippy --all-targets` | `cargo test --no-run` |
+|---|---|---|
+| Dependencies at level 2, which also optimised the procedural macros | 423 | 782 |
+| Level 1 but for checksums and ciphers, and no incremental state | 175 | 734 |
+| **That, no thin LTO, and level 0 for large crates that hardly run** | 139 | 539 |
+
+Lowering the level alone did little for the tests' build, which was not what we expected. With the last row, every test passed under
+`taskset` on two cores in 397 s, one lab at a time, so a cold run should take about 12 minutes. That is a sum, not one measurement.
