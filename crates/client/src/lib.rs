@@ -19,6 +19,7 @@ mod client;
 mod directory;
 mod error;
 mod file;
+mod growing;
 mod inode;
 mod interrupt;
 mod lease;

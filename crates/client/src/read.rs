@@ -77,13 +77,18 @@ impl Core {
             if known_size == Some(size) {
                 return Ok(Some(length));
             }
+            if let Some(size) = known_size
+                && let Some(length) = self.read_growing(&file.inode, state, offset, size, into)?
+            {
+                return Ok(Some(length));
+            }
         }
         Ok(None)
     }
 
     /// Of a shared file, only meta knows the end, and whether a hole is still one. `None` if the lease
     /// ended while it was being asked.
-    fn size_for_read(
+    pub fn size_for_read(
         &self,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -158,7 +163,18 @@ impl Core {
 
     /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
     /// past the end of a chunk, are zeros.
-    pub fn fetch(&self, id: InodeId, map: &[(Piece, Option<Place>)], mut into: &mut [u8]) -> Result<()> {
+    pub fn fetch(&self, id: InodeId, map: &[(Piece, Option<Place>)], into: &mut [u8]) -> Result<()> {
+        self.fetch_stored(id, map, into).map(drop)
+    }
+
+    /// As [`Self::fetch`]. Returns how far into the buffer the last byte that came from a chunk lies.
+    pub fn fetch_stored(
+        &self,
+        id: InodeId,
+        map: &[(Piece, Option<Place>)],
+        mut into: &mut [u8],
+    ) -> Result<usize> {
+        let (start, mut stored) = (map.first().map_or(0, |(piece, _)| piece.start()), 0);
         let mut requests = Vec::with_capacity(map.len());
         for &(piece, place) in map {
             let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
@@ -178,11 +194,14 @@ impl Core {
                 )));
             };
             request.into[bytes..].fill(0);
+            if bytes > 0 {
+                stored = (request.chunk.index * CHUNK + u64::from(request.offset) - start) as usize + bytes;
+            }
         }
-        Ok(())
+        Ok(stored)
     }
 }
 
-fn map(layout: &Layout, range: Range<u64>) -> Map {
+pub fn map(layout: &Layout, range: Range<u64>) -> Map {
     pieces(range).map(|piece| (piece, layout.place(piece.index))).collect()
 }

@@ -5,7 +5,7 @@ use std::thread::scope;
 
 use catena_client::{Client, OpenOptions, ROOT, RenameMode};
 
-use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, load, pattern, store};
+use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, eventually, load, pattern, store};
 
 /// Runs `watch` again and again until `work` is done, or has panicked.
 pub fn while_watching(watchers: Vec<Box<dyn FnMut() + Send + '_>>, work: impl FnOnce()) {
@@ -216,4 +216,40 @@ fn an_owner_never_reads_part_of_its_own_write_across_the_end() {
             writer.write(100 * step, &[step as u8; 200]);
         }
     });
+}
+
+#[test]
+fn a_read_that_meets_the_end_does_not_chase_appenders() {
+    let cluster = Cluster::up();
+    let [first, second, third] = cluster.clients();
+    for (name, hosts) in [("owned", [&first; 3]), ("shared", [&first, &second, &third])] {
+        let [reader, appenders @ ..] = hosts.map(|client| File::open(client, name));
+        appenders[0].write(0, &vec![1; 3 * MIB]);
+        appenders[0].sync();
+        let before = reader.client.counters().read_bytes;
+        let (appends, reads) = (AtomicU64::new(0), AtomicU64::new(0));
+        let append = |file: &File| {
+            file.client.append(file.handle, &[1; 2]).unwrap();
+            appends.fetch_add(1, SeqCst);
+            // So that the file stays within one chunk.
+            std::thread::sleep(std::time::Duration::from_micros(400));
+        };
+        let read = || {
+            let floor = appends.load(SeqCst) as usize;
+            let bytes = reader.read(0, CHUNK);
+            assert!(bytes.len() >= 3 * MIB + 2 * floor && bytes.len() % 2 == 0 && !bytes.contains(&0));
+            reads.fetch_add(1, SeqCst);
+        };
+        let [one, other] = &appenders;
+        while_watching(vec![Box::new(|| append(one)), Box::new(|| append(other)), Box::new(read)], || {
+            eventually("the file is read while it grows", || {
+                reads.load(SeqCst).min(appends.load(SeqCst)) >= 100
+            });
+        });
+        let fetches = (reader.client.counters().read_bytes - before) / (3 * MIB as u64);
+        eprintln!("{name}: {fetches} fetches for {} reads", reads.load(SeqCst));
+        // Two for each read, and a few that were split and redone. A shared read also starts again if it
+        // meets an append that is not yet published, and how often that happens depends on timing.
+        assert!(name == "shared" || fetches <= 3 * reads.load(SeqCst));
+    }
 }

@@ -1,0 +1,54 @@
+//! Reads that meet the end of a file while it grows.
+//!
+//! Such a read cannot stop at a size that it learnt beforehand, as a later write may lie across it. Nor can
+//! it start again until the size holds still: busy appenders would keep it going until its buffer was full.
+//! So it takes all that the last chunk has, and learns afterwards where to stop.
+
+use std::sync::Arc;
+
+use crate::Result;
+use crate::client::Core;
+use crate::inode::{Guard, Inode};
+use crate::piece::CHUNK;
+use crate::read::map;
+
+impl Core {
+    /// `size` is one that the file has had during this call. `None` if the read must be done again.
+    pub fn read_growing(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        offset: u64,
+        size: u64,
+        into: &mut [u8],
+    ) -> Result<Option<usize>> {
+        let (wanted, chunk_end) = (offset..offset + into.len() as u64, size.next_multiple_of(CHUNK));
+        let end = wanted.end.min(chunk_end);
+        if end <= size {
+            return Ok(None);
+        }
+        let into = &mut into[..(end - offset) as usize];
+        if state.owner.is_some() {
+            self.read_owned(inode, state, offset..end, into)?;
+            // The lock has been held since the last piece was completed.
+            let size = state.attributes.size;
+            return Ok((size <= chunk_end)
+                .then(|| size.clamp(offset, end) - offset)
+                .map(|length| length as usize));
+        }
+
+        let whole = map(&state.layout, offset..end);
+        let stored = Guard::unlocked(state, || self.fetch_stored(inode.id, &whole, into))?;
+        // A chunk ends where some write ended, but that write may not have been published yet.
+        let reached = size.max(offset + stored as u64);
+        let latest = self.size_for_read(inode, state, &wanted)?;
+        if !latest.is_some_and(|latest| (reached..=chunk_end).contains(&latest)) {
+            return Ok(None);
+        }
+        // Or it may have left a gap, which an earlier write filled before the file grew over either.
+        let (fresh, mut again) = (map(&state.layout, size..reached), vec![0; (reached - size) as usize]);
+        Guard::unlocked(state, || self.fetch(inode.id, &fresh, &mut again))?;
+        let length = (reached - offset) as usize;
+        Ok(into[..length].ends_with(&again).then_some(length))
+    }
+}
