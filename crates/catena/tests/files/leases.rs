@@ -181,3 +181,21 @@ fn a_grafted_volume_is_a_directory_that_renames_cannot_leave() {
     let handle = reader.open(inode, OpenOptions::default()).unwrap();
     assert_eq!(File { client: reader, inode, handle }.contents(), b"elsewhere");
 }
+
+#[test]
+fn killing_a_process_that_punches_a_hole_loses_nobodys_writes() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    let (writer, puncher) = (File::open(&client, "file"), File::open(&client, "file"));
+    let bytes = pattern(1, CHUNK);
+    writer.write(0, &bytes);
+    let punch =
+        || client.fallocate(puncher.handle, 0, 9, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE);
+    // Now the chunk is on its chain but unpublished, and the next punch has only its own patch to wait for.
+    punch().unwrap();
+    let killed = Interrupt::default();
+    killed.raise();
+    assert_eq!(errno(killed.guard(punch)), Some(libc::EINTR));
+    writer.close();
+    assert_same(&load(&cluster.client(), "file"), &[&[0; 9], &bytes[9..]].concat());
+}

@@ -25,7 +25,7 @@ use crate::client::Core;
 use crate::file::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::piece::{CHUNK, Piece, indexes, piece_of};
-use crate::{Client, Error, Handle, Result};
+use crate::{Client, Error, Handle, Result, interrupt};
 
 /// A longer call is made as several, cut at the boundaries of chunks.
 const STEP_BYTES_MAX: usize = 16 << 20;
@@ -154,7 +154,7 @@ impl Core {
                 continue;
             };
             if owner.is_draining {
-                crate::interrupt::wait(&inode.changed, &mut state)?;
+                interrupt::wait(&inode.changed, &mut state)?;
                 continue;
             }
             let offset = match position {
@@ -218,9 +218,13 @@ impl Core {
                 self.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, patience)
             })
         };
-        let outcome = Guard::unlocked(state, || layout.places().try_for_each(clear));
-        // The patch may still land, so the file must be fenced before anyone else has it.
-        outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
+        // A patch that fails may still land, so the file must be fenced before anyone else has it. That costs
+        // every unsynced write, whoever made it, so a signal is heeded only between patches.
+        layout.places().try_for_each(|chunk| {
+            interrupt::check()?;
+            Guard::unlocked(state, || interrupt::shielded(|| clear(chunk)))
+                .inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
+        })
     }
 }
 
