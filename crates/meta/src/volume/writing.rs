@@ -47,6 +47,8 @@ impl Volume {
                 );
                 self.littered.insert(inode);
             }
+            // Only a job may have kept it going. Its generation now counts as garbage, and must not be reused.
+            self.end_period_if_over(inode);
         }
     }
 

@@ -226,3 +226,25 @@ fn a_fenced_writer_that_retries_its_reservation_learns_of_no_new_chunks() {
     let retry = rig.post_call(A, sequence, vec![], reserve);
     assert_eq!(rig.answer(retry), Some(Err(Error::Recalled)));
 }
+
+#[test]
+fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
+    rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 9 });
+    // The writers leave while a chunk is being made for them, so only that job keeps the period going.
+    for client in [A, B, C] {
+        let serial = Serial(u64::MAX);
+        rig.release(client, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
+    }
+    rig.settle();
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+    assert!(
+        rig.volume.is_garbage(ChainId(1), catena_types::ChunkId { inode, generation: epoch.0, index: 1 })
+    );
+
+    rig.send(A, append(inode, 1));
+    rig.settle();
+    assert!(rig.jobs[0].epoch > epoch, "the sweep's delete could land on an acknowledged append");
+}
