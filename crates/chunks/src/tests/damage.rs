@@ -136,6 +136,20 @@ fn damage_found_while_running_fails_the_drive_and_it_can_start_over() {
 }
 
 #[test]
+fn a_cache_may_hide_damage_to_the_index_but_gives_no_wrong_answer() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    (0..300).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    let expected = Contents::of(&drive);
+    drop(drive);
+    let drive = open(directory.path()).unwrap();
+    let index = writable(&directory.path().join("index"));
+    (0..index.metadata().unwrap().len()).step_by(SECTOR_BYTES).for_each(|offset| flip(&index, offset, 0));
+    let found = Contents::of(&drive);
+    assert!(found == expected || matches!(found, Err(Error::Damaged(_))) && drive.is_damaged());
+}
+
+#[test]
 fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
     let directory = tempfile::tempdir().unwrap();
     let drive = open(directory.path()).unwrap();
