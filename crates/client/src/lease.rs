@@ -170,10 +170,10 @@ impl Core {
         }
     }
 
-    /// Meta no longer knows of any right or lock of ours on the inode.
-    pub fn void(&self, inode: &Inode) {
+    /// Meta no longer knows of any right of ours on the inode, nor `with_locks` of any lock.
+    pub fn void(&self, inode: &Inode, with_locks: bool) {
         let mut state = inode.state.lock();
-        if state.mode.epoch().is_some() || state.locks.holds_any() {
+        if state.mode.epoch().is_some() || (with_locks && state.locks.holds_any()) {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.faults.lose();
         }
@@ -182,7 +182,9 @@ impl Core {
             let (session, release) = (inode.session.clone(), state.abandonment(inode.id));
             self.recalls.run(move || session.release(&[release]));
         }
-        state.locks.clear_held();
+        if with_locks {
+            state.locks.clear_held();
+        }
         self.cache.end_names(inode.id, &mut state);
         state.end_mode();
         state.held = false;

@@ -99,15 +99,23 @@ impl Client {
         let inode = &self.core.handles.get(handle)?.inode;
         inode.state.lock().locks.before_asking(handle, &lock);
         loop {
+            let floor = inode.session.floor();
             match inode.session.call(Operation::Lock { inode: inode.id, lock: lock.into(), wait }) {
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => interrupt::check()?,
-                outcome => break outcome.map(drop).map_err(Error::for_open_file)?,
+                Err(error) => return Err(error.for_open_file()),
+                Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
+                Ok(_) => {
+                    // If the session lapsed before this answer was read, another host may have the lock
+                    // by now, and the join that followed claimed nothing. Asking again settles it.
+                    interrupt::shielded(|| inode.session.wait_until_valid())?;
+                    let mut state = inode.state.lock();
+                    if inode.session.floor() == floor {
+                        state.locks.granted(handle, &lock);
+                        return Ok(());
+                    }
+                }
             }
         }
-        if lock.kind != LockKind::Unlock {
-            inode.state.lock().locks.granted(handle, &lock);
-        }
-        Ok(())
     }
 
     /// A lock that stands in the way of this one.

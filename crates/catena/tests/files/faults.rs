@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
-use catena_client::{Kind as FileKind, OpenOptions, ROOT, RenameMode};
+use catena_client::{Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode};
 use catena_lab::{Cut, Kind, Options};
 
 use crate::cluster::{CHUNK, CREATOR, Cluster, File, assert_same, errno, eventually, load, pattern, store};
@@ -204,4 +204,57 @@ fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
     let chains = Chains::of(&cluster);
     eventually("the space comes back", || chains.chunks_of(file.inode).is_empty());
     store(&client, "again", &pattern(2, 8 * CHUNK));
+}
+
+const WHOLE_FILE: Lock =
+    Lock { family: LockFamily::Flock, kind: LockKind::Write, owner: 7, pid: 1, start: 0, end: u64::MAX };
+
+#[test]
+fn a_lock_outlasts_a_close_whose_answer_died_with_the_leader() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up_for_faults();
+    let (meta, neighbour) = (cluster.leader(Kind::Meta).unwrap(), Kind::Storage.node(0));
+    let (holder, other) = (cluster.client_at(cluster.plan().address(neighbour).ip()), cluster.client());
+    let written = File::open(&holder, "file");
+    let (inode, handle) = (written.inode, holder.open(written.inode, OpenOptions::default()).unwrap());
+    let locked = File { client: holder.clone(), inode, handle };
+    holder.lock(handle, WHOLE_FILE, false).unwrap();
+    written.write(0, b"guarded");
+
+    cluster.cut(Cut { one_way: true, ..Cut::between(meta, neighbour) }).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| written.close());
+        eventually("the commit is durable", || {
+            // A new host has nothing cached, and its lookup asks no owner.
+            let witness = cluster.client();
+            let size = witness.lookup(ROOT, b"file").unwrap().size;
+            witness.shutdown().unwrap();
+            size > 0
+        });
+        cluster.kill(meta).unwrap();
+    });
+    assert_eq!(locked.try_read(0, 100), Ok(b"guarded".to_vec()));
+    assert_eq!(errno(other.lock(File::open(&other, "file").handle, WHOLE_FILE, false)), Some(libc::EAGAIN));
+}
+
+#[test]
+fn a_lock_that_was_granted_unheard_and_then_taken_is_not_believed() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    let (meta, neighbour) = (Kind::Meta.node(0), Kind::Storage.node(0));
+    let silent = File::open(&cluster.client_at(cluster.plan().address(neighbour).ip()), "file");
+    let other = File::open(&cluster.client(), "file");
+
+    cluster.cut(Cut { one_way: true, ..Cut::between(meta, neighbour) }).unwrap();
+    std::thread::scope(|scope| {
+        let asking = scope.spawn(|| errno(silent.client.lock(silent.handle, WHOLE_FILE, false)));
+        eventually("it is granted", || other.client.test_lock(other.handle, WHOLE_FILE).unwrap().is_some());
+        other.client.lock(other.handle, WHOLE_FILE, true).unwrap();
+        cluster.heal(meta, None).unwrap();
+        assert_eq!(asking.join().unwrap(), Some(libc::EAGAIN), "two hosts hold one lock");
+    });
 }

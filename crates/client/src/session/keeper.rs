@@ -73,7 +73,7 @@ impl Keeper {
             meta::Error::Expired => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
-                self.core.cache.of(self.session.volume).iter().for_each(|inode| self.core.void(inode));
+                self.core.cache.of(self.session.volume).iter().for_each(|inode| self.core.void(inode, true));
                 self.client = ClientId(rand::random());
                 Step::Join(None)
             }
@@ -113,7 +113,9 @@ impl Keeper {
         if joined.lapsed || !self.session.is_valid() {
             inodes.iter().for_each(|inode| self.core.lapse(inode));
         }
-        joined.lost.iter().filter_map(|&id| self.core.cache.get(id)).for_each(|inode| self.core.void(&inode));
+        for inode in joined.lost.iter().filter_map(|&id| self.core.cache.get(id)) {
+            self.core.void(&inode, joined.unlocked.contains(&inode.id));
+        }
         if floor.is_none() {
             self.session.floor.store(joined.joined.0, Ordering::Release);
         }
@@ -122,7 +124,7 @@ impl Keeper {
     }
 
     fn send_claims(&self, floor: Option<Serial>, mut claims: &[Claim]) -> Result<meta::Joined, meta::Error> {
-        let mut lost = Vec::new();
+        let (mut lost, mut unlocked) = (Vec::new(), Vec::new());
         loop {
             let page;
             (page, claims) = claims.split_at(claims.len().min(meta::PAGE_ITEMS_MAX));
@@ -131,8 +133,9 @@ impl Keeper {
                 return Err(meta::Error::Invalid);
             };
             lost.extend(joined.lost);
+            unlocked.extend(joined.unlocked);
             if claims.is_empty() {
-                return Ok(meta::Joined { lost, ..joined });
+                return Ok(meta::Joined { lost, unlocked, ..joined });
             }
         }
     }

@@ -105,6 +105,8 @@ impl Volume {
         let lapsed = self.tree.sessions[&client] == Standing::Returning;
         let lost =
             claims.iter().filter(|claim| !self.stands(client, claim)).map(|claim| claim.inode).collect();
+        let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
+        let unlocked = locked.filter(|&inode| !self.has_locks(inode, client)).collect();
         if claiming {
             claims.into_iter().for_each(|claim| self.reclaim(client, claim, lapsed));
         }
@@ -115,7 +117,7 @@ impl Volume {
                 self.stop_awaiting(client);
             }
         }
-        Ok(Joined { joined, lapsed, lost })
+        Ok(Joined { joined, lapsed, lost, unlocked })
     }
 
     /// Checks that a poll or a call comes from a session that has joined, and has heard so.

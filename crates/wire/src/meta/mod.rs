@@ -114,6 +114,8 @@ pub struct Joined {
     /// right on them is void. Buffered writes are lost and descriptors give `EIO`, unless a `Commit` in flight
     /// gave the lease up: its retry then succeeds.
     pub lost: Vec<InodeId>,
+    /// Those of `lost` whose locks are gone. The locks on the others stand.
+    pub unlocked: Vec<InodeId>,
 }
 
 /// Renews the session, and waits for notices.

@@ -350,7 +350,7 @@ impl Client {
         self.valid_until = sent + SESSION_LEASE;
         match reply {
             Reply::Notices(notices) => notices.into_iter().for_each(|notice| self.notice(notice)),
-            Reply::Joined(Joined { joined, lapsed, lost }) => {
+            Reply::Joined(Joined { joined, lapsed, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
                 for (inode, known) in &mut self.known {
                     known.names.take_if(|_| lapsed || lost.contains(inode));
