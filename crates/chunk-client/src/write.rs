@@ -5,7 +5,7 @@
 //! they take turns here, and each is numbered once its turn has come.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use catena_types::{
     BLOCK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal, RequestId,
@@ -15,11 +15,14 @@ use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
 use crate::call::{Call, Ending, route};
+use crate::liveness::Standing;
 use crate::patience::{Backoff, TICK};
 use crate::{Error, Patience, Shared};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
 const RETRIES_WHEN_CORRUPT: u32 = 30;
+/// Most heads that seem down are down, and then a relay only wastes the bytes.
+const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub struct Change<'a> {
@@ -40,6 +43,7 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
         floor: turn.newest_seen,
         in_doubt: false,
         head_was_unavailable: false,
+        next_relay: Instant::now(),
         corrupt_refusals: 0,
     };
     let mut backoff = Backoff::default();
@@ -72,6 +76,7 @@ struct Writing<'a> {
     /// An earlier attempt may have taken effect, or may yet.
     in_doubt: bool,
     head_was_unavailable: bool,
+    next_relay: Instant,
     corrupt_refusals: u32,
 }
 
@@ -82,10 +87,11 @@ impl Writing<'_> {
             return self.refused(Refusal::TooFewCopies).map(|()| None);
         };
         let large = self.change.payload.bytes().len() > BLOCK_BYTES as usize;
-        if self.head_was_unavailable && large && !self.head_serves(chain, head)? {
+        let relay = self.relay(chain, head);
+        if relay.is_none() && self.head_was_unavailable && large && !self.head_serves(chain, head)? {
             return Ok(None);
         }
-        match self.send(chain, head)? {
+        match self.send(chain, head, relay.unwrap_or(head))? {
             Ending::Answered(Response::Written { version }) => return Ok(Some(version)),
             Ending::Answered(Response::Refused(refusal)) => self.refused(refusal)?,
             Ending::Answered(_) | Ending::Unanswered => self.in_doubt = true,
@@ -95,7 +101,19 @@ impl Writing<'_> {
         Ok(None)
     }
 
-    fn send(&mut self, chain: &Chain, head: Member) -> Result<Ending, Error> {
+    /// The manager removes a head that is dead, but not one that only this client cannot reach. Another member
+    /// then passes the write on.
+    fn relay(&mut self, chain: &Chain, head: Member) -> Option<Member> {
+        let now = Instant::now();
+        let standing = |member: &Member| self.shared.liveness.standing(member.address, now);
+        if now < self.next_relay || standing(&head) != Standing::Down {
+            return None;
+        }
+        self.next_relay = now + RELAY_INTERVAL;
+        chain.members.iter().copied().find(|member| standing(member) == Standing::Answering)
+    }
+
+    fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<Ending, Error> {
         let Change { chunk, epoch, operation, payload, .. } = self.change;
         if !self.in_doubt {
             // A head numbers a write above this, or refuses it for naming another chain version.
@@ -103,12 +121,12 @@ impl Writing<'_> {
         }
         let write = Write { request: self.request, chunk, epoch, floor: self.floor, operation };
         let request =
-            Request::Write { route: route(chain, head), write, checksums: payload.checksums().into() };
+            Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
 
         let path: Vec<_> = chain.write_path().map(|member| member.target).collect();
         self.shared.load.lock().begin_write(&path);
         let began = Instant::now();
-        let ending = self.ask_head(head, request, payload.bytes());
+        let ending = self.ask_head(head, entry, request, payload.bytes());
         let (bytes, now) = (payload.bytes().len(), Instant::now());
         let mut load = self.shared.load.lock();
         load.end_write(&path);
@@ -126,7 +144,7 @@ impl Writing<'_> {
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
         let read = Read { route, chunk, offset: 0, length: 0, known: None, verify: false };
-        Ok(match self.ask_head(head, Request::Read(read), &[])? {
+        Ok(match self.ask_head(head, head, Request::Read(read), &[])? {
             Ending::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
                 self.shared.table.learn(*newer);
                 false
@@ -137,8 +155,8 @@ impl Writing<'_> {
     }
 
     /// A head that keeps its place in a new version carries the write on, so only a new head ends the wait.
-    fn ask_head(&self, head: Member, request: Request, bytes: &[u8]) -> Result<Ending, Error> {
-        let Ok(call) = Call::start(self.shared, head.address, request, bytes) else {
+    fn ask_head(&self, head: Member, entry: Member, request: Request, bytes: &[u8]) -> Result<Ending, Error> {
+        let Ok(call) = Call::start(self.shared, entry.address, request, bytes) else {
             return Ok(Ending::Unsent);
         };
         let is_head =

@@ -17,6 +17,9 @@ const HOPS: usize = 8;
 /// A joiner's copies come after every hop.
 pub const COPY_HOP: u8 = HOPS as u8 - 1;
 
+/// Writes on their way to the head wait for every hop, so nothing may wait for them.
+pub const RELAY_HOP: u8 = COPY_HOP - 1;
+
 /// Charged for even the smallest write, which bounds their number too.
 const LEAST_CHARGE_BYTES: u32 = 128 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);

@@ -16,6 +16,7 @@ use catena_types::{CHUNK_BYTES, ChainId, ChainVersion, ChunkId, Payload, TargetI
 use catena_wire::storage::Request;
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{self, COPY_HOP};
@@ -184,16 +185,24 @@ impl Slot {
     }
 
     fn ship(&self, to: SocketAddr, parcel: Parcel, payload: &Payload) {
-        if let Err(error) = self.try_ship(to, &parcel, payload) {
+        let headers = |lane: &mut Lane| lane.queue(&Request::Peer).and_then(|()| lane.queue(&parcel));
+        if let Err(error) = self.exchange::<Receipt>(to, parcel.envelope.version, headers, payload) {
             tracing::debug!(%to, %error, chain = %self.id, "a parcel was lost");
             self.target.peers.lanes.close_idle(to);
         }
     }
 
-    fn try_ship(&self, to: SocketAddr, parcel: &Parcel, payload: &Payload) -> io::Result<()> {
+    /// Sends headers and bytes to another member and waits for its reply, for as long as `version` lasts.
+    pub fn exchange<R: DeserializeOwned>(
+        &self,
+        to: SocketAddr,
+        version: ChainVersion,
+        headers: impl FnOnce(&mut Lane) -> io::Result<()>,
+        payload: &Payload,
+    ) -> io::Result<R> {
         let (lanes, began) = (&self.target.peers.lanes, Instant::now());
         let still_wanted = || {
-            let is_wanted = self.chain().version == parcel.envelope.version && began.elapsed() < LONGEST_SEND;
+            let is_wanted = self.chain().version == version && began.elapsed() < LONGEST_SEND;
             if is_wanted { Ok(()) } else { Err(io::Error::from(io::ErrorKind::TimedOut)) }
         };
         let mut lane = match lanes.take_idle(to) {
@@ -208,19 +217,22 @@ impl Slot {
                 }
             }
         };
-        lane.queue(&Request::Peer)?;
-        lane.queue(parcel)?;
+        headers(&mut lane)?;
         let mut bytes = &payload.bytes()[..];
         while !lane.try_lend(&mut bytes)? {
             if !lane.writable_within(PATIENCE) {
                 still_wanted()?;
             }
         }
-        while !lane.readable_within(PATIENCE) || lane.try_receive::<Receipt>()?.is_none() {
+        loop {
+            if lane.readable_within(PATIENCE)
+                && let Some(reply) = lane.try_receive()?
+            {
+                lanes.put(lane);
+                return Ok(reply);
+            }
             still_wanted()?;
         }
-        lanes.put(lane);
-        Ok(())
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::Event;
 use catena_chunks::{Pinned, Span};
-use catena_types::{BLOCK_BYTES, ChunkId, Operation, Patch, Refusal, Write};
+use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
@@ -96,17 +96,23 @@ impl Server {
         };
         let admitted = self.route(route).ok_or(Refusal::Unavailable).and_then(|slot| {
             slot.may_serve(route.version)?;
+            let chain = slot.chain();
+            let head = chain.head().filter(|head| head.target != route.target);
+            let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
             let charges =
-                slot.budget.take(length).and_then(|own| Some((own, slot.target.budget(0).take(length)?)));
-            Ok((slot, charges.ok_or(Refusal::Unavailable)?))
+                slot.budget.take(length).and_then(|own| Some((own, slot.target.budget(hop).take(length)?)));
+            Ok((slot, head, charges.ok_or(Refusal::Unavailable)?))
         });
-        let (slot, charges) = match admitted {
+        let (slot, other_head, charges) = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => return skip(lane, length).and_then(|()| refuse(lane, refusal)),
         };
         let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges)? else {
             return refuse(lane, Refusal::Corrupt);
         };
+        if let Some(head) = other_head {
+            return relay(lane, &slot, head, route, write, &payload);
+        }
         let answers = slot.ask(slot.prepare(write.chunk, patch), |ticket| Event::Write {
             ticket,
             chain_version: route.version,
@@ -163,6 +169,25 @@ fn send_verified(
         }
         Err(refusal) => refuse(lane, refusal),
     }
+}
+
+/// For a client that reaches this member but not the head.
+fn relay(
+    lane: &mut Lane,
+    slot: &Slot,
+    head: Member,
+    route: Route,
+    write: Write,
+    payload: &Payload,
+) -> io::Result<()> {
+    let request = Request::Write {
+        route: Route { target: head.target, ..route },
+        write,
+        checksums: payload.checksums().to_vec(),
+    };
+    let response = slot.exchange(head.address, route.version, |lane| lane.queue(&request), payload);
+    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.send(&response.unwrap_or(Response::Refused(Refusal::Unavailable)))
 }
 
 /// Gives up if the client hangs up, so that abandoned requests do not hold threads.

@@ -18,7 +18,7 @@ pub struct Route {
 pub enum Request {
     /// To any member. Answered with `Data`, `Unchanged` or `Refused`.
     Read(Read),
-    /// To the head, and followed by a patch's bytes, with one checksum for each of their block pieces.
+    /// To the head, or to another member, which passes it on; and followed by a patch's bytes, with one checksum for each of their block pieces.
     /// The server consumes the bytes even if it refuses. Answered with `Written` or `Refused`.
     Write { route: Route, write: Write, checksums: Vec<u32> },
     /// To any member, from servers and admins only: the live chunks above `after`, in order, fences among

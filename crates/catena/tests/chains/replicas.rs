@@ -1,11 +1,14 @@
 //! Any replica answers a read, but only while it is sure to be one.
 
-use catena_lab::Cut;
-use catena_types::Refusal;
+use catena_chunk_client::{ChunkClient, Patience};
+use catena_lab::{Cut, Kind, Node};
+use catena_types::{Epoch, Operation, Patch, Payload, Refusal};
 use catena_wire::Role;
 use catena_wire::storage::Response;
 
-use crate::cluster::{Cluster, chunk, eventually, read_replica, report, route, whole_chunk, write_head};
+use crate::cluster::{
+    Cluster, PATIENCE, chunk, eventually, read_replica, report, route, whole_chunk, write_head,
+};
 use crate::workload::{connect, read_bytes};
 
 #[test]
@@ -95,4 +98,24 @@ fn reads_of_one_clean_chunk_spread_over_its_three_replicas() {
     });
     report(format!("head, middle and tail served {served:?} of {READS} reads"));
     assert!(served.iter().all(|reads| (READS / 4..=READS * 5 / 12).contains(reads)), "{served:?}");
+}
+
+#[test]
+fn a_writer_cut_off_from_the_head_alone_gets_through_by_another_member() {
+    let Some(cluster) = Cluster::up_for_cuts() else { return };
+    cluster.settle();
+    let (chain, plan) = (cluster.chain(), cluster.plan());
+    // The writer borrows the address of an idle server, because a cut needs a node at each end.
+    let is_outside = |node: &Node| chain.members.iter().all(|member| cluster.node_of(*member) != *node);
+    let host = plan.nodes(Kind::Storage).into_iter().find(is_outside).unwrap();
+    let endpoint = cluster.endpoint(Role::Client).unwrap().with_source_ip(Some(plan.address(host).ip()));
+    let client = ChunkClient::new(&endpoint, &plan.managers());
+    cluster.cut(Cut { node: cluster.node_of(chain.members[0]), from: Some(host), one_way: false }).unwrap();
+
+    let bytes = vec![7; 1 << 20];
+    let operation = Operation::Patch { patch: Patch::replace(1 << 20), create: true };
+    let payload = Payload::seal(0, bytes.clone().into());
+    client.write(chain.id, chunk(0), Epoch(1), operation, &payload, Patience::within(PATIENCE)).unwrap();
+    assert_eq!(cluster.chain(), chain, "the head was not removed");
+    assert_eq!(cluster.copies(chunk(0)), vec![Some(bytes); 3]);
 }
