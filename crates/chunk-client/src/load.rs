@@ -28,8 +28,8 @@ fn read_units(bytes: usize) -> f64 {
 }
 
 /// A target that answers from memory serves its reads side by side, so they are no queue at all.
-fn ahead_at_home(ahead: f64, pace: f64) -> f64 {
-    if pace < MEMORY_PACE { 0.0 } else { (ahead - 1.0).max(0.0) }
+fn ahead_at_home(ahead: f64, pace: f64, detour_pace: f64) -> f64 {
+    if pace < MEMORY_PACE.max(detour_pace / SAME_SPEED_FACTOR) { 0.0 } else { (ahead - 1.0).max(0.0) }
 }
 
 /// A sync costs about as much as a MiB.
@@ -109,6 +109,8 @@ pub struct Load {
     /// The 95th percentile of all reads, and the median of all writes.
     slow_read_pace: Quantile,
     usual_write_pace: Quantile,
+    /// Of reads that went to another member than the chunk's home, which is where cache misses gather.
+    detour_pace: Fading,
     hedge_debt: f64,
 }
 
@@ -125,7 +127,9 @@ impl Load {
         let units = read_units(bytes);
         let unknown = Target::default();
         let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
-        let seconds = |id: &TargetId| known(id).read_pace.at(now) * units + SLACK_SECONDS;
+        let detour_pace = self.detour_pace.at(now);
+        let least_pace = |id: &TargetId| if home.is_some_and(|home| home != *id) { detour_pace } else { 0.0 };
+        let seconds = |id: &TargetId| known(id).read_pace.at(now).max(least_pace(id)) * units + SLACK_SECONDS;
         let fastest = candidates.iter().map(seconds).reduce(f64::min)?;
         let rank = |id: &&TargetId| {
             let target = known(id);
@@ -133,7 +137,8 @@ impl Load {
             let queue = target.queue.at(now);
             let ahead = (target.read_units / units + queue).round();
             let is_home = Some(**id) == home;
-            let ahead = if is_home { ahead_at_home(ahead, target.read_pace.at(now)) } else { ahead };
+            let ahead =
+                if is_home { ahead_at_home(ahead, target.read_pace.at(now), detour_pace) } else { ahead };
             (((1.0 + ahead) * slowness * 2.0) as u64, !is_home, target.last_chosen)
         };
         let chosen = *candidates.iter().min_by_key(rank)?;
@@ -161,6 +166,11 @@ impl Load {
         target.read_pace.blend(pace, 0.25, read_units(bytes), now);
         let others = queue.saturating_sub(target.reads.saturating_sub(1));
         target.queue = Fading::queue(others, pace * read_units(bytes), now);
+    }
+
+    /// Follows `read_answered` for a read that was not sent to its chunk's home.
+    pub fn detour_answered(&mut self, bytes: usize, waited: Duration, now: Instant) {
+        self.detour_pace.blend(waited.as_secs_f64() / read_units(bytes), 0.25, read_units(bytes), now);
     }
 
     /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.
@@ -293,6 +303,20 @@ mod tests {
         load.read_answered(TARGETS[0], BYTES, Duration::ZERO, 3, now);
         let chosen: Vec<_> = (0..7).map(|_| load.begin_read(&TARGETS, None, BYTES, now).unwrap().0).collect();
         assert_eq!(chosen, [1, 2, 1, 2, 1, 2, 0]);
+    }
+
+    #[test]
+    fn a_busy_home_is_left_only_while_detours_pay() {
+        let (mut load, now) = (Load::default(), Instant::now());
+        let choose = |load: &mut Load| {
+            let chosen = load.begin_read(&TARGETS, Some(TARGETS[0]), BYTES, now).unwrap();
+            load.end_read(chosen, BYTES);
+            chosen
+        };
+        (0..20).for_each(|_| load.read_answered(TARGETS[0], BYTES, Duration::from_millis(4), 5, now));
+        assert_ne!(choose(&mut load), TARGETS[0]);
+        (0..20).for_each(|_| load.detour_answered(BYTES, Duration::from_millis(40), now));
+        assert_eq!(choose(&mut load), TARGETS[0]);
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub struct Claim<'a> {
     pub shared: &'a Shared,
     pub member: Member,
     pub bytes: usize,
+    /// The chunk has a home, and this is not it.
+    pub is_detour: bool,
 }
 
 impl Drop for Claim<'_> {
@@ -93,11 +95,16 @@ impl<'a> Attempt<'a> {
 
     /// Records how the replica did, and keeps the lane if it is fit for another request.
     pub fn end(self, verdict: &Verdict) {
-        let Claim { shared, member, bytes } = self.claim;
+        let Claim { shared, member, bytes, is_detour } = self.claim;
         match (verdict, &self.body) {
             (Verdict::Answered(_), Some(body)) => {
                 let (queue, now) = (body.queue_depth(), Instant::now());
-                shared.load.lock().read_answered(member.target, bytes, self.waited, queue, now);
+                let mut load = shared.load.lock();
+                load.read_answered(member.target, bytes, self.waited, queue, now);
+                if is_detour {
+                    load.detour_answered(bytes, self.waited, now);
+                }
+                drop(load);
                 self.call.finish();
             }
             (Verdict::Answered(_) | Verdict::Refused(_), _) => self.call.finish(),
@@ -108,7 +115,7 @@ impl<'a> Attempt<'a> {
 
     /// Ends an attempt that a later one has beaten.
     pub fn overtaken(self) {
-        let Claim { shared, member, bytes } = self.claim;
+        let Claim { shared, member, bytes, .. } = self.claim;
         // A handshake loses to any open lane, which says nothing against its server. One that never ends
         // is found out when the hedges have run out, and a read waits on it long enough to have it probed.
         if self.call.has_begun() {

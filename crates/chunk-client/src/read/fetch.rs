@@ -250,7 +250,8 @@ impl<'a, 'p> Fetch<'a, 'p> {
         if !self.attempts.is_empty() {
             self.shared.counters.lock().hedges += 1;
         }
-        match Attempt::start(Claim { shared: self.shared, member, bytes }, self.request(member)) {
+        let is_detour = home.is_some_and(|home| home != member.target);
+        match Attempt::start(Claim { shared: self.shared, member, bytes, is_detour }, self.request(member)) {
             Ok(attempt) => self.attempts.push(attempt),
             Err(_) => self.failed.push(member),
         }
