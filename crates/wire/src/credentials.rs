@@ -161,10 +161,12 @@ impl fmt::Debug for Credentials {
     }
 }
 
-/// Prefers AES-128, the cheapest cipher for bulk data.
+/// Prefers AES-128, the cheapest cipher for bulk data. Every new lane makes a handshake, and the default key
+/// exchange, P-384, would be most of its cost.
 fn provider() -> rustls::crypto::CryptoProvider {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
     let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -221,7 +223,6 @@ impl Authority {
 }
 
 fn new_key() -> KeyPair {
-    // A handshake costs a fraction of what it does with the NIST curves, and every new lane makes one.
     KeyPair::generate_for(&rcgen::PKCS_ED25519).expect("the system provides random numbers")
 }
 
