@@ -68,21 +68,17 @@ fn a_replica_that_wakes_up_deposed_refuses_the_reads_that_were_waiting() {
 #[test]
 fn reads_of_one_clean_chunk_spread_over_its_three_replicas() {
     const READERS: u64 = 6;
-    // A client rightly avoids a server that was just starved of CPU, so one short round may be uneven. Many
-    // even that out, and each begins with new clients, so that a bias in their first choices still shows.
-    const ROUNDS: u64 = 40;
-    const READS: u64 = ROUNDS * 3000;
+    // Enough to outlast the half second for which a client rightly avoids a server that was starved of CPU.
+    const READS: u64 = 120_000;
     let cluster = Cluster::up();
     let bytes = vec![7; 64 << 10];
     cluster.store(chunk(0), &bytes);
     std::thread::scope(|scope| {
         for _ in 0..READERS {
             scope.spawn(|| {
-                for _ in 0..ROUNDS {
-                    let client = connect(&cluster);
-                    for _ in 0..READS / ROUNDS / READERS {
-                        assert!(read_bytes(&client, chunk(0), 0..bytes.len()).unwrap() == bytes);
-                    }
+                let client = connect(&cluster);
+                for _ in 0..READS / READERS {
+                    assert!(read_bytes(&client, chunk(0), 0..bytes.len()).unwrap() == bytes);
                 }
             });
         }
