@@ -76,7 +76,11 @@ impl OpenFile {
 
     pub fn check_may_resize(&self) -> Result<()> {
         self.check_writes(&*self.lock_when_in_touch()?)?;
-        self.refused_write.get().cloned().map_or(Ok(()), Err)
+        match self.refused_write.get() {
+            // The signal was for a process that is gone, and any other would retry for ever.
+            Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write was cut short")),
+            refused => refused.cloned().map_or(Ok(()), Err),
+        }
     }
 }
 

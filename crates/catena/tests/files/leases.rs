@@ -196,6 +196,9 @@ fn killing_a_process_that_punches_a_hole_loses_nobodys_writes() {
     let killed = Interrupt::default();
     killed.raise();
     assert_eq!(errno(killed.guard(punch)), Some(libc::EINTR));
+    // Whoever shares the descriptor would retry `EINTR` for ever.
+    let resize = catena_client::AttributeChanges { size: Some(0), ..Default::default() };
+    assert_eq!(errno(client.setattr(puncher.inode, Some(puncher.handle), resize)), Some(libc::EIO));
     writer.close();
     assert_same(&load(&cluster.client(), "file"), &[&[0; 9], &bytes[9..]].concat());
 }
