@@ -11,6 +11,8 @@ use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
 use crate::memory::{Filled, Memory};
 
+/// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
+const LEAST_EARLY_REPLY_BYTES: usize = 1 << 20;
 const COPY_STEP_BYTES: u64 = 4 << 20;
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MOST_COPY_BYTES: u64 = 256 << 20;
@@ -63,7 +65,7 @@ impl Adapter {
         } else if request.flags & libc::O_APPEND != 0 {
             // The kernel's offset comes from the size that it last saw.
             self.client.append(handle, bytes).errno()?;
-        } else if request.flags & libc::O_DSYNC != 0 {
+        } else if request.flags & libc::O_DSYNC != 0 || bytes.len() < LEAST_EARLY_REPLY_BYTES {
             self.client.write(handle, request.offset, bytes).errno()?;
         } else {
             let accepted = || unsent.take().into_iter().for_each(reply);
