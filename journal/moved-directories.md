@@ -1,0 +1,17 @@
+# A directory that another host moved
+
+**Problem.** `lab chaos` reported `ESTALE` on mounts that no fault had touched. It needs no fault: one host looks at `x/a`, another moves it to
+`y/b`, and the first then renames `y/b` to `x/c`. The kernel allows a directory one parent. When a lookup finds it under another, the
+kernel must take the file system's rename lock to move its record, and inside a rename it holds that lock already. Its one retry fails alike.
+
+| Option | Why not |
+|---|---|
+| Tell the kernel to drop the old entry when its lease is recalled | It races with the next call, there may be no lease, and an entry that is in use stays |
+| Drop the old entry during the lookup | That waits for the old parent's lock, which the rename may hold |
+| A new generation for the same node | The kernel marks the old inode bad, and whoever has it open gets `EIO` |
+| **A new node with the same inode number** | A process whose working directory was moved keeps the old `..` and `getcwd` |
+
+The first three were ruled out by argument, not built. The price of the last is that the mount now counts the kernel's lookups of directories.
+
+`catena lab chaos DIR --seconds 150 --seed 31 --on meta,mount,etcd --ignore-stalls`, 26 faults: 2 violations in 268,986 calls before, none in
+257,832 after. `tests/mount/moved_directories.rs` has the case with no faults.

@@ -1,0 +1,52 @@
+# Write-behind: buffer whole calls, commit only at rest
+
+**Problem.** A checkpoint is written by plain `write`, and must reach the drives' rate. But no reader may see half of a call, memory must stay
+bounded, and a write that fails long after it returned must never turn into zeros.
+
+## Design
+
+- **Runs, not pages.** Writes that touch merge into one run, and a run is one patch. A cache of pages would send a call in parts.
+- **A window that grows by four** from 16 KiB to the chunk, or the whole chunk at once for a writer that streams. A chunk's worth for every small
+  file would fill the budget with 48 of them. A buffer for each run would copy quadratically under a writer that goes backwards.
+- **A commit holds writes back until everything is sent.** Committing the size as it was at the `fsync` looks cheaper, but a later call may
+  already be in the same patch and reach past that size. Callers that sync at once share one commit.
+- **After a failed send, the file goes back to its last commit.** Committing what did arrive would leave the missing chunk as a hole. The first
+  draft remembered the committed size before meta had answered, and so could have committed it without its chunks; it now sends zero.
+- **The last `close` steps down in the commit that publishes it,** so a small file costs two commits and not three, and no recall when it is read.
+
+These alternatives were ruled out by argument, not built.
+
+**A limit.** An owner overwrites in place. If its *host* is lost between a patch that crosses the committed end and the commit, the part inside
+the old size stays. Copying the last chunk would close that, at 4 MiB for each small write there.
+
+## Answering before copying
+
+A FUSE write is copied twice, by the kernel and then into its chunk, while the writer waits. Once the lease and the memory are in hand
+the second copy cannot fail, and nobody can look before it ends, as the inode is locked. So the mount can reply first.
+
+`catena bench checkpoint MOUNT --seconds 3`; a quiet 32-core machine, drives in memory, the builds in turn, three runs each; GiB/s.
+
+| | Reply after (`920517a`) | Reply before (`1944470`) |
+|---|---|---|
+| `--writers 1` (4 MiB) | 0.64 / **1.26** / 1.27 | 1.44 / **1.48** / 1.49 |
+| `--writers 8` | 1.09 / **2.41** / 2.44 | 2.19 / **2.54** / 2.64 |
+| `--writers 1 --write-size 64K` | 0.41 / **0.47** / 0.53 | 0.36 / **0.38** / 0.43 |
+
+The median 4 MiB call fell from 2.07 to 1.43 ms. Small ones got slower, probably because the next request then wakes another thread. So
+only writes of 1 MiB or more are answered early; sizes in between were not measured. One thread is still short of 2 GiB/s, and 64 KiB
+writes reach a third of its rate, not half.
+
+## A checkpoint waited for an eviction after all
+
+A new chunk is hedged when it takes three times as long as its peers. But with the drives as the limit the peers queue too, and the eviction
+came first. `lab up --mounts 3 --drive-mibps 100`, `bench checkpoint --data 1G --seconds 1`, one of six servers hit 0.4 s in; seconds for 512 MiB,
+on a machine that was busy with other work:
+
+| | Healthy | Frozen | Killed |
+|---|---|---|---|
+| Hedge on lag alone | 1.74, 1.76, 2.56 | 2.56, 2.53, 2.43 | 2.54, 2.52, 2.81 |
+| Also when a server's ping is 100 ms late | **3.25, 3.26, 3.25** | 2.16, 2.03, 2.04 | |
+| Also when it is 400 ms late (`2d7294d`) | 1.83, 1.52, 1.84 | 2.04, 2.05, 2.00 | 2.10, 2.01, 2.22 |
+
+The second row hedged 205 times for 128 chunks on a healthy cluster, but only in a mount's first checkpoint, so we blame the first handshakes.
+The 100 ms that suit the choice of a replica are too hasty for a decision that doubles the load.
