@@ -150,6 +150,12 @@ impl ChunkClient {
         placement::has_gone_silent(&self.0, chain)
     }
 
+    /// Whether the manager advises against one of the chain's targets. Unlike this client's own impressions,
+    /// that rests on what the drives report.
+    pub fn is_avoided(&self, chain: ChainId) -> bool {
+        self.0.table.chain(chain).is_some_and(|chain| placement::is_avoided(&self.0, &chain))
+    }
+
     /// How long a write of this size has lately taken, at the median. Nothing before the first write.
     pub fn usual_write_time(&self, bytes: usize) -> Option<Duration> {
         self.0.load.lock().usual_write_time(bytes)

@@ -32,6 +32,11 @@ pub fn has_gone_silent(shared: &Shared, id: ChainId) -> bool {
     chain.write_path().any(|member| shared.liveness.has_stopped(member.address, now))
 }
 
+pub fn is_avoided(shared: &Shared, chain: &Chain) -> bool {
+    let view = shared.table.view();
+    targets(chain).any(|id| view.avoid.contains(&id))
+}
+
 pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
     let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(SMALLEST_SAMPLE);
     let mut rated = rate_sample(shared, sample, shunned);
@@ -72,7 +77,7 @@ fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
     if chain.write_path().any(|member| shared.liveness.standing(member.address, now) >= Standing::Silent) {
         return Some(Fitness::Silent);
     }
-    let avoided = targets(chain).any(|id| shared.table.view().avoid.contains(&id));
+    let avoided = is_avoided(shared, chain);
     let load = shared.load.lock();
     Some(if load.is_full(chain.id, now) {
         Fitness::Full

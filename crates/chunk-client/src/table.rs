@@ -21,6 +21,9 @@ use crate::{Error, Patience};
 const USUAL_INTERVAL: Duration = Duration::from_secs(1);
 /// While some call is stuck.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(75);
+/// While writes wait, for each chain in the cluster. A small cluster's checkpoint is short, and one drive is
+/// much of it, so it needs news of a slow one soon. A large one has too many clients to tell that often.
+const WATCHFUL_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -30,6 +33,7 @@ pub struct View {
     pub avoid: HashSet<TargetId>,
     pub space: Space,
     revision: u64,
+    fetched: Option<Instant>,
     whole: bool,
     /// Why the last fetch failed, if it did.
     failure: Option<catena_wire::Error>,
@@ -45,6 +49,7 @@ impl View {
     fn apply(&mut self, page: manager::Table) {
         page.chains.into_iter().for_each(|chain| self.learn(chain));
         self.revision = page.revision;
+        self.fetched = Some(Instant::now());
         self.chain_count = self.chain_count.max(page.chain_count);
         self.whole |= !page.more && page.chain_count > 0;
         self.avoid = page.avoid.into_iter().collect();
@@ -89,6 +94,14 @@ impl Table {
     /// Asks for the next delta early. However many ask, the manager sees one request at a time.
     pub fn hurry(&self) {
         self.follower.hurry.notify_one();
+    }
+
+    /// Keeps the targets to avoid up to date, for as long as it is called.
+    pub fn watch(&self) {
+        let view = self.view();
+        if view.fetched.is_some_and(|at| at.elapsed() >= WATCHFUL_INTERVAL_PER_CHAIN * view.chain_count) {
+            self.hurry();
+        }
     }
 
     pub fn wait_until_whole(&self, patience: Patience<'_>) -> Result<(), Error> {

@@ -23,6 +23,8 @@ use crate::{Error, Patience, Shared};
 const RETRIES_WHEN_CORRUPT: u32 = 30;
 /// Most heads that seem down are down, and then a relay only wastes the bytes.
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
+/// The manager needs longer than this to notice a slow drive, so there is no point in asking it sooner.
+const WATCHFUL_AFTER: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy)]
 pub struct Change<'a> {
@@ -159,8 +161,13 @@ impl Writing<'_> {
         let Ok(call) = Call::start(self.shared, entry.address, request, bytes) else {
             return Ok(Ending::Unsent);
         };
-        let is_head =
-            || self.shared.table.chain(self.change.chain).is_some_and(|now| now.head() == Some(head));
+        let began = Instant::now();
+        let is_head = || {
+            if began.elapsed() >= WATCHFUL_AFTER {
+                self.shared.table.watch();
+            }
+            self.shared.table.chain(self.change.chain).is_some_and(|now| now.head() == Some(head))
+        };
         call.complete(self.patience, is_head)
     }
 

@@ -3,11 +3,12 @@
 //! All writes to a drive go the same way, direct or buffered. Mixing them is unsafe even on different
 //! pages: the kernel cannot invalidate a large folio that a neighbouring buffered write has dirtied.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, mem};
 
 use catena_types::{Buffer, Payload};
@@ -41,7 +42,9 @@ struct DataFile {
 
 pub struct Data {
     files: RwLock<BTreeMap<u64, Arc<DataFile>>>,
-    unsynced: Mutex<BTreeSet<u64>>,
+    /// The bytes written to each file since it was last synced.
+    unsynced: Mutex<BTreeMap<u64, u64>>,
+    synced_bytes: AtomicU64,
     cache_writes: bool,
     pub throttle: Throttle,
 }
@@ -49,7 +52,13 @@ pub struct Data {
 impl Data {
     pub fn open(directory: &Directory, cache_writes: bool) -> Result<Self> {
         let throttle = Throttle::new(directory.path());
-        let data = Self { files: RwLock::default(), unsynced: Mutex::default(), cache_writes, throttle };
+        let data = Self {
+            files: RwLock::default(),
+            unsynced: Mutex::default(),
+            synced_bytes: 0.into(),
+            cache_writes,
+            throttle,
+        };
         for name in directory.names()? {
             if let Some(number) = data_file_number(&name) {
                 data.adopt(number, directory.open(&name)?)?;
@@ -94,13 +103,13 @@ impl Data {
 
     /// Spreads page-aligned `bytes` over `runs`. They are durable after the next `sync`.
     pub fn write(&self, runs: &[Run], mut bytes: &[u8]) -> io::Result<()> {
-        let _transfer = self.throttle.admit(bytes.len() as u64);
+        let _transfer = self.throttle.admit_write(bytes.len() as u64);
         for run in runs {
             let (file, offset) = self.locate(run.start);
             let piece;
             (piece, bytes) = bytes.split_at(length(run) as usize);
             if self.cache_writes { &file.cached } else { &file.direct }.write(offset, piece)?;
-            self.unsynced.lock().insert(run.start / FILE_STRIDE);
+            *self.unsynced.lock().entry(run.start / FILE_STRIDE).or_default() += length(run);
         }
         Ok(())
     }
@@ -108,12 +117,21 @@ impl Data {
     /// One caller at a time: the kernel reports a failed write-back to only one of those who sync.
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = mem::take(&mut *self.unsynced.lock());
-        unsynced.into_iter().try_for_each(|number| self.locate(number * FILE_STRIDE).0.cached.sync())
+        for (number, bytes) in unsynced {
+            self.locate(number * FILE_STRIDE).0.cached.sync()?;
+            self.synced_bytes.fetch_add(bytes, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// A write counts once it is synced: until then it may only have reached a cache.
+    pub fn moved_bytes(&self) -> u64 {
+        self.synced_bytes.load(Relaxed) + self.throttle.read_bytes()
     }
 
     /// Reads and verifies whole blocks of a chunk.
     pub fn read(&self, record: &Record, range: Range<u32>, source: Source) -> Result<Payload> {
-        let _transfer = self.throttle.admit(stored_bytes(record, range.clone()));
+        let _transfer = self.throttle.admit_read(stored_bytes(record, range.clone()));
         let mut buffer = Buffer::new(whole_units(range.end - range.start) as usize);
         let mut filled = 0;
         for extent in record.extents_in(range.clone()) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use catena_types::heartbeat::Holding;
-use catena_types::{ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version};
+use catena_types::{Buffer, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version};
 
 use crate::data::Source;
 use crate::directory::Directory;
@@ -21,6 +21,8 @@ use crate::{Error, Pinned, Result};
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
 /// Bounds the lazy changes that wait for the log.
 const MOST_QUEUED: usize = 4096;
+/// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
+const NO_CHAIN: ChainId = ChainId(u32::MAX);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -148,6 +150,27 @@ impl Drive {
     /// Reads and writes of data that are in progress or waiting.
     pub fn queue_depth(&self) -> usize {
         self.engine.data.throttle.depth()
+    }
+
+    /// The bytes of data that are known to have gone to or from the device since it was opened.
+    pub fn moved_bytes(&self) -> u64 {
+        self.engine.data.moved_bytes()
+    }
+
+    /// Does all the I/O of a durable write of `bytes`, a whole number of pages, and changes nothing.
+    pub fn probe(&self, bytes: u32) -> Result<()> {
+        let engine = &self.engine;
+        engine.health()?;
+        // Some devices make short work of zeros.
+        let mut noise = Buffer::new(bytes as usize);
+        rand::fill(&mut noise[..]);
+        engine.promise(bytes.into())?;
+        let runs = engine.space.lock().take(bytes.into());
+        engine.vital(engine.data.write(&runs, &noise))?;
+        engine.catalog.lock().submit((NO_CHAIN, ChunkId::default()), Change::ForgetChain);
+        engine.flush()?;
+        runs.into_iter().for_each(|run| engine.space.lock().free(run));
+        Ok(())
     }
 
     /// The committed state. It never waits for a write.

@@ -53,7 +53,7 @@ impl Pinned {
     /// this returns. Keep the pin until they have been sent.
     pub fn plan(&self, range: Range<u32>) -> Plan {
         let range = self.record.widen(range);
-        let _transfer = self.engine.data.throttle.admit(stored_bytes(&self.record, range.clone()));
+        let _transfer = self.engine.data.throttle.admit_read(stored_bytes(&self.record, range.clone()));
         let gap = |from: u32, to: u32| (from < to).then(|| Span::Zeros(to - from));
         let (mut spans, mut reached) = (Vec::new(), range.start);
         for extent in self.record.extents_in(range.clone()) {

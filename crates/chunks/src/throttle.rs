@@ -1,7 +1,7 @@
 //! Gives a drive a bandwidth of its own, so that many drives on one disk behave like separate devices.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -14,6 +14,7 @@ const REREAD_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Throttle {
     path: PathBuf,
     depth: AtomicUsize,
+    read_bytes: AtomicU64,
     queue: Mutex<Queue>,
     turn: Condvar,
 }
@@ -44,6 +45,7 @@ impl Throttle {
         Self {
             path: directory.join(THROTTLE_FILE),
             depth: 0.into(),
+            read_bytes: 0.into(),
             queue: queue.into(),
             turn: Condvar::new(),
         }
@@ -53,8 +55,21 @@ impl Throttle {
         self.depth.load(Ordering::Relaxed)
     }
 
+    /// The reads that have had to wait for it. Others may have come from the page cache.
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn admit_read(&self, bytes: u64) -> Transfer<'_> {
+        self.admit(bytes, Some(&self.read_bytes))
+    }
+
+    pub fn admit_write(&self, bytes: u64) -> Transfer<'_> {
+        self.admit(bytes, None)
+    }
+
     /// Waits until the device would have moved `bytes`, after all that was asked of it earlier.
-    pub fn admit(&self, bytes: u64) -> Transfer<'_> {
+    fn admit(&self, bytes: u64, total: Option<&AtomicU64>) -> Transfer<'_> {
         self.depth.fetch_add(1, Ordering::Relaxed);
         let arrival = Instant::now();
         let mut queue = self.queue.lock();
@@ -64,6 +79,7 @@ impl Throttle {
             self.turn.wait_while(&mut queue, |queue| queue.serving != ticket);
             queue.busy_until = queue.busy_until.max(arrival);
             self.serve(&mut queue, bytes as f64);
+            total.inspect(|total| _ = total.fetch_add(bytes, Ordering::Relaxed));
             queue.serving += 1;
             self.turn.notify_all();
         }

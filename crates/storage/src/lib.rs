@@ -15,6 +15,7 @@ mod budget;
 mod heartbeat;
 mod meter;
 mod peers;
+mod probe;
 mod repair;
 mod requests;
 mod server;

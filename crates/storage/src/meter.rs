@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use catena_chunks::Drive;
 use catena_types::Moment;
 use catena_types::heartbeat::Counters;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// Clients, and copies, count as active for this long after the last one began.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
@@ -21,9 +22,10 @@ pub struct Meter {
 #[derive(Default)]
 struct Totals {
     counters: Counters,
-    writing: u32,
-    /// The sum of the moments at which the writes in progress began.
-    writing_since: Duration,
+    /// Writes and probes in progress.
+    busy: u32,
+    /// When the counters were last brought up to date, and what the drive had moved by then.
+    settled: (Moment, u64),
 }
 
 impl Meter {
@@ -31,28 +33,38 @@ impl Meter {
         change(&mut self.totals.lock().counters);
     }
 
-    /// The time of writes still in progress is included, so that a stalled drive shows.
-    pub fn counters(&self) -> Counters {
-        let totals = self.totals.lock();
-        let in_progress = Moment::now().0 * totals.writing - totals.writing_since;
-        Counters { write_us: totals.counters.write_us + in_progress.as_micros() as u64, ..totals.counters }
+    /// Busy time includes that of writes still in progress, so that a stalled drive shows.
+    pub fn counters(&self, drive: &Drive) -> Counters {
+        self.settle(drive).counters
     }
 
-    pub fn time_write<T>(&self, bytes: u32, write: impl FnOnce() -> T) -> T {
-        let _request = self.request();
-        let began = Moment::now();
-        let mut totals = self.totals.lock();
-        totals.writing += 1;
-        totals.writing_since += began.0;
-        drop(totals);
-        let outcome = write();
-        let mut totals = self.totals.lock();
-        totals.writing -= 1;
-        totals.writing_since -= began.0;
-        totals.counters.writes += 1;
-        totals.counters.written_bytes += u64::from(bytes);
-        totals.counters.write_us += (Moment::now() - began).as_micros() as u64;
+    pub fn time_write<T>(&self, drive: &Drive, bytes: u32, write: impl FnOnce() -> T) -> T {
+        let (_request, began) = (self.request(), Moment::now());
+        let outcome = self.time_busy(drive, write);
+        self.count(|counters| {
+            counters.writes += 1;
+            counters.written_bytes += u64::from(bytes);
+            counters.write_us += (Moment::now() - began).as_micros() as u64;
+        });
         outcome
+    }
+
+    pub fn time_busy<T>(&self, drive: &Drive, work: impl FnOnce() -> T) -> T {
+        self.settle(drive).busy += 1;
+        let outcome = work();
+        self.settle(drive).busy -= 1;
+        outcome
+    }
+
+    fn settle(&self, drive: &Drive) -> MutexGuard<'_, Totals> {
+        let mut totals = self.totals.lock();
+        let (now, moved) = (Moment::now(), drive.moved_bytes());
+        let (then, moved_then) = std::mem::replace(&mut totals.settled, (now, moved));
+        if totals.busy > 0 {
+            totals.counters.busy_us += (now - then).as_micros() as u64;
+            totals.counters.busy_bytes += moved - moved_then;
+        }
+        totals
     }
 
     /// Counts a client's read or write as in progress until the result is dropped.

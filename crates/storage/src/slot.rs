@@ -258,7 +258,7 @@ impl Slot {
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
         tombstones.note(self.id, chunk, &state);
-        meter.time_write(patch.length, || drive.stage(reservation, state, payload))?;
+        meter.time_write(drive, patch.length, || drive.stage(reservation, state, payload))?;
         Ok(Event::Staged { chunk })
     }
 

@@ -15,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use crate::budget::Budget;
 use crate::meter::Meter;
 use crate::peers::Peers;
+use crate::probe::Prober;
 use crate::slot::Slot;
 use crate::upkeep::{self, Tombstones};
 use crate::workers::{self, Workers};
@@ -37,6 +38,7 @@ pub struct Target {
     pub drive: Drive,
     pub peers: Arc<Peers>,
     pub meter: Meter,
+    pub prober: Prober,
     pub tombstones: Tombstones,
     /// For whatever a client is waiting on.
     pub disk_workers: Workers,
@@ -60,6 +62,7 @@ impl Target {
             drive,
             peers,
             meter: Meter::default(),
+            prober: Prober::default(),
             tombstones: Tombstones::default(),
             disk_workers: Workers::new("disk", DISK_THREADS),
             background_workers: Workers::new("background", COPY_THREADS),
@@ -109,6 +112,9 @@ impl Target {
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == self.id) {
             self.slot_or_new(chain).inspect(Slot::discard_soon);
         }
+        for &(_, number) in grant.probes.iter().filter(|(target, _)| *target == self.id) {
+            self.start_probe(number);
+        }
     }
 
     pub fn report(&self, slot: u16, with_holdings: bool) -> TargetReport {
@@ -121,7 +127,8 @@ impl Target {
             capacity_bytes,
             free_bytes,
             failure: self.failure.get().cloned(),
-            counters: self.meter.counters(),
+            counters: self.meter.counters(&self.drive),
+            probe: self.latest_probe(),
             holdings: with_holdings.then(|| self.drive.holdings()),
             notes: self.slots.read().values().flat_map(|slot| slot.notes()).collect(),
         }

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, ChainId, ChainVersion, TargetId, Version};
+use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, TargetId, Version};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub const PROBE_BYTES: u32 = CHUNK_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -42,10 +43,22 @@ pub struct TargetReport {
     /// Why the target has stopped for the rest of this incarnation, if it has.
     pub failure: Option<String>,
     pub counters: Counters,
+    pub probe: Probe,
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
     pub holdings: Option<Vec<Holding>>,
     /// Repeated in every heartbeat for as long as they hold.
     pub notes: Vec<ReplicaNote>,
+}
+
+/// A target's latest trial write of [`PROBE_BYTES`], so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    /// As the manager ordered it. Zero before the first.
+    pub number: u64,
+    pub is_finished: bool,
+    pub took_us: u64,
+    /// All that the drive moved meanwhile, and so the probe's own bytes too once it has finished.
+    pub moved_bytes: u64,
 }
 
 /// Totals since the process started.
@@ -60,6 +73,9 @@ pub struct Counters {
     pub written_bytes: u64,
     /// Time that the drive took to make those writes durable, summed over them.
     pub write_us: u64,
+    /// Time during which it had a write or a probe in progress, and all that the drive moved in that time.
+    pub busy_us: u64,
+    pub busy_bytes: u64,
     /// Received as a joiner.
     pub copied_bytes: u64,
     pub scrubbed_bytes: u64,
@@ -118,4 +134,6 @@ pub struct Grant {
     pub withheld: Vec<(TargetId, ChainId)>,
     /// Copies that their chains no longer need.
     pub discard: Vec<(TargetId, ChainId)>,
+    /// Targets that are to make the probe with this number, unless they have.
+    pub probes: Vec<(TargetId, u64)>,
 }

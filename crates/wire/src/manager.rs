@@ -49,7 +49,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
-    Grant(Grant),
+    Grant(Box<Grant>),
     /// Another incarnation holds the server's name. Send this one as `Heartbeat::replaces` from now on.
     Incumbent(u64),
     Table(Table),

@@ -6,3 +6,4 @@ mod leases;
 mod model;
 mod repair;
 mod sharing;
+mod slow;

@@ -243,3 +243,17 @@ fn the_throttle_stalls_data_but_not_lookups_and_shares_its_rate() {
     assert!(released.elapsed() >= Duration::from_millis(240), "12 MiB cannot pass sooner at 48 MiB/s");
     assert_eq!(drive.queue_depth(), 0);
 }
+
+#[test]
+fn a_probe_is_counted_and_leaves_nothing_behind() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    write(&drive, 0, 1, Patch::replace(CHUNK_BYTES)).unwrap();
+    let (holdings, moved) = (drive.holdings(), drive.moved_bytes());
+    drive.probe(CHUNK_BYTES).unwrap();
+    assert_eq!(drive.moved_bytes() - moved, u64::from(CHUNK_BYTES));
+    drop(drive);
+    let drive = open(directory.path()).unwrap();
+    assert_eq!(drive.holdings(), holdings);
+    drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap().scrub().unwrap();
+}

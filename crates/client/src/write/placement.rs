@@ -199,9 +199,10 @@ impl Race<'_> {
         let has_hedged = Cell::new(rank == COPIES_AT_ONCE_MAX);
         let mut next = Some(first);
         while let Some(chain) = next.filter(|_| !self.is_over()) {
-            let began = Moment::now();
+            let (began, was_avoided) = (Moment::now(), self.core.chunks.is_avoided(chain));
+            let has_turned_bad = || !was_avoided && self.core.chunks.is_avoided(chain);
             let while_waiting = || {
-                if !has_hedged.get() && !self.is_over() && self.lags(chain, began) {
+                if !has_hedged.get() && !self.is_over() && (has_turned_bad() || self.lags(chain, began)) {
                     has_hedged.set(self.hedge(scope, rank + 1));
                 }
                 self.is_over()

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catena_types::heartbeat::{Counters, GrantId, Holding, Note, ReplicaNote, TargetReport};
+use catena_types::heartbeat::{Counters, GrantId, Holding, Note, Probe, ReplicaNote, TargetReport};
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, TargetId};
 use tracing::{info, warn};
@@ -101,6 +101,7 @@ pub(super) struct Report {
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
     pub rates: Counters,
+    pub probe: Probe,
     counters_at_measure: Option<Counters>,
 }
 
@@ -110,6 +111,7 @@ impl Report {
         self.mark = self.mark.max(report.mark);
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
+        self.probe = report.probe;
         self.counters_at_measure.get_or_insert(report.counters);
         self.notes.clone_from(&report.notes);
         if self.failure.is_none() {
@@ -428,6 +430,8 @@ fn rates(before: Counters, after: Counters, span_ms: u64) -> Counters {
         writes: rate(|counters| counters.writes),
         written_bytes: rate(|counters| counters.written_bytes),
         write_us: rate(|counters| counters.write_us),
+        busy_us: rate(|counters| counters.busy_us),
+        busy_bytes: rate(|counters| counters.busy_bytes),
         copied_bytes: rate(|counters| counters.copied_bytes),
         scrubbed_bytes: rate(|counters| counters.scrubbed_bytes),
         repaired_chunks: rate(|counters| counters.repaired_chunks),

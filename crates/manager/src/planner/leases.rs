@@ -57,7 +57,7 @@ impl Planner {
         if !self.is_reseated(id) {
             return Response::NotYet;
         }
-        Response::Grant(self.grant(id, heartbeat, hears_us))
+        Response::Grant(self.grant(id, heartbeat, hears_us).into())
     }
 
     pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {
@@ -116,12 +116,15 @@ impl Planner {
         let withheld = server.targets.iter().flat_map(|&target| {
             self.fleet.targets[&target].withheld.keys().map(move |&chain| (target, chain))
         });
+        let probes =
+            server.targets.iter().filter_map(|&id| Some((id, self.fleet.targets[&id].pace.ordered_probe()?)));
         Grant {
             id: grant_id,
             lease,
             chains: self.news_for(server, heartbeat.applied),
             withheld: withheld.collect(),
             discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
+            probes: probes.collect(),
         }
     }
 

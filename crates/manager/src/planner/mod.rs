@@ -101,6 +101,7 @@ pub struct Planner {
     watch_cursor: ChainId,
     sweep_cursor: usize,
     mark_cursor: TargetId,
+    probe_cursor: TargetId,
     next_sweep: Moment,
     next_survey: Moment,
     /// Varies the sample from which spares are picked.
@@ -161,6 +162,7 @@ impl Planner {
             watch_cursor: ChainId::default(),
             sweep_cursor: 0,
             mark_cursor: TargetId::default(),
+            probe_cursor: TargetId::default(),
             next_sweep: now,
             next_survey: now,
             round: 0,
@@ -211,6 +213,7 @@ impl Planner {
         self.grow(&mut batch);
         if self.now >= self.next_sweep {
             self.next_sweep = self.now + self.settings.lease / 20;
+            self.notice_laggards();
             self.update_advice();
             self.sweep(&mut batch);
         }
@@ -340,7 +343,6 @@ impl Planner {
     /// Once a second, all that looks at every target.
     fn survey(&mut self, batch: &mut Batch) {
         self.fleet.measure_rates();
-        self.notice_laggards();
         self.update_progress();
         self.record_marks(batch);
         self.drop_unused_records(batch);

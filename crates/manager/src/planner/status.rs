@@ -76,7 +76,7 @@ impl Planner {
     pub(super) fn update_advice(&mut self) {
         let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
         let avoid = targets.filter(|target| {
-            !self.fleet.is_presumed_up(target) || target.is_nearly_full() || target.pace.is_demoted()
+            !self.fleet.is_presumed_up(target) || target.is_nearly_full() || target.pace.is_in_doubt()
         });
         self.outlook.avoid = avoid.map(|target| target.record.id).collect();
         self.outlook.space = self.space();
@@ -233,8 +233,8 @@ impl Planner {
                 self.cuts.opponents(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
             let names: Vec<&str> = opponents.map(|server| server.record.name.as_str()).collect();
             (TargetState::CutOff, Some(format!("nothing gets through between it and {}", names.join(", "))))
-        } else if target.pace.is_demoted() {
-            (TargetState::Slow, target.pace.reason.clone())
+        } else if let Some(reason) = target.pace.reason() {
+            (TargetState::Slow, Some(reason))
         } else {
             (if is_draining { TargetState::Draining } else { TargetState::Up }, None)
         }

@@ -151,12 +151,19 @@ impl Cluster {
                 if holds_file {
                     let is_cut_off = self.has_evicted_for_a_cut(&before, &after);
                     self.world.coverage.add(Path::CutOffEvicted, is_cut_off);
+                    self.world.coverage.add(Path::SlowEvicted, self.has_evicted_a_laggard(&before, &after));
                     count_change(&mut self.world.coverage, &before, &after, is_reseated);
                 }
                 Ok(holds_file)
             }
             _ => Ok(false),
         }
+    }
+
+    fn has_evicted_a_laggard(&self, before: &Chain, after: &Chain) -> bool {
+        let slow = self.servers.iter().flat_map(|server| &server.bays).filter(|bay| bay.is_slow);
+        let mut gone = slow.filter(|bay| before.has_member(bay.id()) && !after.has_member(bay.id()));
+        gone.any(|bay| bay.target.replicas.get(&before.id).is_some_and(|replica| replica.chain() == before))
     }
 
     fn has_evicted_for_a_cut(&self, before: &Chain, after: &Chain) -> bool {

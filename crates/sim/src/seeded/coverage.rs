@@ -45,6 +45,7 @@ paths! {
     MiddleEvicted "middles evicted",
     TailEvicted "tails evicted",
     CutOffEvicted "live members evicted for a cut between neighbours",
+    SlowEvicted "slow members that left a chain while they were up",
     BackgroundJoin "joins that began in the background",
     JoinerDropped "joiners dropped",
     Promotion "joiners promoted",

@@ -26,6 +26,7 @@ pub enum Fault {
     /// Two nodes lose each other.
     Sever,
     FullDrive,
+    SlowDrive,
     FailedDrive,
     Wipe,
     /// Puts back a copy of a drive that was taken at an earlier fault.
@@ -46,6 +47,7 @@ impl Fault {
         Self::Estrange,
         Self::Sever,
         Self::FullDrive,
+        Self::SlowDrive,
         Self::FailedDrive,
         Self::Wipe,
         Self::OldCopy,
@@ -59,6 +61,7 @@ pub enum Cure {
     Start(Node),
     Reboot(usize),
     MakeRoom(usize),
+    SpeedUp(usize),
     Everything,
 }
 
@@ -89,6 +92,10 @@ impl Cluster {
                 self.servers[server].bays[bay].target.drive.is_full = true;
                 self.world.schedule(span, Happening::Cure(Cure::MakeRoom(server)));
             }
+            Fault::SlowDrive => {
+                self.servers[server].bays[bay].is_slow = true;
+                self.world.schedule(2 * span, Happening::Cure(Cure::SpeedUp(server)));
+            }
             Fault::FailedDrive => self.fail_drive(server, bay, span),
             Fault::Wipe => self.wipe(server, bay, span),
             Fault::OldCopy => self.restore_old_copy(server, bay, span),
@@ -113,13 +120,17 @@ impl Cluster {
             Cure::MakeRoom(server) => {
                 self.servers[server].bays.iter_mut().for_each(|bay| bay.target.drive.is_full = false);
             }
+            Cure::SpeedUp(server) => self.servers[server].bays.iter_mut().for_each(|bay| bay.is_slow = false),
             Cure::Everything => {
                 self.world.calm();
                 (0..MANAGERS).for_each(|manager| self.cure(Cure::Start(Node::Manager(manager))));
                 for server in 0..self.servers.len() {
-                    for cure in
-                        [Cure::MakeRoom(server), Cure::Reboot(server), Cure::Start(Node::Server(server))]
-                    {
+                    for cure in [
+                        Cure::MakeRoom(server),
+                        Cure::SpeedUp(server),
+                        Cure::Reboot(server),
+                        Cure::Start(Node::Server(server)),
+                    ] {
                         self.cure(cure);
                     }
                 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use catena_chain::{Envelope, Event, Message, TICK};
-use catena_types::heartbeat::{Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, TargetReport};
+use catena_types::heartbeat::{
+    Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, TargetReport,
+};
 use catena_types::{Chain, ChainId, Moment, Refusal, TargetId};
 use catena_wire::manager::Response;
 
@@ -15,6 +17,8 @@ use crate::model::{Answer, Drive, Output, Target};
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(400);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
 const CAPACITY_BYTES: u64 = 1 << 40;
+const PROBE_US: u64 = 10_000;
+const SLOWNESS: u32 = 20;
 
 pub struct Bay {
     pub target: Target,
@@ -22,7 +26,10 @@ pub struct Bay {
     pub has_failed: bool,
     /// An earlier state of the drive, for a careless operator to put back.
     pub backup: Option<Drive>,
+    pub is_slow: bool,
     mark_at_open: u64,
+    counters: Counters,
+    probe: Probe,
 }
 
 impl Bay {
@@ -32,7 +39,10 @@ impl Bay {
             target: Target::new(drive, world.scenario.limits),
             has_failed: false,
             backup: None,
+            is_slow: false,
             mark_at_open: 0,
+            counters: Counters::default(),
+            probe: Probe::default(),
         }
     }
 
@@ -44,6 +54,22 @@ impl Bay {
         let survival_percent = world.dice.pick(&[0, 50, 100]);
         let lost = self.target.crash(|| world.dice.percent(survival_percent));
         world.coverage.add(Path::UnsyncedLost, lost);
+    }
+
+    fn slowness(&self) -> u32 {
+        if self.is_slow { SLOWNESS } else { 1 }
+    }
+
+    /// Simulated chunks are too few and too small to give a drive a pace, so it reports a steady load.
+    fn count_load(&mut self) {
+        let busy_us = HEARTBEAT_INTERVAL.as_micros() as u64;
+        self.counters.busy_us += busy_us;
+        self.counters.busy_bytes += busy_us * u64::from(PROBE_BYTES / self.slowness()) / PROBE_US;
+    }
+
+    fn make_probe(&mut self, number: u64) {
+        let took_us = PROBE_US * u64::from(self.slowness());
+        self.probe = Probe { number, is_finished: true, took_us, moved_bytes: PROBE_BYTES.into() };
     }
 
     fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {
@@ -58,7 +84,8 @@ impl Bay {
             failure: self.has_failed.then(|| "a sync failed".to_owned()),
             holdings: with_holdings.then(|| drive.holdings()),
             notes: self.target.replicas.values().flat_map(|replica| replica.notes()).collect(),
-            ..TargetReport::default()
+            counters: self.counters,
+            probe: self.probe,
         }
     }
 }
@@ -196,6 +223,7 @@ impl Server {
         if with_holdings {
             memory.holdings_due = now + HOLDINGS_INTERVAL;
         }
+        self.bays.iter_mut().for_each(Bay::count_load);
         let heartbeat = Heartbeat {
             server: name_of(self.index),
             domain: name_of(self.index),
@@ -250,6 +278,9 @@ impl Server {
             let until = if grant.withheld.contains(&(id, chain)) { Moment::ZERO } else { until };
             self.step(world, bay, chain, Event::Lease { until })?;
         }
+        for &(_, number) in grant.probes.iter().filter(|(target, _)| *target == id) {
+            self.bays[bay].make_probe(number);
+        }
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == id) {
             world.coverage.add(Path::Discard, self.bays[bay].target.discard(chain));
             self.changed.push(chain);
@@ -258,6 +289,7 @@ impl Server {
     }
 
     fn step(&mut self, world: &mut World, bay: usize, chain: ChainId, event: Event) -> Result<(), String> {
+        let disk_lag = world.scenario.disk_lag * self.bays[bay].slowness();
         let (node, target) = (self.node(), &mut self.bays[bay].target);
         let (now, is_write) = (world.clock(node), matches!(event, Event::Write { .. }));
         for output in target.step(&mut world.ledger, now, chain, event)? {
@@ -280,7 +312,7 @@ impl Server {
                     world.send(node, Node::server_at(to.address), Packet::Peer(*envelope, payload));
                 }
                 Output::Job(place) => {
-                    let lag = world.lag(world.scenario.disk_lag);
+                    let lag = world.lag(disk_lag);
                     world.set_timer(node, lag, Timer::Land(target.drive.id, place));
                 }
                 Output::Committed => self.changed.push(chain),

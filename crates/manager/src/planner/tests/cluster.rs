@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use catena_types::heartbeat::{
-    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Note, ReplicaNote, TargetReport,
+    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Note, PROBE_BYTES, Probe, ReplicaNote, TargetReport,
 };
 use catena_types::{Chain, ChainId, JoinStage, Moment, TargetId, Version};
 use catena_wire::manager::{Admin, Drives, Response, Status, TargetStatus};
@@ -32,8 +32,10 @@ pub struct Node {
     pub discarded: BTreeSet<(TargetId, ChainId)>,
     /// The newest version on its drives, for every chain.
     pub highest: Version,
-    /// What it adds to its counters with each heartbeat: writes, and the time that each took.
-    pub writing: (u64, Duration),
+    /// The speed of each of its drives, which zero stalls.
+    pub mibps: [u64; 4],
+    /// Whether clients keep its drives busy.
+    pub is_writing: bool,
     /// Repeated until the chain changes.
     pub notes: Vec<(TargetId, ReplicaNote)>,
     held: BTreeSet<(TargetId, ChainId)>,
@@ -124,7 +126,8 @@ impl Cluster {
             last_answer: None,
             discarded: BTreeSet::new(),
             highest: Version::default(),
-            writing: (0, Duration::ZERO),
+            mibps: [100; 4],
+            is_writing: false,
             notes: Vec::new(),
             held: BTreeSet::new(),
             chains: BTreeMap::new(),
@@ -393,12 +396,14 @@ impl Cluster {
         if with_holdings {
             node.next_holdings = self.now + seconds(1);
         }
+        let probes = match &node.last_answer {
+            Some(Response::Grant(grant)) => &grant.probes[..],
+            _ => &[],
+        };
         for drive in &mut node.heartbeat.targets {
-            let (writes, each) = node.writing;
             drive.mark += u64::from(node.heartbeat.applied.is_some());
-            drive.counters.writes += writes;
-            drive.counters.written_bytes += writes << 20;
-            drive.counters.write_us += writes * each.as_micros() as u64;
+            let order = probes.iter().find(|(target, _)| *target == drive.id).map(|&(_, number)| number);
+            work(drive, node.mibps[usize::from(drive.slot) % 4], node.is_writing, order);
         }
         let node = &self.nodes[index];
         let mut heartbeat = node.heartbeat.clone();
@@ -470,5 +475,23 @@ impl Node {
         // Its clock is as slow as the manager allows for.
         self.lease_until = now + grant.lease * 21 / 20;
         self.heartbeat.applied = Some(grant.id);
+    }
+}
+
+/// What a drive does between two heartbeats.
+fn work(drive: &mut TargetReport, mibps: u64, is_writing: bool, ordered_probe: Option<u64>) {
+    let (us, bytes) = (100_000, (mibps << 20) / 10);
+    if is_writing {
+        drive.counters.busy_us += us;
+        drive.counters.busy_bytes += bytes;
+    }
+    let Some(number) = ordered_probe else { return };
+    if drive.probe.number != number {
+        drive.probe = Probe { number, ..Probe::default() };
+    }
+    if !drive.probe.is_finished {
+        drive.probe.took_us += us;
+        drive.probe.moved_bytes += bytes;
+        drive.probe.is_finished = drive.probe.moved_bytes >= PROBE_BYTES.into();
     }
 }

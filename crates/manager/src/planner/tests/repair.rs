@@ -1,4 +1,4 @@
-//! Joins: repair, draining, rebalancing, and laggards.
+//! Joins: repair, draining and rebalancing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -180,62 +180,4 @@ fn added_servers_get_their_share_of_the_old_chains_and_then_all_is_still() {
     assert_eq!(settled.len(), 9 * 2 * 32 / 3);
     cluster.run(seconds(30));
     assert_eq!(cluster.chains(), settled);
-}
-
-#[test]
-fn a_laggard_is_demoted_within_the_budget_and_returns_once_it_recovers() {
-    let mut cluster = Cluster::with(12, 1, Default::default());
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
-    cluster.nodes[3].writing.1 = ms(60);
-    cluster.nodes[4].writing.1 = ms(50);
-    cluster.until(seconds(5), |cluster| cluster.memberships(3) == 0);
-    cluster.run(seconds(5));
-    let laggard = cluster.drives(3).remove(0);
-    assert_eq!(laggard.state, TargetState::Slow);
-    assert!(laggard.reason.unwrap().contains("60 ms"));
-    assert!(cluster.memberships(4) > 0 && cluster.all_take_writes());
-
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
-    cluster.until_whole(seconds(30));
-    assert!(cluster.memberships(3) > 0);
-}
-
-#[test]
-fn a_drive_that_stalls_every_writer_is_compared_with_how_its_peers_last_did() {
-    let mut cluster = Cluster::of(6);
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
-    cluster.run(seconds(3));
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (0, ms(0)));
-    cluster.until(seconds(5), |cluster| {
-        cluster.nodes[3].heartbeat.targets[1].counters.write_us += 10_000;
-        cluster.drives(3)[1].chains == 0
-    });
-    assert_eq!(cluster.drives(3)[0].chains, 32);
-}
-
-#[test]
-fn a_laggard_stays_where_it_is_the_second_copy() {
-    let mut cluster = Cluster::with(6, 1, Default::default());
-    cluster.set([0], State::Killed);
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
-    cluster.nodes[3].writing.1 = ms(60);
-    cluster.until(seconds(5), |cluster| cluster.drives(3)[0].state == TargetState::Slow);
-    cluster.run(seconds(1));
-    assert!(
-        cluster.memberships(3) > 0
-            && cluster.chains().iter().all(|chain| chain.members.len() == 2 || chain.members.len() == 3)
-    );
-    assert!(cluster.planner.table(0).avoid.contains(&cluster.drives(3)[0].id));
-}
-
-#[test]
-fn nothing_is_demoted_when_all_are_slow_or_one_is_merely_busy() {
-    let mut cluster = Cluster::of(6);
-    let before = cluster.chains();
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(500)));
-    cluster.run(seconds(10));
-    cluster.nodes.iter_mut().for_each(|node| node.writing = (5, ms(5)));
-    cluster.nodes[3].writing = (50, ms(60));
-    cluster.run(seconds(10));
-    assert_eq!(cluster.chains(), before);
 }

@@ -1,0 +1,107 @@
+//! Drives that slow down, stall and recover.
+
+use catena_wire::manager::TargetState;
+
+use super::cluster::{Cluster, State};
+use super::{ms, seconds};
+
+fn writing(mut cluster: Cluster) -> Cluster {
+    cluster.nodes.iter_mut().for_each(|node| node.is_writing = true);
+    cluster.run(seconds(1));
+    cluster
+}
+
+fn rest(cluster: &mut Cluster) {
+    cluster.nodes.iter_mut().for_each(|node| node.is_writing = false);
+}
+
+fn avoided(cluster: &Cluster) -> usize {
+    cluster.planner.table(0).avoid.len()
+}
+
+#[test]
+fn laggards_are_avoided_at_once_and_demoted_within_the_budget() {
+    let mut cluster = writing(Cluster::with(12, 1, Default::default()));
+    let before = cluster.chains();
+    cluster.nodes[3].mibps[0] = 10;
+    cluster.until(ms(600), |cluster| avoided(cluster) == 1);
+    assert_eq!(cluster.chains(), before);
+    cluster.until(seconds(4), |cluster| cluster.memberships(3) == 0);
+    let laggard = cluster.drives(3).remove(0);
+    assert_eq!(laggard.state, TargetState::Slow);
+    assert!(laggard.reason.unwrap().starts_with("it moves 10.0 MiB/s, where its peers move 100.0 MiB/s"));
+
+    cluster.nodes[4].mibps[0] = 10;
+    cluster.run(seconds(10));
+    assert!(cluster.drives(4).remove(0).reason.unwrap().contains("no new chunks"));
+    assert!(cluster.memberships(4) > 0 && cluster.all_take_writes());
+}
+
+#[test]
+fn a_demoted_drive_returns_when_it_has_recovered_and_not_before_and_later_each_time() {
+    let mut cluster = writing(Cluster::of(6));
+    let mut absences = Vec::new();
+    for _ in 0..2 {
+        cluster.nodes[3].mibps[0] = 10;
+        cluster = writing(cluster);
+        rest(&mut cluster);
+        cluster.run(seconds(4));
+        for _ in 0..40 {
+            cluster.run(seconds(1));
+            assert_eq!(cluster.drives(3)[0].chains, 0);
+        }
+        cluster.nodes[3].mibps[0] = 100;
+        let recovered = cluster.now;
+        cluster.until(seconds(15), |cluster| cluster.drives(3)[0].state == TargetState::Up);
+        absences.push(cluster.now - recovered);
+        cluster.until(seconds(60), |cluster| cluster.drives(3)[0].chains >= 24);
+    }
+    assert!(absences[1] > absences[0] + seconds(1), "{absences:?}");
+}
+
+#[test]
+fn a_hiccup_is_avoided_and_forgiven() {
+    let mut cluster = writing(Cluster::of(6));
+    let before = cluster.chains();
+    cluster.nodes[3].mibps[1] = 0;
+    cluster.run(ms(1500));
+    assert_eq!(avoided(&cluster), 1);
+    cluster.nodes[3].mibps[1] = 100;
+    cluster.until(seconds(2), |cluster| avoided(cluster) == 0);
+    cluster.run(seconds(5));
+    assert_eq!(cluster.chains(), before);
+}
+
+#[test]
+fn a_drive_that_stalls_every_writer_is_compared_with_how_its_peers_last_did() {
+    let mut cluster = writing(Cluster::of(6));
+    rest(&mut cluster);
+    (cluster.nodes[3].is_writing, cluster.nodes[3].mibps[1]) = (true, 0);
+    cluster.until(seconds(5), |cluster| cluster.drives(3)[1].chains == 0);
+    assert!(cluster.drives(3).remove(1).reason.unwrap().contains("moved nothing"));
+    assert_eq!(cluster.drives(3)[0].chains, 32);
+}
+
+#[test]
+fn a_laggard_stays_where_it_is_the_second_copy() {
+    let mut cluster = writing(Cluster::with(6, 1, Default::default()));
+    cluster.set([0], State::Killed);
+    cluster.nodes[3].mibps[0] = 10;
+    cluster.until(seconds(5), |cluster| cluster.drives(3)[0].state == TargetState::Slow);
+    cluster.run(seconds(1));
+    assert!(cluster.memberships(3) > 0 && cluster.chains().iter().all(|chain| chain.members.len() >= 2));
+    assert!(cluster.planner.table(0).avoid.contains(&cluster.drives(3)[0].id));
+}
+
+#[test]
+fn nothing_is_demoted_when_all_slow_down_even_if_only_one_is_writing() {
+    for writers in [6, 1] {
+        let mut cluster = writing(Cluster::of(6));
+        let before = cluster.chains();
+        for (index, node) in cluster.nodes.iter_mut().enumerate() {
+            (node.mibps, node.is_writing) = ([5; 4], index < writers);
+        }
+        cluster.run(seconds(20));
+        assert_eq!(cluster.chains(), before);
+    }
+}
