@@ -15,6 +15,7 @@ use crate::engine::{Claim, Engine};
 use crate::patch::{Draft, most_bytes};
 use crate::record::{Change, Entry, Key, Record, encode};
 use crate::upkeep::Upkeep;
+use crate::window::Window;
 use crate::{Error, Pinned, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
@@ -46,6 +47,7 @@ pub(crate) struct Sizes {
 pub struct Drive {
     _upkeep: Upkeep,
     pub(crate) engine: Arc<Engine>,
+    window: Window,
     id: TargetId,
     mark_at_open: u64,
 }
@@ -110,7 +112,13 @@ impl Drive {
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
         let engine = Arc::new(Engine::recover(directory, options, sizes.index_cache_bytes)?);
-        Ok(Self { mark_at_open: engine.mark(), _upkeep: Upkeep::start(engine.clone())?, engine, id })
+        Ok(Self {
+            mark_at_open: engine.mark(),
+            _upkeep: Upkeep::start(engine.clone())?,
+            engine,
+            window: Window::default(),
+            id,
+        })
     }
 
     pub fn id(&self) -> TargetId {
@@ -238,6 +246,7 @@ impl Drive {
     /// Durably stages the patch on top of the committed version, in place of any that is staged already.
     /// `state.length` must be the length that the patch gives.
     pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
+        let _opening = (reservation.bytes > 0).then(|| self.window.enter(reservation.bytes));
         let claim = self.claim(reservation.key)?;
         let base = claim.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
         claim.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))

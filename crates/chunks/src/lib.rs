@@ -35,6 +35,7 @@ mod sector;
 mod space;
 mod throttle;
 mod upkeep;
+mod window;
 
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
