@@ -1,0 +1,54 @@
+# Large reads through the mount
+
+The main job is random reads of 1-8 MiB. The yardstick is a C program that does the least that a networked FUSE file
+system can: one request over TCP, `sendfile`, one checksum, one reply to the kernel. We call its rate the ceiling.
+
+Figures are from a quiet 32-core AMD EPYC VM (Linux 6.18), a default lab, and
+
+    fio --rw=randread --bsrange=1m-8m --direct=1 --norandommap --ioengine=psync --numjobs=16 ...
+
+with every byte in the servers' memory and crossing the network. Old and new ran alternately, three times each.
+
+## Designed in, not tuned in
+
+The first mount that worked was already at the ceiling (13.4-14.0 GiB/s at 1.28-1.30 CPU-s/GiB, against 11.9 at 1.29 in
+the same session), because the path was drawn to be the ceiling's: a call arrives as one FUSE request, its thread does
+everything, the server never touches the bytes, and sockets use CUBIC. See [connections](connections.md) and
+[the adapter](fuse-adapter.md). What is left is two copies, both in the kernel.
+
+## Three copies in the cache, or one
+
+**Problem.** The first of those runs made only 7.2 GiB/s, with a p99 of 65 ms, and 8% of its bytes came from disk after a
+5 s warm-up. Reads were spread over all three replicas, so 4 GiB of data took 12 GiB of cache and three times as long to warm.
+For a real corpus this divides the cache by three.
+
+| 16 readers, 4 GiB just written | GiB/s | from disk | GiB/s during a checkpoint | p99 then, ms |
+|---|---|---|---|---|
+| Any replica, by load | 7.2, 14.0, 13.4 | 8%, 0, 1% | 10.6, 10.4, 9.2 | 29, 31, 34 |
+| A home for each chunk | 14.2, 13.3, 12.5 | 0, 0, 0 | 5.1, 7.8, 8.1 | 279, 84, 93 |
+
+Every client now prefers the same replica of a chunk, unless the chunk is hot (three of the client's last 32 reads) or its
+home is slow or queued. A single hot chunk still spreads evenly.
+
+**What it cost, and we had not expected.** During a checkpoint the home slowed a little, readers went elsewhere, and
+elsewhere was cold and behind the checkpoint's writes. So a client now measures its detours, and leaves a home only for
+something that has lately been better. Where nothing is cached, detours are as quick as anything, and load decides as before.
+
+## One reader
+
+A lone read is one thread copying twice. Cutting it into four parts on four threads helps the first copy only:
+
+| | 1 reader, GiB/s | p99, ms | CPU-s/GiB | 2 readers | 4 readers | 16 readers |
+|---|---|---|---|---|---|---|
+| One thread | 1.82, 1.80, 1.76 | 5.5, 5.5, 5.9 | 0.77 | 3.0, 3.1, 3.1 | 5.4, 5.2, 5.8 | 13.5, 15.2, 14.7 |
+| Four threads | 2.09, 1.89, 1.77 | 4.1, 4.6, 4.9 | 1.15 | 3.6, 3.5, 3.3 | 6.2, 6.1, 6.3 | 14.4, 14.9, 15.1 |
+
+We had guessed 50%, and got 5-15% and a fifth off p99, for half as much processor time again. It stays, because it uses only
+cores that are idle (eight for each read in progress) and a step waits for its slowest read. The rest is the kernel's copy
+into the caller's buffer, which takes a lock twice for every page and cannot be shared out without splitting the call,
+and a split call is not atomic.
+
+## Not tried
+
+FUSE over io_uring is switched off on the kernels at hand. Splicing from the socket to the kernel would save a copy, but then
+nobody would check the bytes.
