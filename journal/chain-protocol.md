@@ -69,7 +69,8 @@ A copy cannot overtake a live write, because on the joiner the two exclude each 
 
 A chunk's state lists the latest write of each of its last 256 writers. It is written with the bytes, so a new head or a
 joiner has it. A delete leaves a tombstone with that list for ten minutes. If more than 256 other clients wrote a chunk
-between an attempt and its retry, the head says that it cannot tell, and the client reports an error rather than guess.
+since the last version of the chain that the client saw, and an attempt went unanswered, the head says that it cannot
+tell, and the client reports an error rather than guess.
 
 ## 8. A full drive
 

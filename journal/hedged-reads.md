@@ -48,6 +48,10 @@ over 10 ms, so it was hedged; the losers were probed; each probe needed another 
 they ended. What skew remains on two cores is probably right: a server starved of CPU twice in a row is avoided for half a second,
 and these runs last less than that. So the test now reads 120,000 times, within the same bounds: 33% and 31%.
 
+The longer test was checked by taking fixes out, on two cores at a load of about 90. Without the third, fourth and fifth rows it
+fails (least-used replica 13% and 22%). Without only the two about handshakes it passes, three times in three, so no test guards
+those. Forty rounds of 3,000 reads by new clients missed them too, and caught the rest less clearly (26% and 24%), so that was dropped.
+
 ## Measured
 
 `catena lab up DIR --chains-only` (6 servers of 2 drives, on tmpfs), then

@@ -1,0 +1,12 @@
+# Bugs found
+
+Each had a test that failed before its fix. Those that the simulator found are in [simulator.md](simulator.md).
+
+| How it was found | Cause | Fix | Test |
+|---|---|---|---|
+| Review: **two hosts held one lock** | A host was granted a lock, fell silent before it read the answer, and lost the lock to another. Its next join claimed nothing, and the late or repeated answer still said yes | A grant counts only if no join came between question and answer; otherwise the client asks again | `a_lock_that_was_granted_unheard_and_then_taken_is_not_believed` |
+| Review: **the sweep could delete an acknowledged append** | A period kept open only by a job outlived its leader. The next called that generation garbage, then reused it for the next writer | A new leader ends such periods | `a_generation_that_a_new_leader_calls_garbage_is_never_written_again` |
+| Review: **killing one process lost another's unsynced writes** | A signal cancelled a punched hole's patch, which might still land, so the owner gave the file up and rolled it back | Signals are heeded between patches only | `killing_a_process_that_punches_a_hole_loses_nobodys_writes` |
+| Review: `ftruncate` gave `EINTR` for ever | A descriptor remembers a failed write, and remembered a killed process's `EINTR` too | It gives `EIO` | The same test |
+| Review: `EIO` from a mere meta failover | When a close had committed but its answer died with the leader, the join called the file lost, and the client took that to mean its lock too | The join lists lost locks apart | `a_lock_outlasts_a_close_whose_answer_died_with_the_leader` |
+| Review: a read at the end of a growing file chased its appenders | To avoid cutting a write in two, it started again until the size held still: about 35 fetches for each read of 3 MiB on the appending host | The second try takes all that the last chunk has, and learns afterwards where to stop: 215 fetches for 111 reads | `a_read_that_meets_the_end_does_not_chase_appenders` |
