@@ -8,7 +8,7 @@ use catena_types::Moment;
 use catena_types::heartbeat::Counters;
 use parking_lot::{Mutex, MutexGuard};
 
-/// Clients, and copies, count as active for this long after the last one began.
+/// Clients count as active for this long after their last request.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -16,7 +16,6 @@ pub struct Meter {
     totals: Mutex<Totals>,
     requests: AtomicU32,
     last_request_ms: AtomicU64,
-    last_copy_ms: AtomicU64,
 }
 
 #[derive(Default)]
@@ -74,21 +73,9 @@ impl Meter {
     }
 
     pub fn has_active_clients(&self) -> bool {
-        self.requests.load(Relaxed) > 0 || is_recent(&self.last_request_ms)
+        let last = Moment(Duration::from_millis(self.last_request_ms.load(Relaxed)));
+        self.requests.load(Relaxed) > 0 || Moment::now() - last < ACTIVE_FOR
     }
-
-    /// The drive is about to read or write for a resync.
-    pub fn note_copy(&self) {
-        self.last_copy_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
-    }
-
-    pub fn has_active_copies(&self) -> bool {
-        is_recent(&self.last_copy_ms)
-    }
-}
-
-fn is_recent(moment_ms: &AtomicU64) -> bool {
-    Moment::now() - Moment(Duration::from_millis(moment_ms.load(Relaxed))) < ACTIVE_FOR
 }
 
 pub struct Request<'a> {

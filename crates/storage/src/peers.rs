@@ -158,7 +158,6 @@ impl Slot {
         version: Version,
         pinned: &Pinned,
     ) -> Option<Payload> {
-        self.target.meter.note_copy();
         match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
             (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
                 let Salvage { payload, lost_blocks } = self.repair(chunk, version, pinned)?;

@@ -271,7 +271,6 @@ impl Slot {
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
         state.iter().for_each(|state| tombstones.note(self.id, chunk, state));
-        meter.note_copy();
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
             (Some(state), Scope::Whole { lost_blocks }) => {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use crate::slot::Slot;
-use crate::target::Target;
+use crate::target::{Target, names};
 
 /// How long a retry of a write to a deleted chunk is still recognised. After that it could leave an orphan
 /// that no file names, which the meta service collects.
@@ -103,9 +103,7 @@ fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
 /// From the start of a chunk's scrub, which `took` so long, to the start of the next.
 fn interval(target: &Target, bytes: u32, took: Duration) -> Duration {
     let at = |bytes_per_second: f64| Duration::from_secs_f64(f64::from(bytes) / bytes_per_second);
-    let is_busy = target.meter.has_active_clients()
-        || target.meter.has_active_copies()
-        || target.drive.queue_depth() > 0;
+    let is_busy = target.meter.has_active_clients() || has_repairs_to_do(target);
     let polite = if is_busy {
         at(BUSY_BYTES_PER_SECOND).max(took * BUSY_REST_FACTOR)
     } else {
@@ -113,6 +111,13 @@ fn interval(target: &Target, bytes: u32, took: Duration) -> Duration {
     };
     let (capacity, free) = target.drive.space();
     polite.min(at(capacity.saturating_sub(free).max(1) as f64 / LONGEST_SCRUB.as_secs_f64()))
+}
+
+/// One of its chains has a joiner, or is shorter than another and so will soon have one.
+fn has_repairs_to_do(target: &Target) -> bool {
+    let chains = target.slots().into_iter().map(|slot| slot.chain());
+    let chains: Vec<_> = chains.filter(|chain| names(chain, target.id)).collect();
+    chains.iter().any(|chain| chain.joiner.is_some() || chain.members.len() != chains[0].members.len())
 }
 
 /// Drops tombstones meanwhile. Nothing, if the target has failed.
