@@ -179,7 +179,8 @@ impl Planner {
             self.fullest_member(chain).filter(|fullest| is_worth_moving(fullest, emptiest))
         };
         let Some(outgoing) = misplaced.or_else(overloaded) else { return };
-        let pass = self.pass(chain, None, MOVE_LIMIT);
+        // If small chains could jump the queue, a new server would get its share of chains but not of bytes.
+        let pass = Pass { is_brief: holds_small_chains(outgoing), ..self.pass(chain, None, MOVE_LIMIT) };
         if !pass.fits(self.source_joins(chain)) {
             return;
         }
@@ -227,6 +228,13 @@ impl Planner {
     fn is_small(&self, chain: &ChainRecord) -> bool {
         self.fleet.size_of(chain).is_some_and(|bytes| bytes <= SMALL_CHAIN_BYTES)
     }
+}
+
+fn holds_small_chains(target: &Target) -> bool {
+    target.report.holdings.as_ref().is_some_and(|holdings| {
+        let bytes = holdings.values().map(|holding| holding.bytes).fold(0, u64::saturating_add);
+        bytes <= SMALL_CHAIN_BYTES * target.usage.memberships as u64
+    })
 }
 
 /// After the move, and after one more like it, the source would still be the fuller of the two for its size.
