@@ -210,6 +210,8 @@ pub struct TargetStatus {
     pub reason: Option<String>,
     /// The number of chains that it is a member of.
     pub chains: u32,
+    /// The number of those that it is the head of.
+    pub heads: u32,
     pub joining: u32,
     /// The bytes of its chunks, as of a few seconds ago.
     pub stored_bytes: u64,

@@ -204,6 +204,7 @@ impl Planner {
             state,
             reason,
             chains: target.usage.memberships as u32,
+            heads: target.usage.heads as u32,
             joining: target.usage.inbound.all as u32,
             stored_bytes: holdings.map(|holding| holding.bytes).fold(0, u64::saturating_add),
             capacity_bytes: target.record.capacity_bytes,
