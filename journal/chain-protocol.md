@@ -89,4 +89,4 @@ between a query's answer and its delivery.
 - An old copy of a disk is recognised by a mark that the manager saves lazily. If *every* member of a chain restarts, and
   the first to return has a copy taken moments before its crash, it can be chosen. With any other holder back in time,
   the higher version wins.
-- A joiner fetches whole chunks, so a missed 4 KiB write costs 4 MiB.
+- A joiner that has missed more than 32 writes to a chunk, or a truncation, [fetches it whole](resync.md).

@@ -40,7 +40,7 @@ records to get under etcd's 128 operations a transaction, and dropped it once th
 
 A former member needs only what it missed, so a chain waits for it, unless the chain cannot take writes. A drive in a wiped one's slot
 is filled at once. A target copies, and is copied from, for at most four chains at a time; moves stop at two, which is all the priority
-that repairs need. Chains under 8 MiB, and members back within 5 s, skip the background pass and run 32 at a time: a stopped lab of six
+that repairs need. Chains under 8 MiB, and members back within 5 s, run 32 at a time, and former members skip the background pass (both since [refined](resync.md)): a stopped lab of six
 servers and empty chains was up and whole in 1.9 s (`catena lab up`, with etcd, debug build).
 
 Two mistakes. A returning member could not displace a slow spare, because that spare's own join filled the source's quota: two of a

@@ -1,0 +1,84 @@
+# Resync: fast when idle, unnoticed when busy, and no more bytes than were missed
+
+**Problem.** The joining protocol was safe in the simulator, but had never moved real data. We wanted 80% of a new drive's bandwidth when
+idle, 90% of the reads kept under the main job, at most twice the missed bytes after an outage, and a rebuild on 24 servers in a third of
+the time that it takes on 6.
+
+Figures are from `TMPDIR=/dev/shm scripts/measure-resync`: 512 MiB on each server, two throttled drives each. The machine was shared
+(load 30 to 120 on 32 cores), so the throttles set the pace, but the slower runs may owe something to it.
+
+| | At first | Now |
+|---|---|---|
+| `idle`, 20 MiB/s: share of the new drives' bandwidth | 82%, 77% (with the 2 s lease), then 82-86% without | 89%, 92%, 94% |
+| `loaded`, 50 MiB/s, at 70% of peak: reads kept, time to refill | 100%, 62 s (one run, cruder method) | 102%, 13 s; 100%, 21 s |
+| `outage`: copied for each byte missed: new chunks, 1 MiB and 4 KiB overwrites | 1, 4, 1,024 | 1, 1, 1 |
+| `rebuild`, 4 MiB/s, on 6 servers | 41.6 s | 24.1, 29.2, 29.5 s |
+| on 24 | 19.7 s | 8.1, 10.2, 13.2 s |
+| with 1 MiB files, on 6 and on 24 | | 27.7 and 7.7 s; 27.8 and 7.9 s |
+
+Rebuilds are timed from the first join. With 4 MiB chunks the medians give 0.35, which **misses** the third; with 1 MiB chunks, 0.28.
+
+## Only the missed bytes
+
+| Option | |
+|---|---|
+| Fetch the chunk whole | 1,024 times the bytes for a 4 KiB write |
+| Compare the blocks' CRCs | Free, but an application can make two blocks with one CRC, and the copies then differ for good |
+| Compare strong hashes | Safe, but both drives read the whole chunk, which is what we set out to save |
+| **The chunk's state lists its last 32 overwrites**, each with the version that it patched | Exact: a version names one content. Costs nothing for chunks that are written once |
+
+Only the last was built. After 33 missed writes, or a truncation, the chunk goes whole, so the worst case is 31 times for 4 KiB writes.
+
+The test for this failed at once, with 8 MiB copied for 4,000 bytes. Commit marks are lazy, so a killed server finds its last writes
+staged, and a joiner replaced all of those. Worse, **that could destroy the only good copy**: with the same chunk corrupt on the other two
+members, the joiner traded its intact bytes for theirs. Two tests written apart from each other both found it. Now the source tells the
+joiner that its staged version did commit, and the joiner keeps it.
+
+## A rebuild lasts as long as its busiest drive
+
+At first every copy came from the tail, and spares were chosen by their number of chains. On 24 servers a drive has only about three
+chains' worth of work, so chance decided the time.
+
+| Step | 6 servers | 24 servers |
+|---|---|---|
+| Fetch from whichever member owes least; choose the spare with the fewest repairs; scrub slowly while copying | 31.7 s | 10.7 s |
+| Weigh repairs by bytes, largest chain first | 27.9, 28.9 s | 10.1, 10.3, 12.0 s |
+| *Tried:* 64 chains for each drive, not 32 | 32.2 s | 11.9, 15.4 s |
+| *Tried:* two copies in flight for each chain, not four | 28.7 s | 12.1, 15.0 s |
+| Scrub slowly while any of the drive's chains needs repair | 24.1-29.5 s | 8.1-13.2 s |
+
+We blamed lumpy chains, and the two trials did nothing. A trace of each drive then showed the scrubber: a joiner that waits for its source
+looks idle, so it scrubbed, and the copy queued behind that. The trials were not repeated after this fix. What is left probably is lumpiness:
+a chain averages two chunks here and the largest has six, all of which one spare must write. A real drive has 300,000 to a chain.
+
+Fetching from any member is safe because it happens only in the background pass, and the live pass checks every version against the tail.
+
+## Under load
+
+The first guess stayed: while clients are active a drive copies one chunk at a time, when its queue is empty or after 200 ms. Reads kept
+their rate, the accelerators stayed 100% busy, and the longest read took 1.0 s.
+
+## A second's stall after a cut heals
+
+The chunk client's `stalls` example showed a write of 1,085 ms after one heal in four, and the manager logged two servers that could not
+reach each other. The healed server had reached the manager, and gone straight into the write path, while its neighbours were still
+redialling it. Starting *every* join in the background cures that, but made restarts slower than the planner's tests allow. So only a
+server that was cut off or paused, or that joins as a spare, starts there. Four heals then gave 109 ms at worst.
+
+## Corruption
+
+A chunk that was corrupt at every member used to be copied as a blank with a flag. Nothing ever cleared the flag, a later write spread it to
+good copies, and one bad bit in each copy lost 4 MiB. Now repair goes block by block, and a block that is lost everywhere is copied with a
+checksum that fails. It is then just a corrupt block, and is mended like any other if a good copy turns up.
+
+## A chain that is lost
+
+Restarting it empty would need no change in clients. But a write that may create its chunk would then turn lost bytes into zeros, and nothing
+would remember which files were hit. So `catena abandon` closes the chain for ever: reads and writes fail, deletes and fences succeed.
+
+## Not done
+
+- **Heads are skewed after a rolling restart:** from 23, 25, 31, 26, 23 to 67, 35, 21, 5, 0 chains on five servers. Rotating a head means
+  dropping to two copies with nothing wrong, or copying the whole chain. Every member writes the same bytes either way; the cost is in the
+  network and in the head's write memory, and we have not measured it.
+- Damage to the index or the log is found when that part is read from the disk, so for a small, cached index only after a restart.
