@@ -29,11 +29,11 @@ These were 2.33 million calls, 202 faults and 12 crashes of everything, with dri
 | Renaming a directory that another host had just moved gave `ESTALE`. No fault needed: the kernel still had it under its old parent | 4 times, names | Fixed |
 | `fstat` gave `ESTALE`, not `EIO`, on a host that had been silent while its open file was replaced and collected | 4 times, checkpoint | Fixed |
 | After a restart of everything, a chunk with two bad copies and one good was lost for good | `promises/damage.rs`, 3 runs of 12 | Fixed; 24 restarts of 24 since |
-| With the meta leader cut from one storage server, truncates and writes past the end waited up to 5.6 s | 6 of 7 such faults, resize | Open when this was written |
+| With the meta leader cut from one storage server, truncates and writes past the end waited up to 5.6 s | 6 of 7 such faults, resize | Fixed by relaying the write; 1.08 s at worst in 5 such faults |
 
-After the fixes, seeds 1, 2, 52 (`--on meta,mount`) and 70 (`--on storage`) passed: 774,600 calls and 68 faults.
+After the first three fixes, seeds 1, 2, 52 (`--on meta,mount`) and 70 (`--on storage`) passed: 774,600 calls and 68 faults.
 
-Longest call under a single fault, over all those runs, apart from the open violation:
+Longest call under a single fault, over all those runs, apart from that stall:
 
 | Storage server | Meta leader | Manager leader | etcd member | Another mount | Stalled or slow drive | No fault |
 |---|---|---|---|---|---|---|
