@@ -19,6 +19,9 @@ These alternatives were ruled out by argument, not built.
 **A limit.** An owner overwrites in place. If its *host* is lost between a patch that crosses the committed end and the commit, the part inside
 the old size stays. Copying the last chunk would close that, at 4 MiB for each small write there.
 
+**A race that a test met one run in thirty.** Pages of a mapping must not extend the file, and the mount saw to that with a `stat` before the
+write. Another host's truncation could come between the two, and was undone. The write is now cut to size under its own lease.
+
 ## Answering before copying
 
 A FUSE write is copied twice, by the kernel and then into its chunk, while the writer waits. Once the lease and the memory are in hand

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::scope;
 
-use catena_client::{Client, OpenOptions, ROOT, RenameMode};
+use catena_client::{AttributeChanges, Client, OpenOptions, ROOT, RenameMode};
 
 use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, eventually, load, pattern, store};
 
@@ -252,4 +252,19 @@ fn a_read_that_meets_the_end_does_not_chase_appenders() {
         // meets an append that is not yet published, and how often that happens depends on timing.
         assert!(name == "shared" || fetches <= 3 * reads.load(SeqCst));
     }
+}
+
+#[test]
+fn pages_that_are_written_back_never_undo_a_truncation() {
+    let cluster = Cluster::up();
+    let [mapper, truncater] = cluster.clients().map(|client| File::open(&client, "file"));
+    let write_back = || mapper.client.write_inside(mapper.handle, 0, &[7; 4096]).unwrap();
+    while_watching(vec![Box::new(write_back)], || {
+        for size in [4096, 100].repeat(40) {
+            let changes = AttributeChanges { size: Some(size), ..Default::default() };
+            truncater.client.setattr(truncater.inode, None, changes).unwrap();
+            assert_eq!(truncater.contents().len() as u64, size);
+        }
+    });
+    assert_eq!(truncater.contents(), [7; 100]);
 }

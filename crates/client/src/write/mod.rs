@@ -35,6 +35,8 @@ pub(crate) const LEAST_BUDGET_BYTES: usize = 2 * STEP_BYTES_MAX;
 #[derive(Clone, Copy)]
 enum Position {
     At(u64),
+    /// What lies past the end of the file is dropped.
+    Inside(u64),
     End,
 }
 
@@ -66,6 +68,15 @@ impl Client {
             }
             Ok(())
         })
+    }
+
+    /// For the pages of a mapping, at most 16 MiB: writes only the part of `bytes` that lies inside the file.
+    /// That is decided under the write's own lease, so it never undoes another host's truncation.
+    pub fn write_inside(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
+        if bytes.len() > STEP_BYTES_MAX {
+            return Err(Errno::INVAL.into());
+        }
+        self.change(handle, |file| self.core.write(file, Position::Inside(offset), bytes, None).map(drop))
     }
 
     /// Writes at the true end of the file, and returns where that was. Up to 16 MiB stay in one piece,
@@ -139,9 +150,13 @@ impl Core {
         loop {
             self.lease(inode, &mut state, want)?;
             file.check_writes(&state)?;
+            let room = |offset| state.attributes.size.saturating_sub(offset).min(bytes.len() as u64) as usize;
+            let inside = if let Position::Inside(offset) = position { &bytes[..room(offset)] } else { bytes };
             let Some(owner) = &state.owner else {
                 let outcome = match position {
-                    Position::At(offset) => {
+                    // Only an owner knows for certain where the file ends.
+                    _ if inside.len() < bytes.len() => Err(meta::Error::NeedsOwnership.into()),
+                    Position::At(offset) | Position::Inside(offset) => {
                         self.write_shared(inode, &mut state, offset, bytes, &mut progress)
                     }
                     Position::End => self.append_shared(inode, &mut state, bytes),
@@ -158,10 +173,10 @@ impl Core {
                 continue;
             }
             let offset = match position {
-                Position::At(offset) => offset,
+                Position::At(offset) | Position::Inside(offset) => offset,
                 Position::End => state.attributes.size,
             };
-            let range = range_of(offset, bytes.len() as u64)?;
+            let range = range_of(offset, inside.len() as u64)?;
             let needed = indexes(&range).count() * CHUNK_BYTES as usize;
             let enough = credit.take().filter(|credit: &crate::budget::Credit| credit.bytes() >= needed);
             match enough.or_else(|| self.write_budget.try_take(needed)) {

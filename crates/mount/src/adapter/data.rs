@@ -61,7 +61,8 @@ impl Adapter {
             self.clear_privileges(inode, handle)?;
         }
         if request.transfer_flags & abi::WRITE_CACHE != 0 {
-            self.write_back(inode, handle, request.offset, bytes)?;
+            // A mapping never extends its file, but the kernel may not know that another host has shortened it.
+            self.client.write_inside(handle, request.offset, bytes).errno()?;
         } else if request.flags & libc::O_APPEND != 0 {
             // The kernel's offset comes from the size that it last saw.
             self.client.append(handle, bytes).errno()?;
@@ -76,16 +77,6 @@ impl Adapter {
             self.client.fsync(handle).errno()?;
         }
         Ok(unsent.take())
-    }
-
-    /// A mapping never extends its file, but the kernel may not know that another host has shortened it.
-    fn write_back(&self, inode: InodeId, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
-        let inside = self.client.getattr(inode).errno()?.size.saturating_sub(offset).min(pages.len() as u64);
-        if inside == 0 {
-            Ok(())
-        } else {
-            self.client.write(handle, offset, &pages[..inside as usize]).errno()
-        }
     }
 
     pub(super) fn fallocate(&self, header: InHeader, request: FallocateIn) -> Result<()> {
