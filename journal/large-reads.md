@@ -43,6 +43,7 @@ A lone read is one thread copying twice. Cutting it into four parts on four thre
 | One thread | 1.82, 1.80, 1.76 | 5.5, 5.5, 5.9 | 0.77 | 3.0, 3.1, 3.1 | 5.4, 5.2, 5.8 | 13.5, 15.2, 14.7 |
 | Four threads | 2.09, 1.89, 1.77 | 4.1, 4.6, 4.9 | 1.15 | 3.6, 3.5, 3.3 | 6.2, 6.1, 6.3 | 14.4, 14.9, 15.1 |
 
+A first attempt, which started threads for each read, gained nothing ([file reads](file-reads.md)); these come from a pool.
 We had guessed 50%, and got 5-15% and a fifth off p99, for half as much processor time again. It stays, because it uses only
 cores that are idle (eight for each read in progress) and a step waits for its slowest read. The rest is the kernel's copy
 into the caller's buffer, which takes a lock twice for every page and cannot be shared out without splitting the call,
