@@ -9,8 +9,8 @@ Figures are from `TMPDIR=/dev/shm scripts/measure-resync`: 512 MiB on each serve
 
 | | At first | Now |
 |---|---|---|
-| `idle`, 20 MiB/s: share of the new drives' bandwidth | 82%, 77% (with the 2 s lease), then 82-86% without | 89%, 92%, 94% |
-| `loaded`, 50 MiB/s, at 70% of peak: reads kept, time to refill | 100%, 62 s (one run, cruder method) | 102%, 13 s; 100%, 21 s |
+| `idle`, 20 MiB/s: share of the new drives' bandwidth | 82%, counting a 2 s wait for the old lease | 89%, 92%, 94%, not counting it (82-86% before the scrubber was fixed) |
+| `loaded`, 50 MiB/s, at 70% of peak: reads kept, time to refill | 100%, 62 s (one run, cruder method) | 102%, 13 s; 100%, 21 s; 100%, 22 s |
 | `outage`: copied for each byte missed: new chunks, 1 MiB and 4 KiB overwrites | 1, 4, 1,024 | 1, 1, 1 |
 | `rebuild`, 4 MiB/s, on 6 servers | 41.6 s | 24.1, 29.2, 29.5 s |
 | on 24 | 19.7 s | 8.1, 10.2, 13.2 s |
