@@ -109,7 +109,9 @@ impl Slot {
     /// Sets room aside for a write before the lock is taken. Growing a file can wait for the disk's journal,
     /// and under the lock that would hold up the chain's reads and the target's mail.
     pub fn prepare(&self, chunk: ChunkId, patch: Patch) -> Option<Reservation> {
-        self.target.drive.reserve(self.id, chunk, patch).ok()
+        let Target { meter, drive, .. } = &*self.target;
+        // A stalled drive may hold every write up here, and must show as stalled all the same.
+        meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok()
     }
 
     /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
