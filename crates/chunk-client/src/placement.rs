@@ -77,7 +77,9 @@ fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
     if chain.write_path().any(|member| shared.liveness.standing(member.address, now) >= Standing::Silent) {
         return Some(Fitness::Silent);
     }
-    let avoided = is_avoided(shared, chain);
+    // New data on a chain that is short of a copy is less safe, and is more for its repair to copy.
+    let is_short = chain.members.len() < shared.table.view().usual_copies;
+    let avoided = is_short || is_avoided(shared, chain);
     let load = shared.load.lock();
     Some(if load.is_full(chain.id, now) {
         Fitness::Full

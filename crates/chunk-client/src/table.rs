@@ -31,6 +31,8 @@ pub struct View {
     pub chains: HashMap<ChainId, Arc<Chain>>,
     pub chain_count: u32,
     pub avoid: HashSet<TargetId>,
+    /// How many members the median chain has.
+    pub usual_copies: usize,
     pub space: Space,
     revision: u64,
     fetched: Option<Instant>,
@@ -47,7 +49,12 @@ impl View {
     }
 
     fn apply(&mut self, page: manager::Table) {
-        page.chains.into_iter().for_each(|chain| self.learn(chain));
+        if !page.chains.is_empty() {
+            page.chains.into_iter().for_each(|chain| self.learn(chain));
+            let mut copies: Vec<_> = self.chains.values().map(|chain| chain.members.len()).collect();
+            let middle = (copies.len() - 1) / 2;
+            self.usual_copies = *copies.select_nth_unstable(middle).1;
+        }
         self.revision = page.revision;
         self.fetched = Some(Instant::now());
         self.chain_count = self.chain_count.max(page.chain_count);

@@ -35,3 +35,11 @@ fn doubtful_chains_are_a_last_resort_and_unwritable_ones_none() {
     eventually(|| cluster.client.choose_chains(20, &[]).len() == 19);
     assert!(!cluster.client.choose_chains(20, &[]).contains(&CHAIN));
 }
+
+#[test]
+fn new_data_keeps_off_a_chain_with_fewer_copies_than_most() {
+    let cluster = cluster();
+    cluster.change(CHAIN, &[0, 1]);
+    eventually(|| !cluster.client.looks_healthy(CHAIN));
+    assert_eq!(cluster.client.choose_chains(20, &[]).len(), 19);
+}
