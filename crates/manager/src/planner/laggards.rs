@@ -67,12 +67,13 @@ pub(super) struct Pace {
     last_return: Option<(u32, Moment)>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Doubt {
     since: Moment,
     next_probe: Moment,
-    /// What the probes found, once it has lasted.
-    reason: Option<String>,
+    /// What the last probe that was slow showed.
+    finding: Option<String>,
+    has_lasted: bool,
     is_demoted: bool,
     good_probes: u32,
 }
@@ -107,9 +108,9 @@ impl Pace {
 
     /// Why it is a laggard, if it has been one for long enough to say so.
     pub fn reason(&self) -> Option<String> {
-        let doubt = self.doubt.as_ref()?;
+        let doubt = self.doubt.as_ref().filter(|doubt| doubt.has_lasted)?;
         let consequence = if doubt.is_demoted { "demoted" } else { "given no new chunks" };
-        Some(format!("{}; {consequence} until it recovers", doubt.reason.as_ref()?))
+        Some(format!("{}; {consequence} until it recovers", doubt.finding.as_ref()?))
     }
 
     pub fn ordered_probe(&self) -> Option<u64> {
@@ -226,7 +227,7 @@ impl Planner {
             tracing::info!(target = %id, lag_ms = lag_us / 1000, "a drive lags, and new chunks avoid it");
             let now = self.now;
             self.fleet.target_mut(id).pace.doubt =
-                Some(Doubt { since: now, next_probe: now, reason: None, is_demoted: false, good_probes: 0 });
+                Some(Doubt { since: now, next_probe: now, ..Doubt::default() });
         }
     }
 
@@ -267,20 +268,20 @@ impl Planner {
     fn judge_probe(&mut self, id: TargetId, probe: Probe, usual_pace: u64) {
         let slowness = Work::of(probe).pace() / usual_pace;
         let is_slow = slowness >= DOUBTFUL_SLOWNESS && probe.took_us >= HARMLESS_PROBE_US;
-        let may_demote = is_slow
-            && slowness >= DEMOTED_SLOWNESS
+        let may_demote = slowness >= DEMOTED_SLOWNESS
             && !self.is_swamped_by_reads(&self.fleet.targets[&id], usual_pace)
             && self.has_room(DEMOTED_ONE_IN, Pace::is_demoted);
         let (now, Target { pace, usage, .. }) = (self.now, self.fleet.target_mut(id));
         let Some(mut doubt) = pace.doubt.take() else { return };
-        let is_conclusive = probe.is_finished || Duration::from_micros(probe.took_us) >= DEMOTE_AFTER;
-        if is_slow && is_conclusive && now - doubt.since >= DEMOTE_AFTER {
-            let reason = describe(probe, usual_pace);
+        if is_slow && (probe.is_finished || Duration::from_micros(probe.took_us) >= DEMOTE_AFTER) {
+            doubt.finding = Some(describe(probe, usual_pace));
+        }
+        if is_slow && doubt.finding.is_some() && now - doubt.since >= DEMOTE_AFTER {
+            doubt.has_lasted = true;
             if may_demote && !std::mem::replace(&mut doubt.is_demoted, true) {
-                tracing::warn!(target = %id, reason, "a slow drive is demoted");
+                tracing::warn!(target = %id, reason = doubt.finding, "a slow drive is demoted");
                 self.watched.extend(&usage.chains);
             }
-            doubt.reason = Some(reason);
         }
         if probe.is_finished {
             pace.order = None;
