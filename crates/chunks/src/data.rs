@@ -11,12 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{io, mem};
 
+use bytes::Bytes;
 use catena_types::{Buffer, Payload};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, fadvise};
 
 use crate::directory::{DATA_PREFIX, Directory, data_file_number};
 use crate::disk::DiskFile;
+use crate::hot::{Heat, Kept, slabs};
 use crate::record::{Extent, Record};
 use crate::runs::{Run, length, whole_units};
 use crate::throttle::Throttle;
@@ -47,6 +49,11 @@ pub struct Data {
     synced_bytes: AtomicU64,
     cache_writes: bool,
     pub throttle: Throttle,
+    pub heat: Mutex<Heat>,
+    pub kept: Mutex<Kept>,
+    /// Held while bytes are read in order to be kept, so that a crowd reads them once, and a write finds
+    /// at most one of its reads ahead of it at the device.
+    loading: Mutex<()>,
 }
 
 impl Data {
@@ -58,6 +65,9 @@ impl Data {
             synced_bytes: 0.into(),
             cache_writes,
             throttle,
+            heat: Mutex::default(),
+            kept: Mutex::default(),
+            loading: Mutex::default(),
         };
         for name in directory.names()? {
             if let Some(number) = data_file_number(&name) {
@@ -102,7 +112,7 @@ impl Data {
     }
 
     /// Spreads page-aligned `bytes` over `runs`. They are durable after the next `sync`.
-    pub fn write(&self, runs: &[Run], mut bytes: &[u8]) -> io::Result<()> {
+    pub fn write(&self, runs: &[Run], mut bytes: &[u8], is_hot: bool) -> io::Result<()> {
         let _transfer = self.throttle.admit_write(bytes.len() as u64);
         for run in runs {
             let (file, offset) = self.locate(run.start);
@@ -110,6 +120,10 @@ impl Data {
             (piece, bytes) = bytes.split_at(length(run) as usize);
             if self.cache_writes { &file.cached } else { &file.direct }.write(offset, piece)?;
             *self.unsynced.lock().entry(run.start / FILE_STRIDE).or_default() += length(run);
+            let slabs = if is_hot { slabs(run.start, piece) } else { Vec::new() };
+            let mut kept = self.kept.lock();
+            kept.forget(run);
+            kept.keep(slabs);
         }
         Ok(())
     }
@@ -162,6 +176,33 @@ impl Data {
             let _ = fadvise(file.cached.handle(), start, bytes, Advice::WillNeed);
         }
         (file.cached.handle().clone(), offset)
+    }
+
+    /// The bytes of a pinned extent of a hot chunk, in order and unverified.
+    pub fn recall(&self, extent: Extent) -> io::Result<Vec<Bytes>> {
+        let (mut rest, mut parts) = (extent.address..extent.address + u64::from(extent.length), Vec::new());
+        while !rest.is_empty() {
+            let found = self.kept.lock().find(rest.clone());
+            let part = found.or_else(|_| self.load(rest.clone()))?;
+            rest.start += part.len() as u64;
+            parts.push(part);
+        }
+        Ok(parts)
+    }
+
+    /// The first of the bytes in `run`.
+    fn load(&self, run: Run) -> io::Result<Bytes> {
+        let _loading = self.loading.lock();
+        let found = self.kept.lock().find(run);
+        found.or_else(|missing| {
+            let _transfer = self.throttle.admit_read(length(&missing));
+            let (file, offset) = self.locate(missing.start);
+            let mut buffer = Buffer::new(length(&missing) as usize);
+            file.cached.read(offset, &mut buffer)?;
+            let slabs = slabs(missing.start, &buffer);
+            self.kept.lock().keep(slabs);
+            Ok(buffer.freeze())
+        })
     }
 
     fn locate(&self, address: u64) -> (Arc<DataFile>, u64) {

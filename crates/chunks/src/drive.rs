@@ -174,7 +174,7 @@ impl Drive {
         rand::fill(&mut noise[..]);
         engine.promise(bytes.into())?;
         let runs = engine.space.lock().take(bytes.into());
-        engine.vital(engine.data.write(&runs, &noise))?;
+        engine.vital(engine.data.write(&runs, &noise, false))?;
         engine.catalog.lock().submit((NO_CHAIN, ChunkId::default()), Change::ForgetChain);
         engine.flush()?;
         runs.into_iter().for_each(|run| engine.space.lock().free(run));
@@ -414,7 +414,9 @@ impl Drive {
         let draft = Draft::new(base, reservation.patch, state, payload, read_block)?;
         reservation.bytes -= draft.bytes.len() as u64;
         let runs = engine.space.lock().take(draft.bytes.len() as u64);
-        engine.vital(engine.data.write(&runs, &draft.bytes))?;
+        let is_hot =
+            base.state.length > 0 && engine.data.heat.lock().note_overwrite(reservation.key, Instant::now());
+        engine.vital(engine.data.write(&runs, &draft.bytes, is_hot))?;
         Ok(Arc::new(draft.place(&runs)))
     }
 }

@@ -25,6 +25,7 @@ mod disk;
 mod drive;
 mod engine;
 mod error;
+mod hot;
 mod index;
 mod log;
 mod patch;

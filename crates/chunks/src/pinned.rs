@@ -3,13 +3,15 @@
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
+use bytes::Bytes;
 use catena_types::Payload;
 
 use crate::Result;
 use crate::data::{Source, stored_bytes};
 use crate::engine::Engine;
-use crate::record::{Key, Record};
+use crate::record::{Extent, Key, Record};
 
 /// One version of a chunk. Its bytes stay where they are while this lives, whatever becomes of the chunk.
 pub struct Pinned {
@@ -30,6 +32,7 @@ pub struct Plan {
 #[derive(Clone, Debug)]
 pub enum Span {
     File { file: Arc<File>, offset: u64, length: u32 },
+    Memory(Bytes),
     Zeros(u32),
 }
 
@@ -53,18 +56,40 @@ impl Pinned {
     /// this returns. Keep the pin until they have been sent.
     pub fn plan(&self, range: Range<u32>) -> Plan {
         let range = self.record.widen(range);
+        let is_hot = self.engine.data.heat.lock().note_read(self.key, Instant::now());
+        let spans = is_hot.then(|| self.in_memory(&range)).flatten().unwrap_or_else(|| self.in_files(&range));
+        let (offset, length) = (range.start, range.end - range.start);
+        Plan { offset, length, checksums: self.record.checksums_in(range), spans }
+    }
+
+    /// Nothing if the drive cannot read them. The usual way then finds that out, and has it repaired.
+    fn in_memory(&self, range: &Range<u32>) -> Option<Vec<Span>> {
+        self.spans(range, |extent| Some(self.engine.data.recall(extent).ok()?.into_iter().map(Span::Memory)))
+    }
+
+    fn in_files(&self, range: &Range<u32>) -> Vec<Span> {
         let _transfer = self.engine.data.throttle.admit_read(stored_bytes(&self.record, range.clone()));
+        let in_file = |extent: Extent| {
+            let (file, offset) = self.engine.data.prefetch(extent);
+            Some([Span::File { file, offset, length: extent.length }])
+        };
+        self.spans(range, in_file).expect("every extent lies in a file")
+    }
+
+    fn spans<Spans: IntoIterator<Item = Span>>(
+        &self,
+        range: &Range<u32>,
+        find: impl Fn(Extent) -> Option<Spans>,
+    ) -> Option<Vec<Span>> {
         let gap = |from: u32, to: u32| (from < to).then(|| Span::Zeros(to - from));
         let (mut spans, mut reached) = (Vec::new(), range.start);
         for extent in self.record.extents_in(range.clone()) {
-            let (file, offset) = self.engine.data.prefetch(extent);
             spans.extend(gap(reached, extent.offset));
-            spans.push(Span::File { file, offset, length: extent.length });
+            spans.extend(find(extent)?);
             reached = extent.end();
         }
         spans.extend(gap(reached, range.end));
-        let (offset, length) = (range.start, range.end - range.start);
-        Plan { offset, length, checksums: self.record.checksums_in(range), spans }
+        Some(spans)
     }
 }
 

@@ -173,7 +173,10 @@ impl Engine {
 
     pub fn reclaim(&self, retired_before: Instant) {
         let runs = self.catalog.lock().reclaim(retired_before);
-        runs.into_iter().for_each(|run| self.space.lock().free(run));
+        for run in runs {
+            self.data.kept.lock().forget(&run);
+            self.space.lock().free(run);
+        }
     }
 
     fn grow_ahead(&self, bytes: u64) -> Result<bool> {

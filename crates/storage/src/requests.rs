@@ -149,6 +149,7 @@ fn send_unread(lane: &mut Lane, pinned: &Pinned, data: Data) -> io::Result<()> {
     lane.queue(&Response::Data(Data { checksums: plan.checksums, ..data }))?;
     plan.spans.iter().try_for_each(|span| match span {
         Span::File { file, offset, length } => lane.send_file(file, *offset, *length as usize),
+        Span::Memory(bytes) => lane.send_bytes(bytes),
         Span::Zeros(length) => pieces(*length).try_for_each(|piece| lane.send_bytes(&ZEROS[..piece])),
     })
 }

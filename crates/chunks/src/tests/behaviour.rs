@@ -9,7 +9,7 @@ use catena_types::{BLOCK_BYTES, CHUNK_BYTES};
 use super::model::{Contents, Workload, follow};
 use super::power::{Event, Recorder};
 use super::*;
-use crate::{Error, THROTTLE_FILE};
+use crate::{Error, Span, THROTTLE_FILE};
 
 fn open_with_capacity(path: &Path, bytes: u32) -> Drive {
     Drive::open(path, CLUSTER, Options { capacity_bytes: Some(bytes.into()), ..Options::default() }).unwrap()
@@ -256,4 +256,42 @@ fn a_probe_is_counted_and_leaves_nothing_behind() {
     let drive = open(directory.path()).unwrap();
     assert_eq!(drive.holdings(), holdings);
     drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap().scrub().unwrap();
+}
+
+#[test]
+fn only_a_chunk_that_is_read_and_rewritten_is_served_from_memory() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    let is_from_memory = |sequence| {
+        let pinned = drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap();
+        let plan = pinned.plan(0..CHUNK_BYTES);
+        assert_eq!(follow(&plan), Some(pinned.read(0..CHUNK_BYTES).unwrap()), "version {sequence}");
+        plan.spans.iter().all(|span| matches!(span, Span::Memory(_)))
+    };
+    write(&drive, 0, 1, Patch::replace(1 << 20)).unwrap();
+    assert!((0..10).all(|_| !is_from_memory(1)));
+    for sequence in 2..100 {
+        // Reclaiming at once makes later versions reuse the addresses of earlier ones.
+        used_bytes(&drive);
+        let step = sequence as u32;
+        write(&drive, 0, sequence, Patch::overwrite(step * 77_777 % 700_000, step * 33_333 % 300_000 + 1))
+            .unwrap();
+        assert!((0..3).any(|_| is_from_memory(sequence)));
+    }
+}
+
+#[test]
+fn a_new_version_of_a_hot_chunk_is_read_without_the_device() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    let plan =
+        |sequence| drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap().plan(0..CHUNK_BYTES);
+    for sequence in 1..=3 {
+        write(&drive, 0, sequence, Patch::replace(BLOCK_BYTES)).unwrap();
+        (0..2).for_each(|_| drop(plan(sequence)));
+    }
+    write(&drive, 0, 4, Patch::replace(BLOCK_BYTES)).unwrap();
+    let data = fs::File::options().write(true).open(directory.path().join("data-0")).unwrap();
+    data.set_len(0).unwrap();
+    assert_eq!(follow(&plan(4)), Some(payload(4, 0, BLOCK_BYTES)));
 }

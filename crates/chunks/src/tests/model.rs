@@ -86,10 +86,13 @@ pub fn follow(plan: &Plan) -> Option<Payload> {
     let mut bytes = Vec::new();
     for span in &plan.spans {
         let start = bytes.len();
-        let (Span::Zeros(length) | Span::File { length, .. }) = span;
-        bytes.resize(start + *length as usize, 0);
-        if let Span::File { file, offset, .. } = span {
-            file.read_exact_at(&mut bytes[start..], *offset).unwrap();
+        match span {
+            Span::File { file, offset, length } => {
+                bytes.resize(start + *length as usize, 0);
+                file.read_exact_at(&mut bytes[start..], *offset).unwrap();
+            }
+            Span::Memory(kept) => bytes.extend_from_slice(kept),
+            Span::Zeros(length) => bytes.resize(start + *length as usize, 0),
         }
     }
     assert_eq!(bytes.len(), plan.length as usize);
