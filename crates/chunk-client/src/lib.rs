@@ -46,6 +46,7 @@ struct Shared {
     recent: Mutex<read::Recent>,
     /// Calls to `read` in progress.
     reads: AtomicUsize,
+    crowds: Mutex<read::Crowds>,
     turns: Turns,
     repairs: read::Repairs,
     counters: Mutex<Counters>,
@@ -62,6 +63,7 @@ impl ChunkClient {
             load: Mutex::default(),
             recent: Mutex::default(),
             reads: AtomicUsize::new(0),
+            crowds: Mutex::default(),
             turns: Turns::new(),
             repairs: read::Repairs::default(),
             counters: Mutex::default(),
@@ -77,6 +79,12 @@ impl ChunkClient {
     /// comes whole from one version. What an outcome does not report as filled may hold anything.
     pub fn read(&self, pieces: &mut [Piece<'_>], patience: Patience<'_>) -> Result<Vec<Outcome>, Error> {
         read::read(&self.0, pieces, patience)
+    }
+
+    /// Like [`Self::read`], for a chunk that may be changing under many readers. Callers that want the same range
+    /// share fetches and a copy, at the price of copying it. The outcome is never `Unchanged`.
+    pub fn read_together(&self, piece: &mut Piece<'_>, patience: Patience<'_>) -> Result<Outcome, Error> {
+        read::read_together(&self.0, piece, patience)
     }
 
     /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,

@@ -132,6 +132,11 @@ impl Core {
         let sources =
             if state.mode == Mode::Cached { self.read_ahead(file, state, range.clone()) } else { Vec::new() };
         let map = map(&state.layout, range.clone());
+        if let [(piece, Some(place))] = map[..]
+            && state.is_shared()
+        {
+            return Guard::unlocked(state, || self.fetch_together(inode.id, piece, place, into));
+        }
         Guard::unlocked(state, || {
             let copy = |source: &Arc<Segment>| source.copy_out(range.start, into);
             if !sources.is_empty() && sources.iter().try_for_each(copy).is_ok() {
@@ -187,19 +192,29 @@ impl Core {
         }
         let outcomes = self.patiently(|patience| self.chunks.read(&mut requests, patience))?;
         for (request, outcome) in requests.iter_mut().zip(outcomes) {
-            let Outcome::Filled { bytes, .. } = outcome else {
-                return Err(Error::io(format!(
-                    "chunk {} is missing from chain {}",
-                    request.chunk, request.chain
-                )));
-            };
-            request.into[bytes..].fill(0);
+            let bytes = complete(request, outcome)?;
             if bytes > 0 {
                 stored = (request.chunk.index * CHUNK + u64::from(request.offset) - start) as usize + bytes;
             }
         }
         Ok(stored)
     }
+
+    /// For a shared file only: the page cache of the servers is enough for one that nobody is writing.
+    fn fetch_together(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
+        let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
+        let outcome = self.patiently(|patience| self.chunks.read_together(&mut request, patience))?;
+        complete(&mut request, outcome).map(drop)
+    }
+}
+
+/// Adds the zeros that lie past the end of the chunk, and returns how many bytes came before them.
+fn complete(request: &mut Request<'_>, outcome: Outcome) -> Result<usize> {
+    let Outcome::Filled { bytes, .. } = outcome else {
+        return Err(Error::io(format!("chunk {} is missing from chain {}", request.chunk, request.chain)));
+    };
+    request.into[bytes..].fill(0);
+    Ok(bytes)
 }
 
 pub fn map(layout: &Layout, range: Range<u64>) -> Map {

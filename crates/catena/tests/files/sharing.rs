@@ -62,6 +62,28 @@ impl Register {
 }
 
 #[test]
+fn a_hosts_readers_share_the_bytes_of_a_file_only_while_it_is_being_written() {
+    let cluster = Cluster::up();
+    let [writer, reader] = cluster.clients::<2>();
+    let register = &Register::new(4096, 64 << 10);
+    let fetched_by_ten_reads = |file: &File| {
+        let before = reader.counters().read_bytes;
+        (0..10).for_each(|_| register.check(file));
+        (reader.counters().read_bytes - before) as usize / register.length
+    };
+    store(&writer, "file", &vec![0; MIB]);
+    let (written, read) = (File::open(&writer, "file"), &File::open(&reader, "file"));
+    assert!(fetched_by_ten_reads(read) >= 10);
+
+    let watch = |_| Box::new(move || register.check(read)) as Box<dyn FnMut() + Send>;
+    while_watching((0..8).map(watch).collect(), || (0..200).for_each(|_| register.advance(&written)));
+    eventually("a version is fetched only once", || {
+        register.advance(&written);
+        fetched_by_ten_reads(read) == 1
+    });
+}
+
+#[test]
 fn reads_on_other_hosts_are_never_torn_or_stale() {
     let cluster = Cluster::up();
     let files = cluster.clients::<3>().map(|client| File::open(&client, "file"));

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod body;
+mod crowd;
 mod fetch;
 mod gang;
 mod home;
@@ -14,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use catena_types::{ChainId, ChunkId, Version};
+pub use crowd::Crowds;
 use fetch::Fetch;
 pub use home::Recent;
 pub use repair::Repairs;
@@ -31,11 +33,13 @@ pub struct Piece<'a> {
     pub into: &'a mut [u8],
     /// A version whose bytes the caller holds elsewhere. If it is current, the outcome is `Unchanged`.
     pub known: Option<Version>,
+    /// The caller knows that many want the chunk, so that it should be read from all its replicas alike.
+    pub is_hot: bool,
 }
 
 impl<'a> Piece<'a> {
     pub fn new(chain: ChainId, chunk: ChunkId, offset: u32, into: &'a mut [u8]) -> Self {
-        Self { chain, chunk, offset, into, known: None }
+        Self { chain, chunk, offset, into, known: None, is_hot: false }
     }
 }
 
@@ -51,12 +55,27 @@ pub enum Outcome {
     Absent,
 }
 
+pub fn read_together(
+    shared: &Shared,
+    piece: &mut Piece<'_>,
+    patience: Patience<'_>,
+) -> Result<Outcome, Error> {
+    let fetch = |piece: &mut Piece<'_>| Ok(read(shared, std::slice::from_mut(piece), patience)?[0]);
+    let piece = &mut Piece::new(piece.chain, piece.chunk, piece.offset, piece.into);
+    let crowd = shared.crowds.lock().join(piece);
+    match crowd {
+        Some(crowd) => crowd.read(piece, patience, fetch),
+        None => fetch(piece),
+    }
+}
+
 pub fn read(
     shared: &Shared,
     pieces: &mut [Piece<'_>],
     patience: Patience<'_>,
 ) -> Result<Vec<Outcome>, Error> {
-    let hot: Vec<_> = pieces.iter().map(|piece| shared.recent.lock().note(piece.chunk)).collect();
+    let hot: Vec<_> =
+        pieces.iter().map(|piece| piece.is_hot || shared.recent.lock().note(piece.chunk)).collect();
     let reads = shared.reads.fetch_add(1, Relaxed) + 1;
     // A hot chunk may well be changing, and then its parts would not match.
     let helped = if hot.contains(&true) { None } else { gang::try_read(shared, pieces, reads) };

@@ -13,7 +13,7 @@ use catena_types::{
 use super::coverage::Path;
 use super::history::{Call, History, Outcome};
 use super::world::{MANAGERS, Node, Packet, Timer, World};
-use crate::model::{Answer, CELL_BYTES, CELLS, Reply, stamped};
+use crate::model::{Answer, CELL_BYTES, CELLS, Content, Reply, stamped};
 
 const TABLE_INTERVAL: Duration = Duration::from_millis(700);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(120);
@@ -63,6 +63,8 @@ pub struct Client {
     chains: BTreeMap<ChainId, Chain>,
     revision: u64,
     handles: Vec<Handle>,
+    /// What it last read of each file's chunks.
+    copies: BTreeMap<(usize, usize), (Version, Content)>,
     attempts: u64,
     task: Option<Task>,
     /// Writes of one chunk that were given up in doubt. They may land until a later one of this client does.
@@ -86,6 +88,7 @@ impl Client {
             chains,
             revision: 0,
             handles,
+            copies: BTreeMap::new(),
             attempts: 0,
             task: None,
             lingering: Vec::new(),
@@ -298,7 +301,17 @@ impl Client {
         let is_in_doubt = task.is_in_doubt && matches!(task.call, Call::Write { .. });
         let handle = &mut self.handles[task.file];
         Ok(match reply {
-            Ok(Answer::Served(_, content)) => Some(Outcome::Bytes(content)),
+            Ok(Answer::Served(version, content)) => {
+                let Call::Read { chunk } = task.call else {
+                    return Err("a write was answered with bytes".into());
+                };
+                // A replica sends no bytes for the version that a reader already has.
+                let copy = self.copies.get(&(task.file, chunk)).filter(|(known, _)| *known == version);
+                world.coverage.add(Path::Unchanged, copy.is_some());
+                let content = copy.map_or(content, |(_, kept)| *kept);
+                self.copies.insert((task.file, chunk), (version, content));
+                Some(Outcome::Bytes(content))
+            }
             Ok(Answer::Written(version)) => {
                 handle.floor = handle.floor.max(version);
                 Some(Outcome::Done)

@@ -31,6 +31,7 @@ paths! {
     ReadAtEvicted "reads that reached an evicted member that did not know it yet",
     Query "version queries",
     ServedStaged "reads served from a version not yet committed locally",
+    Unchanged "reads answered from the client's copy, which a replica found current",
     Resend "stages reported missing",
     RollForward "stages sent on from an earlier chain version",
     Abort "writes dropped for want of room downstream",
