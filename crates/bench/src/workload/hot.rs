@@ -33,6 +33,9 @@ pub fn run(job: &Job) -> Result<Report> {
     let writes_alone = write()?;
     job.progress.phase("measuring both");
     let (reads, writes) = job.both(read, write)?;
+    // A file system may be quicker with what was written a moment ago, so the readers get a second chance.
+    job.progress.phase("measuring the readers again");
+    let reads_again = read()?;
     let torn = job.group.combine(hot.torn.load(SeqCst), u64::saturating_add)?;
     let stale = job.group.combine(hot.stale.load(SeqCst), u64::saturating_add)?;
 
@@ -40,7 +43,9 @@ pub fn run(job: &Job) -> Result<Report> {
     let shape =
         format!("{readers} readers and {writers} writers of {} pieces of {}", hot.newest.len(), plan.sizes);
     let mut report = Report::new(job, shape);
-    for (label, both, alone) in [("reads", &reads, &reads_alone), ("writes", &writes, &writes_alone)] {
+    let best_alone =
+        std::cmp::max_by(&reads_alone, &reads_again, |a, b| a.per_second().total_cmp(&b.per_second()));
+    for (label, both, alone) in [("reads", &reads, best_alone), ("writes", &writes, &writes_alone)] {
         let kept = percent_kept(both, alone);
         report.line(label, format!("{:.0} a second, {kept:.0}% of their rate alone", both.per_second()));
         report.field(&format!("{label}_kept_percent"), kept);
@@ -49,6 +54,7 @@ pub fn run(job: &Job) -> Result<Report> {
     report.field("torn_reads", torn).field("stale_reads", stale);
     report.operation("read", reads).operation("write", writes);
     report.operation("read alone", reads_alone).operation("write alone", writes_alone);
+    report.operation("read again", reads_again);
     Ok(report)
 }
 
@@ -100,7 +106,7 @@ impl<'job> Hot<'job> {
     }
 
     fn running(&self, meter: &Meter) -> Result<bool> {
-        self.job.before(meter.start + self.job.plan.duration / 3)
+        self.job.before(meter.start + self.job.plan.duration / 4)
     }
 
     fn write(&self, worker: Worker, meter: &mut Meter) -> Result<()> {
