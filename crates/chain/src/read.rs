@@ -50,13 +50,7 @@ impl Replica {
         };
         pending.readers.push(WaitingRead { ticket, arrived: step.now, after });
         self.round.blocked_by_heirs |= self.is_frozen();
-        if catena_types::variant("EACH", false) {
-            if let Some(tail) = self.chain.tail().filter(|tail| tail.target != self.me) {
-                let nonce = self.round.queries.last_nonce + 1;
-                self.round.queries = Queries { last_nonce: nonce, unanswered_since: Some(step.now) };
-                self.send(step, tail, Message::Query { nonce, chunks: vec![chunk] });
-            }
-        } else if self.round.queries.unanswered_since.is_none() {
+        if self.round.queries.unanswered_since.is_none() {
             self.query(step);
         }
     }
@@ -126,9 +120,6 @@ impl Replica {
 
     fn query(&mut self, step: &mut Step) {
         self.round.queries.unanswered_since = None;
-        if catena_types::variant("ACK", false) {
-            return;
-        }
         let Some(tail) = self.chain.tail().filter(|tail| tail.target != self.me) else { return };
         let wanted = self.pending.iter().filter(|(_, pending)| !pending.readers.is_empty());
         let chunks: Vec<_> = wanted.map(|(&chunk, _)| chunk).take(CHUNKS_IN_A_QUERY).collect();

@@ -56,8 +56,7 @@ impl Pinned {
     /// this returns. Keep the pin until they have been sent.
     pub fn plan(&self, range: Range<u32>) -> Plan {
         let range = self.record.widen(range);
-        let is_hot = self.engine.data.heat.lock().note_read(self.key, Instant::now())
-            && catena_types::variant("MEMORY", true);
+        let is_hot = self.engine.data.heat.lock().note_read(self.key, Instant::now());
         let spans = is_hot.then(|| self.in_memory(&range)).flatten().unwrap_or_else(|| self.in_files(&range));
         let (offset, length) = (range.start, range.end - range.start);
         Plan { offset, length, checksums: self.record.checksums_in(range), spans }

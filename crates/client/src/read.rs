@@ -134,7 +134,6 @@ impl Core {
         let map = map(&state.layout, range.clone());
         if let [(piece, Some(place))] = map[..]
             && state.is_shared()
-            && catena_types::variant("SHARE", true)
         {
             return Guard::unlocked(state, || self.fetch_together(inode.id, piece, place, into));
         }

@@ -23,11 +23,3 @@ pub const CHUNK_BYTES: u32 = 4 << 20;
 
 /// The span of one checksum, and the unit of copy-on-write.
 pub const BLOCK_BYTES: u32 = 32 << 10;
-
-/// For comparisons only: `CATENA_WITH` and `CATENA_WITHOUT` list the variants that are switched on and off.
-pub fn variant(name: &str, default: bool) -> bool {
-    static LISTS: std::sync::LazyLock<[String; 2]> = std::sync::LazyLock::new(|| {
-        ["CATENA_WITH", "CATENA_WITHOUT"].map(|list| std::env::var(list).unwrap_or_default())
-    });
-    LISTS[usize::from(default)].contains(name) != default
-}

@@ -129,8 +129,7 @@ impl Crowd {
         let (number, kept) = (state.fetches_begun, state.latest.clone());
         drop(state);
 
-        piece.known =
-            kept.as_ref().and_then(Answer::version).filter(|_| catena_types::variant("VALIDATE", true));
+        piece.known = kept.as_ref().and_then(Answer::version);
         piece.is_hot = true;
         let outcome = fetch(piece);
         let answer = outcome.as_ref().ok().map(|&outcome| match (outcome, kept) {
