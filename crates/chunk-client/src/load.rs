@@ -15,6 +15,8 @@ const SAME_SPEED_FACTOR: f64 = 2.0;
 const SLACK_SECONDS: f64 = 0.002;
 /// Waiting less than this for each MiB means that neither a drive nor a link is holding reads up.
 const MEMORY_PACE: f64 = 0.001;
+/// A server that is merely waiting for a core is silent for less than this.
+const HARMLESS_SILENCE_SECONDS: f64 = 0.02;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
 
 const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -83,6 +85,8 @@ struct Target {
     /// This client's requests in progress, and the sum of the reads' units.
     reads: u32,
     read_units: f64,
+    /// Since when it has owed this client a read, and answered none.
+    owing_since: Option<Instant>,
     writes: u32,
     /// Other clients' requests, as of the last answer.
     queue: Fading,
@@ -94,6 +98,13 @@ struct Target {
 }
 
 impl Target {
+    /// A drive that has just turned slow sends no answers to say so, and its last pace fades meanwhile.
+    fn expected_pace(&self, units: f64, now: Instant) -> f64 {
+        let silence =
+            self.owing_since.map_or(0.0, |since| (now - since).as_secs_f64() - HARMLESS_SILENCE_SECONDS);
+        self.read_pace.at(now).max(silence / units)
+    }
+
     /// A read counts as no slower than the one before it. Any server is late once in a while, when it is
     /// descheduled, and to shun it for that would leave the reads of a healthy chain on one replica.
     fn confirmed(&mut self, read_pace: f64) -> f64 {
@@ -129,7 +140,8 @@ impl Load {
         let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
         let detour_pace = self.detour_pace.at(now);
         let least_pace = |id: &TargetId| if home.is_some_and(|home| home != *id) { detour_pace } else { 0.0 };
-        let seconds = |id: &TargetId| known(id).read_pace.at(now).max(least_pace(id)) * units + SLACK_SECONDS;
+        let seconds =
+            |id: &TargetId| known(id).expected_pace(units, now).max(least_pace(id)) * units + SLACK_SECONDS;
         let fastest = candidates.iter().map(seconds).reduce(f64::min)?;
         let rank = |id: &&TargetId| {
             let target = known(id);
@@ -137,8 +149,11 @@ impl Load {
             let queue = target.queue.at(now);
             let ahead = (target.read_units / units + queue).round();
             let is_home = Some(**id) == home;
-            let ahead =
-                if is_home { ahead_at_home(ahead, target.read_pace.at(now), detour_pace) } else { ahead };
+            let ahead = if is_home {
+                ahead_at_home(ahead, target.expected_pace(units, now), detour_pace)
+            } else {
+                ahead
+            };
             (((1.0 + ahead) * slowness * 2.0) as u64, !is_home, target.last_chosen)
         };
         let chosen = *candidates.iter().min_by_key(rank)?;
@@ -146,6 +161,7 @@ impl Load {
         let target = self.targets.entry(chosen).or_default();
         target.last_chosen = self.choices;
         target.reads += 1;
+        target.owing_since.get_or_insert(now);
         target.read_units += units;
         Some(chosen)
     }
@@ -154,6 +170,7 @@ impl Load {
     pub fn end_read(&mut self, id: TargetId, bytes: usize) {
         let target = self.targets.entry(id).or_default();
         target.reads -= 1;
+        target.owing_since.take_if(|_| target.reads == 0);
         target.read_units = if target.reads == 0 { 0.0 } else { target.read_units - read_units(bytes) };
     }
 
@@ -162,6 +179,7 @@ impl Load {
         self.slow_read_pace.observe(pace, 0.95);
         self.hedge_debt = (self.hedge_debt - HEDGES_FOR_EACH_READ).max(0.0);
         let target = self.targets.entry(id).or_default();
+        target.owing_since = target.owing_since.and(Some(now));
         let pace = target.confirmed(pace);
         target.read_pace.blend(pace, 0.25, read_units(bytes), now);
         let others = queue.saturating_sub(target.reads.saturating_sub(1));
@@ -317,6 +335,23 @@ mod tests {
         assert_ne!(choose(&mut load), TARGETS[0]);
         (0..20).for_each(|_| load.detour_answered(BYTES, Duration::from_millis(40), now));
         assert_eq!(choose(&mut load), TARGETS[0]);
+    }
+
+    #[test]
+    fn reads_do_not_pile_up_at_a_home_that_has_stopped_answering() {
+        let (mut load, mut now) = (Load::default(), Instant::now());
+        let mut at_home = 0;
+        for _ in 0..50 {
+            now += Duration::from_millis(50);
+            let target = load.begin_read(&TARGETS, Some(TARGETS[0]), BYTES, now).unwrap();
+            if target == TARGETS[0] {
+                at_home += 1;
+            } else {
+                load.end_read(target, BYTES);
+            }
+            load.detour_answered(BYTES, Duration::from_millis(50), now);
+        }
+        assert!(at_home <= 2, "{at_home}");
     }
 
     #[test]

@@ -219,9 +219,12 @@ impl<'a, 'p> Fetch<'a, 'p> {
     }
 
     fn deserves_hedge(&self, waited: Duration) -> bool {
-        let mut load = self.shared.load.lock();
-        let delay = load.hedge_delay(self.piece.into.len());
-        waited >= STALLED_AFTER.max(delay * STALLED_DELAYS) || (waited >= delay && load.spend_hedge())
+        let delay = self.shared.load.lock().hedge_delay(self.piece.into.len());
+        let is_avoided =
+            |attempt: &Attempt| self.shared.table.view().avoid.contains(&attempt.member().target);
+        waited >= STALLED_AFTER.max(delay * STALLED_DELAYS)
+            || waited >= delay
+                && (self.attempts.iter().all(is_avoided) || self.shared.load.lock().spend_hedge())
     }
 
     /// The most trustworthy of the members that may be asked now. Silent ones are a last resort.
