@@ -168,7 +168,7 @@ impl Volume {
         self.heat.get(&inode).is_some_and(|heat| heat.is_contended(self.now.moment))
     }
 
-    fn may_cache(&self, inode: InodeId) -> bool {
+    pub(super) fn may_cache(&self, inode: InodeId) -> bool {
         self.heat.get(&inode).is_none_or(|heat| heat.no_cache_until <= self.now.moment)
     }
 

@@ -254,8 +254,12 @@ impl Volume {
         let mut verdict = Ok(());
         for &inode in directories.iter().chain(inodes) {
             if self.is_directory(inode) {
-                self.withhold_cache(inode);
-                verdict = verdict.and(self.recall(inode, &[Right::Cached], None));
+                let recalled = self.recall(inode, &[Right::Cached], None);
+                // Leases are harmless in a directory that one client fills alone, as it offers its own.
+                if recalled.is_err() || !self.may_cache(inode) {
+                    self.withhold_cache(inode);
+                }
+                verdict = verdict.and(recalled);
             }
         }
         for &inode in inodes {
