@@ -17,6 +17,7 @@ use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::file::Handles;
 use crate::inode::Inode;
+use crate::loan::TakeBack;
 use crate::pool::Pool;
 use crate::session::{Keeper, Session};
 use crate::write::{Hedging, LEAST_BUDGET_BYTES};
@@ -105,6 +106,7 @@ pub(crate) struct Core {
     pub read_budget: Arc<Budget>,
     pub hedging: Mutex<Hedging>,
     pub pages: OnceLock<Arc<Pages>>,
+    pub take_back: OnceLock<TakeBack>,
     // Jobs may wait for those of a pool above their own, never below.
     pub senders: Arc<Pool>,
     pub prefetchers: Arc<Pool>,
@@ -169,6 +171,7 @@ impl Client {
             outcome = outcome.and(state.faults.check_writes_since(&faults));
         }
         for session in self.core.sessions() {
+            self.core.cache.of(session.volume).iter().for_each(|inode| inode.state.lock().loan = None);
             session.leave();
         }
         self.core.stop();
@@ -195,6 +198,7 @@ impl Core {
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
             hedging: Mutex::default(),
             pages: OnceLock::new(),
+            take_back: OnceLock::new(),
             senders: Pool::new("sender", 32),
             prefetchers: Pool::new("prefetcher", 32),
             recalls: Pool::new("recall", 256),

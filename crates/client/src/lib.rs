@@ -23,6 +23,7 @@ mod growing;
 mod inode;
 mod interrupt;
 mod lease;
+mod loan;
 mod locks;
 mod namespace;
 mod piece;

@@ -36,6 +36,16 @@ fn a_chmod_on_one_host_binds_users_of_another_at_once() {
     }
 }
 
+/// No lookup refreshes the root's attributes in the kernel, so only the recall can.
+#[test]
+fn attributes_that_the_kernel_caches_are_taken_back_before_they_change() {
+    let (_lab, here, there) = lab();
+    let (here, there) = (here.parent().unwrap(), there.parent().unwrap());
+    fs::metadata(here).unwrap();
+    chmod(there, 0o750);
+    assert_eq!(fs::metadata(here).unwrap().mode() & 0o777, 0o750);
+}
+
 #[test]
 fn an_ordinary_users_change_clears_set_id_bits() {
     if lacks(rustix::process::geteuid().is_root(), "root") {

@@ -4,6 +4,7 @@ use std::io::IoSlice;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, Result};
 use rustix::param::page_size;
 use zerocopy::IntoBytes;
@@ -102,6 +103,18 @@ impl Device {
         let whole_file = InvalInodeOut { node, offset: 0, length: 0 };
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
         let _ = self.send(0, abi::NOTIFY_INVAL_INODE, whole_file.as_bytes());
+    }
+
+    /// Voids a node's cached attributes, and those in replies to requests that were made before now. It waits
+    /// for no request. Returns false if the kernel does not have the node.
+    pub fn drop_attributes(&self, node: u64) -> bool {
+        let no_pages = InvalInodeOut { node, offset: -1, length: 0 };
+        self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()) != Err(Errno::NOENT)
+    }
+
+    /// Whether a request waits to be received.
+    pub fn has_request(&self) -> bool {
+        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
