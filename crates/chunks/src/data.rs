@@ -16,6 +16,7 @@ use catena_types::{Buffer, Payload};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, fadvise};
 
+use crate::carried::Piece;
 use crate::directory::{DATA_PREFIX, Directory, data_file_number};
 use crate::disk::DiskFile;
 use crate::hot::{Heat, Kept, slabs};
@@ -46,6 +47,8 @@ pub struct Data {
     files: RwLock<BTreeMap<u64, Arc<DataFile>>>,
     /// The bytes written to each file since it was last synced.
     unsynced: Mutex<BTreeMap<u64, u64>>,
+    /// Held until the outcome is known: the kernel reports a failed write-back to only one of those who sync.
+    sync_has_failed: Mutex<bool>,
     synced_bytes: AtomicU64,
     cache_writes: bool,
     pub throttle: Throttle,
@@ -62,6 +65,7 @@ impl Data {
         let data = Self {
             files: RwLock::default(),
             unsynced: Mutex::default(),
+            sync_has_failed: Mutex::default(),
             synced_bytes: 0.into(),
             cache_writes,
             throttle,
@@ -128,13 +132,30 @@ impl Data {
         Ok(())
     }
 
-    /// One caller at a time: the kernel reports a failed write-back to only one of those who sync.
+    /// Durably writes again what the log carried.
+    pub fn restore(&self, pieces: &[Piece]) -> Result<()> {
+        for Piece { address, bytes } in pieces {
+            let number = address / FILE_STRIDE;
+            if !self.files.read().contains_key(&number) {
+                return Err(Error::Damaged(format!("data file {number} is missing")));
+            }
+            let run = *address..address + bytes.len() as u64;
+            self.write(&[run], &Buffer::copy_of(bytes), false)?;
+        }
+        Ok(self.sync()?)
+    }
+
     pub fn sync(&self) -> io::Result<()> {
+        let mut has_failed = self.sync_has_failed.lock();
+        if mem::replace(&mut *has_failed, true) {
+            return Err(io::Error::other("an earlier sync of the data files failed"));
+        }
         let unsynced = mem::take(&mut *self.unsynced.lock());
         for (number, bytes) in unsynced {
             self.locate(number * FILE_STRIDE).0.cached.sync()?;
             self.synced_bytes.fetch_add(bytes, Relaxed);
         }
+        *has_failed = false;
         Ok(())
     }
 

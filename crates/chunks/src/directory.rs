@@ -19,7 +19,7 @@ pub const LOG_FILE: &str = "log";
 pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 
 pub struct Directory {
     disk: Arc<dyn Disk>,

@@ -22,6 +22,8 @@ use crate::{Error, Pinned, Result};
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
 /// Bounds the lazy changes that wait for the log.
 const MOST_QUEUED: usize = 4096;
+/// These add little to a device's queue, so an append need not wait its turn behind a checkpoint.
+const SMALL_WRITE_BYTES: u64 = 64 << 10;
 /// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
 const NO_CHAIN: ChainId = ChainId(u32::MAX);
 
@@ -174,7 +176,7 @@ impl Drive {
         rand::fill(&mut noise[..]);
         engine.promise(bytes.into())?;
         let runs = engine.space.lock().take(bytes.into());
-        engine.vital(engine.data.write(&runs, &noise, false))?;
+        engine.write(&runs, &noise, false)?;
         engine.catalog.lock().submit((NO_CHAIN, ChunkId::default()), Change::ForgetChain);
         engine.flush()?;
         runs.into_iter().for_each(|run| engine.space.lock().free(run));
@@ -246,7 +248,7 @@ impl Drive {
     /// Durably stages the patch on top of the committed version, in place of any that is staged already.
     /// `state.length` must be the length that the patch gives.
     pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
-        let _opening = (reservation.bytes > 0).then(|| self.window.enter(reservation.bytes));
+        let _opening = (reservation.bytes > SMALL_WRITE_BYTES).then(|| self.window.enter(reservation.bytes));
         let claim = self.claim(reservation.key)?;
         let base = claim.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
         claim.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
@@ -397,7 +399,7 @@ impl Drive {
         Ok(record)
     }
 
-    /// Puts a new version's bytes in free space. The batch that logs its record syncs them first.
+    /// Puts a new version's bytes in free space. They are durable by the time that its record is.
     fn write(
         &self,
         mut reservation: Reservation,
@@ -416,7 +418,7 @@ impl Drive {
         let runs = engine.space.lock().take(draft.bytes.len() as u64);
         let is_hot =
             base.state.length > 0 && engine.data.heat.lock().note_overwrite(reservation.key, Instant::now());
-        engine.vital(engine.data.write(&runs, &draft.bytes, is_hot))?;
+        engine.write(&runs, &draft.bytes, is_hot)?;
         Ok(Arc::new(draft.place(&runs)))
     }
 }

@@ -12,12 +12,14 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::carried::{Cargo, Loading};
 use crate::catalog::{Catalog, Ticket};
 use crate::data::{Data, FILE_STRIDE};
 use crate::directory::{Directory, INDEX_FILE, LOG_FILE};
 use crate::index::Index;
-use crate::log::{Log, Position};
+use crate::log::{Log, Position, Replay};
 use crate::record::{Change, Entry, Key};
+use crate::runs::Run;
 use crate::space::Space;
 use crate::upkeep::Alarm;
 use crate::{Error, Options, Result};
@@ -36,6 +38,7 @@ pub struct Engine {
     pub data: Data,
     pub index: Index,
     pub log: Log,
+    loading: Mutex<Loading>,
     /// Held while space is allocated in the host.
     pub growing: Mutex<()>,
     pub log_alarm: Alarm,
@@ -63,17 +66,19 @@ impl Engine {
         let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes)?;
         let summary = index.summary()?;
         let log = Log::open(directory.open(LOG_FILE)?, summary.log_pages)?;
-        let (changes, end) = log.replay(summary.filed)?;
-        if !changes.is_empty() {
+        let Replay { changes, pieces, end } = log.replay(summary.filed)?;
+        let data = Data::open(&directory, options.cache_writes)?;
+        if end != summary.filed {
+            data.restore(&pieces)?;
             index.file(&changes, end)?;
         }
-        let data = Data::open(&directory, options.cache_writes)?;
         let capacity = options.capacity_bytes.unwrap_or(directory.host_space()?.0);
         Ok(Self {
             catalog: Catalog::new(index.summary()?.holdings, index.staged()?).into(),
             space: load_space(&index, &data, capacity)?.into(),
             data,
             index,
+            loading: Loading::new(log.change_limit_bytes() / 2).into(),
             log,
             growing: Mutex::default(),
             log_alarm: Alarm::default(),
@@ -140,6 +145,13 @@ impl Engine {
         }
     }
 
+    /// Spreads `bytes` over `runs`. They are durable once any change that is submitted later is.
+    pub fn write(&self, runs: &[Run], bytes: &[u8], is_hot: bool) -> Result<()> {
+        self.vital(self.data.write(runs, bytes, is_hot))?;
+        self.loading.lock().add(runs, bytes);
+        Ok(())
+    }
+
     /// Returns once every change made so far is durable.
     pub fn flush(&self) -> Result<()> {
         let mut catalog = self.catalog.lock();
@@ -162,11 +174,14 @@ impl Engine {
     }
 
     fn write_batches(&self, mut changes: Vec<(Key, Change)>) -> Result<()> {
-        self.data.sync()?;
+        let mut cargo = self.loading.lock().take();
+        if matches!(cargo, Cargo::Synced) {
+            self.data.sync()?;
+        }
         while !changes.is_empty() {
             self.checkpoint_beyond(self.log.pages() / 2)?;
             let end = self.unfiled.lock().end;
-            let (count, end) = self.log.append(end, &changes)?;
+            let (count, end) = self.log.append(end, &mem::replace(&mut cargo, Cargo::EMPTY), &changes)?;
             let mut unfiled = self.unfiled.lock();
             unfiled.changes.extend(changes.drain(..count));
             unfiled.end = end;
@@ -199,6 +214,7 @@ impl Engine {
             let mut unfiled = self.unfiled.lock();
             let (changes, end) = (mem::take(&mut unfiled.changes), unfiled.end);
             drop(unfiled);
+            self.vital(self.data.sync())?;
             self.vital(self.index.file(&changes, end))?;
             self.unfiled.lock().start = end;
             *filed += changes.len() as u64;

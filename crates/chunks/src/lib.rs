@@ -18,6 +18,7 @@
 //! - Nothing from the disk is believed before its checksum is. The disk is trusted to write a 512-byte
 //!   sector wholly or not at all, which is what tells a torn write from damage.
 
+mod carried;
 mod catalog;
 mod data;
 mod directory;

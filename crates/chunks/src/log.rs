@@ -6,6 +6,7 @@
 use catena_types::checksum;
 use serde::{Deserialize, Serialize};
 
+use crate::carried::{Cargo, Piece};
 use crate::disk::DiskFile;
 use crate::record::{Change, Key, encode};
 use crate::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
@@ -16,12 +17,22 @@ const PAGE_BYTES: usize = PAGE_SECTORS * SECTOR_BYTES;
 const PAGE_CONTENT_BYTES: usize = PAGE_SECTORS * CONTENT_BYTES;
 /// The number of batches before this one, the length of its body, and the body's checksum.
 const HEADER_BYTES: usize = 16;
+/// The ring starts as a hole. Filling it a step ahead spares most syncs the host's own records of space.
+const FILL_PAGES: u64 = 64;
 
 /// A place in the log: the batches before it, and the pages that they took over all laps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     pub batches: u64,
     pub pages: u64,
+}
+
+/// What the log holds after some position.
+pub struct Replay {
+    pub changes: Vec<(Key, Change)>,
+    /// Writes that the data files may have lost, in their order.
+    pub pieces: Vec<Piece>,
+    pub end: Position,
 }
 
 pub struct Log {
@@ -51,10 +62,15 @@ impl Log {
         self.pages as usize / 4 * PAGE_CONTENT_BYTES - HEADER_BYTES
     }
 
-    /// Durably writes the first of `changes`, as many as fit, and returns their number and the log's new
-    /// end. The half of the ring that follows `end` must be free.
-    pub fn append(&self, end: Position, changes: &[(Key, Change)]) -> Result<(usize, Position)> {
-        let mut body = Vec::new();
+    /// Durably writes `cargo` and the first of `changes`, as many as fit, and returns their number and the
+    /// log's new end. The half of the ring that follows `end` must be free.
+    pub fn append(
+        &self,
+        end: Position,
+        cargo: &Cargo,
+        changes: &[(Key, Change)],
+    ) -> Result<(usize, Position)> {
+        let mut body = encode(cargo);
         let mut count = 0;
         while count < changes.len() && body.len() < self.change_limit_bytes() {
             body.extend(encode(&changes[count]));
@@ -66,6 +82,12 @@ impl Log {
         let pages = pages_for(body.len());
         batch.resize(pages as usize * PAGE_CONTENT_BYTES, 0);
         for (page, content) in (end.pages..).zip(batch.chunks(PAGE_CONTENT_BYTES)) {
+            if page < self.pages && page.is_multiple_of(FILL_PAGES) {
+                // Page by page: one write would leave a large folio, which is written back whole when dirty.
+                for page in page..self.pages.min(page + FILL_PAGES) {
+                    self.file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
+                }
+            }
             self.write_page(page % self.pages, content)?;
         }
         self.file.sync()?;
@@ -80,13 +102,16 @@ impl Log {
         Ok(self.file.write(page * PAGE_BYTES as u64, &sectors)?)
     }
 
-    /// Every change after `start`, and the log's end.
-    pub fn replay(&self, start: Position) -> Result<(Vec<(Key, Change)>, Position)> {
+    pub fn replay(&self, start: Position) -> Result<Replay> {
         let mut ring = Ring(vec![0; self.pages as usize * PAGE_BYTES]);
         self.file.read_around_holes(&mut ring.0)?;
-        let (mut changes, mut end) = (Vec::new(), start);
+        let (mut changes, mut pieces, mut end) = (Vec::new(), Vec::new(), start);
         while let Some((_, body)) = ring.batch(end.pages, |number| number == end.batches)? {
-            let mut rest = &body[..];
+            let (cargo, mut rest) = postcard::take_from_bytes(&body)?;
+            match cargo {
+                Cargo::Synced => pieces.clear(),
+                Cargo::Carried(more) => pieces.extend(more),
+            }
             while !rest.is_empty() {
                 let change;
                 (change, rest) = postcard::take_from_bytes(rest)?;
@@ -99,7 +124,7 @@ impl Log {
             Some((later, _)) => {
                 Err(Error::Damaged(format!("the log has batch {later} but not {}", end.batches)))
             }
-            None => Ok((changes, end)),
+            None => Ok(Replay { changes, pieces, end }),
         }
     }
 }

@@ -8,8 +8,11 @@ use rand::{RngExt, SeedableRng};
 
 use super::model::{Contents, Workload};
 use super::power::{Event, Image, Recorder};
-use super::{chunk, open_on, payload, scratch, state};
-use crate::Error;
+use super::{CLUSTER, LOG_PAGES, chunk, open_on, payload, scratch, sizes, state};
+use crate::{Drive, Error, Options};
+
+/// The usual log of the tests is too short to carry any bytes.
+const CARRYING_LOG_PAGES: u64 = 72;
 
 /// What a drive must be after a crash.
 #[derive(Clone, Copy)]
@@ -66,9 +69,11 @@ fn crash_during_recovery(mut image: Image, expected: Expected<'_>, random: &mut 
 }
 
 /// Returns the number of points at which it crashed.
-fn crash_everywhere(seed: u64, steps: usize) -> usize {
+fn crash_everywhere(seed: u64, steps: usize, log_pages: u64) -> usize {
     let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
-    let drive = open_on(disk.clone(), directory.path()).unwrap();
+    let drive =
+        Drive::open_on(disk.clone(), directory.path(), CLUSTER, &Options::default(), sizes(log_pages))
+            .unwrap();
     let (id, mut workload) = (drive.id(), Workload::new(seed, 3));
     // After each call: the events so far, the mark, and the changes promised and made.
     let mut returns = vec![(disk.events.lock().len(), 0, 0, 0)];
@@ -103,14 +108,21 @@ fn crash_everywhere(seed: u64, steps: usize) -> usize {
 
 #[test]
 fn a_crash_at_any_point_keeps_what_was_promised() {
-    assert!(crash_everywhere(0, 50) > 200);
+    assert!(crash_everywhere(0, 50, LOG_PAGES) > 200);
+}
+
+#[test]
+fn a_crash_at_any_point_keeps_the_writes_that_the_log_carried() {
+    assert!(crash_everywhere(1, 40, CARRYING_LOG_PAGES) > 100);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_crashes() {
     let points: usize = std::thread::scope(|scope| {
-        let campaign = |first| (first..first + 4).map(|seed| crash_everywhere(seed, 200)).sum::<usize>();
+        let run =
+            |seed| crash_everywhere(seed, 200, LOG_PAGES) + crash_everywhere(seed, 200, CARRYING_LOG_PAGES);
+        let campaign = move |first| (first..first + 4).map(run).sum::<usize>();
         let threads: Vec<_> = (0..8).map(|thread| scope.spawn(move || campaign(1 + 4 * thread))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()
     });

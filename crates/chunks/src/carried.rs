@@ -1,0 +1,62 @@
+//! Small writes ride in the log, so that their batch needs one sync and not two.
+//!
+//! Every write goes to the data files at once. A batch then vouches for all the writes that have ended since
+//! the batch before it: it either carries copies of them, or follows a sync of the data files. Recovery writes
+//! again what was carried after the last such sync. It must not go further back, as that space may have been
+//! reused. A checkpoint syncs the data files before it lets go of any batch.
+
+use serde::{Deserialize, Serialize};
+
+use crate::runs::{Run, length};
+
+/// Past this, writing the bytes twice and checkpointing more often cost more than a sync.
+const MOST_BYTES: usize = 32 << 10;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub address: u64,
+    pub bytes: bytes::Bytes,
+}
+
+/// What a batch says of the data files.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Cargo {
+    /// They were synced just before it.
+    Synced,
+    Carried(Vec<Piece>),
+}
+
+impl Cargo {
+    pub const EMPTY: Self = Self::Carried(Vec::new());
+}
+
+/// The writes that no batch has vouched for yet.
+pub struct Loading {
+    limit_bytes: usize,
+    bytes: usize,
+    pieces: Vec<Piece>,
+}
+
+impl Loading {
+    /// `room_bytes` is the most that the log could spare.
+    pub fn new(room_bytes: usize) -> Self {
+        Self { limit_bytes: MOST_BYTES.min(room_bytes), bytes: 0, pieces: Vec::new() }
+    }
+
+    /// For a write that has ended.
+    pub fn add(&mut self, runs: &[Run], mut bytes: &[u8]) {
+        self.bytes = self.bytes.saturating_add(bytes.len());
+        if self.bytes <= self.limit_bytes {
+            for run in runs {
+                let piece = bytes.split_off(..length(run) as usize).expect("the runs add up to the bytes");
+                self.pieces.push(Piece { address: run.start, bytes: piece.to_vec().into() });
+            }
+        }
+    }
+
+    /// After [`Cargo::Synced`], the caller must make that true.
+    pub fn take(&mut self) -> Cargo {
+        let (bytes, pieces) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.pieces));
+        if bytes <= self.limit_bytes { Cargo::Carried(pieces) } else { Cargo::Synced }
+    }
+}
