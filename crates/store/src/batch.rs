@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 /// The most keys that one batch changes. etcd applies nothing else meanwhile, not even a leader's
 /// renewal, so the largest batch must take a small part of [`crate::election::VALIDITY`].
 pub const MAX_BATCH_OPERATIONS: usize = 4096;
@@ -10,7 +12,7 @@ pub const MAX_BATCH_OPERATIONS: usize = 4096;
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// Puts and deletes. The last change to a key replaces earlier ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     bytes: usize,

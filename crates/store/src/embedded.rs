@@ -1,7 +1,7 @@
-//! A store in one file, for a cluster on one machine.
+//! A store in one directory, for a cluster on one machine: a database, and a [`Journal`] in front of it.
 //!
 //! The directory is locked for as long as it is open, so the only rivals are in this process, and an
-//! election is a queue for a mutex. After a failed write the leader is deposed and the file is opened afresh,
+//! election is a queue for a mutex. After a failed write the leader is deposed and the files are opened afresh,
 //! so that the next one reads what is really there.
 
 use std::collections::HashMap;
@@ -17,10 +17,12 @@ use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefini
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::spawn_blocking;
 
+use crate::journal::{self, Journal, Stamp};
 use crate::leader::Standing;
 use crate::{Backend, Batch, Deposed, Entry, Expired, Leader, key_after};
 
 const TERMS: TableDefinition<&str, u64> = TableDefinition::new("terms");
+const STAMP: TableDefinition<(), Stamp> = TableDefinition::new("stamp");
 const PAGE_KEYS: usize = 4096;
 const CACHE_BYTES: usize = 64 << 20;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -30,7 +32,7 @@ type Office = Arc<tokio::sync::Mutex<()>>;
 
 pub struct Directory {
     path: PathBuf,
-    database: Mutex<Option<Arc<Database>>>,
+    files: Mutex<Option<Files>>,
     offices: Mutex<HashMap<String, Office>>,
     _lock: File,
 }
@@ -43,13 +45,9 @@ impl Directory {
         lock.try_lock()
             .context("another process has it: give each its own directory, or use etcd for standbys")
             .with_context(context)?;
-        let directory = Self {
-            path: path.to_owned(),
-            database: Mutex::default(),
-            offices: Mutex::default(),
-            _lock: lock,
-        };
-        directory.database().with_context(context)?;
+        let directory =
+            Self { path: path.to_owned(), files: Mutex::default(), offices: Mutex::default(), _lock: lock };
+        directory.with_files(|_| Ok(())).with_context(context)?;
         // The names that lead to the file must be as durable as what is committed to it.
         for ancestor in fs::canonicalize(path)?.ancestors().take(2) {
             File::open(ancestor).and_then(|ancestor| ancestor.sync_all()).with_context(context)?;
@@ -62,14 +60,63 @@ impl Directory {
         Role { directory: self.clone(), table: format!("role/{name}").into(), office }
     }
 
-    fn database(&self) -> anyhow::Result<Arc<Database>> {
-        let mut slot = self.database.lock();
-        if let Some(database) = &*slot {
-            return Ok(database.clone());
-        }
+    fn with_files<T>(&self, work: impl FnOnce(&mut Files) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let mut slot = self.files.lock();
+        let mut files = slot.take().map_or_else(|| Files::open(&self.path), Ok)?;
+        let value = work(&mut files)?;
+        *slot = Some(files);
+        Ok(value)
+    }
+}
+
+struct Files {
+    database: Database,
+    journal: Journal,
+}
+
+impl Files {
+    fn open(directory: &Path) -> anyhow::Result<Self> {
         let database =
-            Database::builder().set_cache_size(CACHE_BYTES).create(self.path.join("store.redb"))?;
-        Ok(slot.insert(Arc::new(database)).clone())
+            Database::builder().set_cache_size(CACHE_BYTES).create(directory.join("store.redb"))?;
+        let stamp = match database.begin_read()?.open_table(STAMP) {
+            Err(TableError::TableDoesNotExist(_)) => None,
+            table => table?.get(())?.map(|stamp| stamp.value()),
+        };
+        let path = directory.join("journal");
+        let journal = stamp.map_or_else(|| Journal::create(&path), |stamp| Journal::recover(&path, stamp))?;
+        let mut files = Self { database, journal };
+        files.empty_journal()?;
+        Ok(files)
+    }
+
+    fn commit(&mut self, entry: journal::Entry) -> anyhow::Result<()> {
+        if self.journal.append(entry)? { Ok(()) } else { self.empty_journal() }
+    }
+
+    /// The database, with every commit in it.
+    fn current(&mut self) -> anyhow::Result<&Database> {
+        if !self.journal.entries().is_empty() {
+            self.empty_journal()?;
+        }
+        Ok(&self.database)
+    }
+
+    fn empty_journal(&mut self) -> anyhow::Result<()> {
+        let (transaction, stamp) = (self.database.begin_write()?, rand::random());
+        for entries in self.journal.entries().chunk_by(|one, next| one.table == next.table) {
+            let mut table =
+                transaction.open_table(TableDefinition::<Bytes, Bytes>::new(&entries[0].table))?;
+            for (key, value) in entries.iter().flat_map(|entry| entry.batch.changes()) {
+                match value {
+                    Some(value) => table.insert(key, value)?,
+                    None => table.remove(key)?,
+                };
+            }
+        }
+        transaction.open_table(STAMP)?.insert((), stamp)?;
+        transaction.commit()?;
+        self.journal.restart(stamp);
+        Ok(())
     }
 }
 
@@ -103,8 +150,8 @@ impl Role {
         TableDefinition::new(&self.table)
     }
 
-    fn next_term(&self, database: &Database) -> anyhow::Result<u64> {
-        let transaction = database.begin_write()?;
+    fn next_term(&self, files: &mut Files) -> anyhow::Result<u64> {
+        let transaction = files.database.begin_write()?;
         let mut terms = transaction.open_table(TERMS)?;
         let term = terms.get(&*self.table)?.map_or(0, |term| term.value()) + 1;
         terms.insert(&*self.table, term)?;
@@ -113,32 +160,18 @@ impl Role {
         Ok(term)
     }
 
-    fn apply(&self, database: &Database, batch: &Batch) -> anyhow::Result<()> {
-        let transaction = database.begin_write()?;
-        let mut table = transaction.open_table(self.definition())?;
-        for (key, value) in batch.changes() {
-            match value {
-                Some(value) => table.insert(key, value)?,
-                None => table.remove(key)?,
-            };
-        }
-        drop(table);
-        Ok(transaction.commit()?)
-    }
-
     /// Runs `work` off the runtime's threads. `None` means that the disk failed.
     async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Self, &Database) -> anyhow::Result<T> + Send + 'static,
+        work: impl FnOnce(&Self, &mut Files) -> anyhow::Result<T> + Send + 'static,
     ) -> Option<T> {
         let role = self.clone();
-        let outcome = spawn_blocking(move || work(&role, &*role.directory.database()?)).await;
+        let outcome = spawn_blocking(move || role.directory.with_files(|files| work(&role, files))).await;
         match outcome.unwrap_or_else(|error| Err(error.into())) {
             Ok(value) => Some(value),
             Err(error) => {
                 let path = self.directory.path.display();
                 tracing::error!("the store in {path} failed; check its disk for room and errors: {error:#}");
-                self.directory.database.lock().take();
                 tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                 None
             }
@@ -153,7 +186,8 @@ pub struct Committer {
 
 impl Committer {
     pub async fn commit(&mut self, batch: Batch) -> Result<(), Deposed> {
-        self.role.run(move |role, database| role.apply(database, &batch)).await.ok_or(Deposed)
+        let entry = journal::Entry { table: self.role.table.to_string(), batch };
+        self.role.run(move |_, files| files.commit(entry)).await.ok_or(Deposed)
     }
 
     pub fn vacate(&mut self) {
@@ -171,10 +205,10 @@ pub struct Scan {
 impl Scan {
     pub async fn next_page(&mut self) -> Result<Vec<Entry>, Expired> {
         let (snapshot, start, end) = (self.snapshot.clone(), self.start.clone(), self.end.clone());
-        let read = self.role.run(move |role, database| {
+        let read = self.role.run(move |role, files| {
             let table = match snapshot {
                 Some(table) => table,
-                None => match database.begin_read()?.open_table(role.definition()) {
+                None => match files.current()?.begin_read()?.open_table(role.definition()) {
                     Err(TableError::TableDoesNotExist(_)) => return Ok((None, Vec::new())),
                     table => Arc::new(table?),
                 },

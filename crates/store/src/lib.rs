@@ -27,6 +27,7 @@ mod batch;
 pub mod election;
 mod embedded;
 mod etcd;
+mod journal;
 mod leader;
 mod location;
 #[cfg(test)]

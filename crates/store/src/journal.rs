@@ -1,0 +1,125 @@
+//! The embedded store's latest batches, which its database has yet to take in.
+//!
+//! A commit to the database writes eight scattered pages; one here writes a single page. Every entry starts on
+//! a page and is synced before the next is written, so only the last can be torn. Entries count only if they
+//! bear the stamp that the database holds, and it draws a new one whenever it takes them in.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use catena_types::checksum;
+use serde::{Deserialize, Serialize};
+
+use crate::Batch;
+
+const PAGE_BYTES: usize = 4096;
+const FILE_BYTES: usize = 256 * PAGE_BYTES;
+
+/// Random, so that no value left over from an earlier entry can pass for an entry.
+pub type Stamp = u64;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub table: String,
+    pub batch: Batch,
+}
+
+pub struct Journal {
+    file: File,
+    stamp: Stamp,
+    end: usize,
+    entries: Vec<Entry>,
+}
+
+impl Journal {
+    /// Writes the whole file, so that no later sync has to allocate space.
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let file = File::create(path)?;
+        // One large write would leave a large folio, which is written back whole when it is dirty.
+        (0..FILE_BYTES as u64)
+            .step_by(PAGE_BYTES)
+            .try_for_each(|at| file.write_all_at(&[0; PAGE_BYTES], at))?;
+        file.sync_all()?;
+        File::open(path.parent().context("the journal has no directory")?)?.sync_all()?;
+        Ok(Self { file, stamp: 0, end: FILE_BYTES, entries: Vec::new() })
+    }
+
+    /// It has no room until it is [restarted](Self::restart).
+    pub fn recover(path: &Path, stamp: Stamp) -> anyhow::Result<Self> {
+        let bytes = std::fs::read(path).context("cannot read the journal")?;
+        ensure!(bytes.len() == FILE_BYTES, "the journal has the wrong length");
+        let (mut entries, mut end) = (Vec::new(), 0);
+        while let Some((body, length)) = unseal(&bytes[end..], stamp) {
+            entries.push(postcard::from_bytes(body)?);
+            end += length;
+        }
+        let has_gap = (end..FILE_BYTES).step_by(PAGE_BYTES).any(|at| unseal(&bytes[at..], stamp).is_some());
+        ensure!(!has_gap, "the journal is damaged at byte {end}");
+        Ok(Self { file: File::options().write(true).open(path)?, stamp, end: FILE_BYTES, entries })
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// Returns whether the entry is durable. If there was no room, it is so once the database has it.
+    pub fn append(&mut self, entry: Entry) -> anyhow::Result<bool> {
+        let sealed = seal(&postcard::to_stdvec(&entry)?, self.stamp)?;
+        let fits = self.end + sealed.len() <= FILE_BYTES;
+        if fits {
+            self.file.write_all_at(&sealed, self.end as u64)?;
+            self.file.sync_data()?;
+            self.end += sealed.len();
+        }
+        self.entries.push(entry);
+        Ok(fits)
+    }
+
+    /// Once the database durably holds every entry, and this stamp.
+    pub fn restart(&mut self, stamp: Stamp) {
+        (self.stamp, self.end) = (stamp, 0);
+        self.entries.clear();
+    }
+}
+
+fn seal(body: &[u8], stamp: Stamp) -> postcard::Result<Vec<u8>> {
+    let mut sealed = postcard::to_stdvec(&(stamp, checksum(body), body))?;
+    sealed.resize(sealed.len().next_multiple_of(PAGE_BYTES), 0);
+    Ok(sealed)
+}
+
+/// The body of the entry at the start of `bytes`, and the room that it takes.
+fn unseal(bytes: &[u8], stamp: Stamp) -> Option<(&[u8], usize)> {
+    let ((found, sum, body), rest): ((Stamp, u32, &[u8]), _) = postcard::take_from_bytes(bytes).ok()?;
+    (found == stamp && !body.is_empty() && checksum(body) == sum)
+        .then(|| (body, (bytes.len() - rest.len()).next_multiple_of(PAGE_BYTES)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::put;
+
+    fn entry(value: &str) -> Entry {
+        Entry { table: "table".into(), batch: put("key", value) }
+    }
+
+    #[test]
+    fn only_the_last_entry_may_be_torn_and_only_the_current_stamp_counts() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let mut journal = Journal::create(&path).unwrap();
+        for (stamp, values) in [(1, &["a", "b", "c", "d"][..]), (2, &["e", "f", "g"])] {
+            journal.restart(stamp);
+            values.iter().for_each(|value| assert!(journal.append(entry(value)).unwrap()));
+        }
+        let recovered = || Journal::recover(&path, 2).map(|journal| journal.entries);
+        assert_eq!(recovered().unwrap(), ["e", "f", "g"].map(entry));
+        journal.file.write_all_at(b"torn", 2 * PAGE_BYTES as u64 + 10).unwrap();
+        assert_eq!(recovered().unwrap(), ["e", "f"].map(entry));
+        journal.file.write_all_at(b"rot", 10).unwrap();
+        assert!(recovered().is_err());
+    }
+}
