@@ -81,7 +81,7 @@ impl<S: Service> Caller<S> {
         };
         let connection = self.connection();
         connection.expect_life();
-        connection.outbox.try_push(frame)
+        connection.outbox.try_write(&frame) || connection.outbox.try_push(frame)
     }
 
     /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
@@ -197,7 +197,9 @@ impl Connection {
             return Err(error);
         }
         self.expect_life();
-        self.outbox.push(frame).await;
+        if !self.outbox.try_write(&frame) {
+            self.outbox.push(frame).await;
+        }
         answered.await.expect("a waiting call is always answered")
     }
 

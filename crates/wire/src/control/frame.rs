@@ -3,11 +3,15 @@
 //! A frame is the length of its body (4 bytes), its [`Kind`] (1), the call's number (8), then the body.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::task::{Context, Poll, Waker};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Error;
 use crate::error::malformed;
@@ -17,6 +21,7 @@ const HEAD_BYTES: usize = 13;
 const OVERHEAD_BYTES: usize = 128;
 /// The queue holds one frame of the largest size, and this much more.
 const SPARE_QUEUE_BYTES: usize = 4 << 20;
+const WRITER_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -88,44 +93,103 @@ impl Frame {
     }
 }
 
+type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
+
 /// Frames on their way out, bounded by their bytes.
 #[derive(Clone)]
 pub struct Outbox {
     room: Arc<Semaphore>,
     frames: mpsc::UnboundedSender<(Frame, OwnedSemaphorePermit)>,
+    shortcut: Arc<Shortcut>,
 }
 
-pub struct Drain(mpsc::UnboundedReceiver<(Frame, OwnedSemaphorePermit)>);
+pub struct Drain {
+    frames: mpsc::UnboundedReceiver<(Frame, OwnedSemaphorePermit)>,
+    shortcut: Arc<Shortcut>,
+}
+
+/// An idle drain leaves its writer here, as waking it would take longer than writing.
+#[derive(Default)]
+struct Shortcut {
+    writer: Mutex<Option<Writer>>,
+    /// Frames that were queued, and are not yet in the writer.
+    queued: AtomicUsize,
+    needs_flush: Notify,
+}
 
 impl Outbox {
     pub fn new(max_frame_bytes: usize) -> (Self, Drain) {
-        let (frames, drain) = mpsc::unbounded_channel();
-        (Self { room: Arc::new(Semaphore::new(max_frame_bytes + SPARE_QUEUE_BYTES)), frames }, Drain(drain))
+        let ((frames, receiver), shortcut) = (mpsc::unbounded_channel(), Arc::<Shortcut>::default());
+        let room = Arc::new(Semaphore::new(max_frame_bytes + SPARE_QUEUE_BYTES));
+        (Self { room, frames, shortcut: shortcut.clone() }, Drain { frames: receiver, shortcut })
     }
 
     /// Waits for room. The frame is dropped if the connection has ended.
     pub async fn push(&self, frame: Frame) {
         if let Ok(room) = self.room.clone().acquire_many_owned(frame.cost()).await {
-            let _ = self.frames.send((frame, room));
+            self.queue(frame, room);
         }
     }
 
     pub fn try_push(&self, frame: Frame) -> bool {
         let room = self.room.clone().try_acquire_many_owned(frame.cost());
-        room.is_ok_and(|room| self.frames.send((frame, room)).is_ok())
+        room.is_ok_and(|room| self.queue(frame, room))
+    }
+
+    /// Writes a small frame on this thread, if it has the connection to itself. It never blocks.
+    pub fn try_write(&self, frame: &Frame) -> bool {
+        let Some(mut idle) = self.shortcut.writer.try_lock() else { return false };
+        let fits = |writer: &&mut Writer| writer.buffer().len() + frame.0.len() < WRITER_BYTES;
+        let Some(writer) = idle.as_mut().filter(fits).filter(|_| self.shortcut.queued.load(SeqCst) == 0)
+        else {
+            return false;
+        };
+        let (mut writer, mut context) = (Pin::new(writer), Context::from_waker(Waker::noop()));
+        let buffered = writer.as_mut().poll_write(&mut context, &frame.0);
+        assert!(
+            matches!(buffered, Poll::Ready(Ok(length)) if length == frame.0.len()),
+            "the buffer had room"
+        );
+        if !matches!(writer.poll_flush(&mut context), Poll::Ready(Ok(()))) {
+            self.shortcut.needs_flush.notify_one();
+        }
+        true
+    }
+
+    fn queue(&self, frame: Frame, room: OwnedSemaphorePermit) -> bool {
+        self.shortcut.queued.fetch_add(1, SeqCst);
+        self.frames.send((frame, room)).is_ok()
     }
 }
 
 impl Drain {
     /// Frames that are queued together share a TLS record and a system call.
-    pub async fn write_to(mut self, stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut stream = BufWriter::new(stream);
-        while let Some((frame, _room)) = self.0.recv().await {
-            stream.write_all(&frame.0).await?;
-            if self.0.is_empty() {
-                stream.flush().await?;
+    pub async fn write_to(mut self, stream: impl AsyncWrite + Send + Unpin + 'static) -> io::Result<()> {
+        let mut writer: Writer = BufWriter::with_capacity(WRITER_BYTES, Box::new(stream));
+        loop {
+            *self.shortcut.writer.lock() = Some(writer);
+            let mut next = tokio::select! {
+                biased;
+                next = self.frames.recv() => match next {
+                    None => return Ok(()),
+                    next => next,
+                },
+                () = self.shortcut.needs_flush.notified() => None,
+            };
+            writer = self.shortcut.writer.lock().take().expect("only the drain takes it");
+            while let Some((frame, _room)) = next {
+                writer.write_all(&frame.0).await?;
+                self.shortcut.queued.fetch_sub(1, SeqCst);
+                next = self.frames.try_recv().ok();
             }
+            writer.flush().await?;
         }
-        Ok(())
+    }
+}
+
+impl Drop for Drain {
+    /// The socket must close with its connection, though outboxes live on.
+    fn drop(&mut self) {
+        self.shortcut.writer.lock().take();
     }
 }
