@@ -24,6 +24,13 @@ const HEDGES_FOR_EACH_READ: f64 = 0.02;
 const HEDGE_BURST: f64 = 16.0;
 const FULL_FOR: Duration = Duration::from_secs(5);
 
+const SIZE_CLASSES: usize = 6;
+
+/// Up to 128 KiB, then each power of two up to a chunk.
+fn size_class(bytes: usize) -> usize {
+    (bytes.div_ceil(128 << 10).next_power_of_two().ilog2() as usize).min(SIZE_CLASSES - 1)
+}
+
 /// A unit is a MiB, and a request costs a little even if it is empty.
 fn read_units(bytes: usize) -> f64 {
     0.125 + bytes as f64 / f64::from(1 << 20)
@@ -120,6 +127,9 @@ pub struct Load {
     /// The 95th percentile of all reads, and the median of all writes.
     slow_read_pace: Quantile,
     usual_write_pace: Quantile,
+    /// The 95th percentile for each [`size_class`]. A queue holds up a small read as long as a large one, so
+    /// going by the small ones' pace, a large one would hardly ever be late.
+    slow_read_paces: [Quantile; SIZE_CLASSES],
     /// Of reads that went to another member than the chunk's home, which is where cache misses gather.
     detour_pace: Fading,
     hedge_debt: f64,
@@ -177,6 +187,7 @@ impl Load {
     pub fn read_answered(&mut self, id: TargetId, bytes: usize, waited: Duration, queue: u32, now: Instant) {
         let pace = waited.as_secs_f64() / read_units(bytes);
         self.slow_read_pace.observe(pace, 0.95);
+        self.slow_read_paces[size_class(bytes)].observe(pace, 0.95);
         self.hedge_debt = (self.hedge_debt - HEDGES_FOR_EACH_READ).max(0.0);
         let target = self.targets.entry(id).or_default();
         target.owing_since = target.owing_since.and(Some(now));
@@ -206,7 +217,7 @@ impl Load {
 
     /// How long a read may wait before it is unusually late.
     pub fn hedge_delay(&self, bytes: usize) -> Duration {
-        let pace = self.slow_read_pace.0.unwrap_or(0.01);
+        let pace = self.slow_read_paces[size_class(bytes)].0.or(self.slow_read_pace.0).unwrap_or(0.01);
         Duration::from_secs_f64(1.5 * pace * read_units(bytes)).max(SHORTEST_HEDGE_DELAY)
     }
 
