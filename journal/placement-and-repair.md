@@ -49,13 +49,9 @@ chains while all the data stayed put, so new chains now wait until rebalancing i
 
 ## Laggards
 
-A drive is demoted after three seconds in which its writes cost four times the median for their size. Guards: it must keep writers
-waiting for half of each second (a few unlucky writes on a quiet cluster are noise), it must not be doing twice the median's work (that is
-a hot spot, and would move with its chains), at most one drive in eight goes, and no chain drops below two copies. The first version
-compared only drives that were writing. But a stalled drive soon holds up every writer and is left with no peers, so peers now count for a
-minute after their last write. These thresholds are reasoned, and checked only against stand-ins.
+At most one drive in eight is demoted, and no chain drops below two copies. [A slow disk](slow-disks.md) says how one is found.
 
 ## Not done
 
 A member that rejoins becomes the tail, and nothing rotates heads back, so a server that has restarted is the tail of all its chains.
-Balance is by chains for each byte of capacity, not by bytes stored. A demoted drive returns on a timer (30 s, doubling), not by a probe.
+Balance is by chains for each byte of capacity, not by bytes stored.

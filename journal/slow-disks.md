@@ -1,0 +1,101 @@
+# A slow disk
+
+**Problem.** A write is acknowledged by all three members, so one slow drive caps every chain that it is in, and a checkpoint
+striped over all chains runs at that drive's speed. Acknowledging at two of three would break the first promise.
+
+`scripts/slow-disks` repeats the measurements: 12 servers of 2 drives at 50 MiB/s, on tmpfs, 2 mounts. Each trial starts a fresh
+lab, measures it healthy, slows random drives to a tenth without warning, and measures again. Every byte is restored and checked. The
+machine was at a load of 60 to 180 on 32 cores, but the throttle was the limit: a healthy 2 GiB checkpoint takes 5.3 to 5.8 s, which
+is 89 to 97% of a third of the drives' bandwidth.
+
+## The options
+
+The first three rows are one run each; `50d4934` has the switches for the first two (`CATENA_WITHOUT=late-binding,hedged-reads,demotion`).
+Checkpoint columns are its time over the healthy one's. "Short" is `--mibps 100 --checkpoint-mib 1024`, 1.4 s when healthy.
+
+| | One slow | Three slow | One stalled | Short, one slow | Main job: rate, p99.9 |
+|---|---|---|---|---|---|
+| Plain CRAQ: fixed stripes | 9.84 | 10.23 | not run: it cannot end | 9.54 | 10%, 27 times |
+| Demotion alone, by write latency | 1.01 | 4.79 | 1.00 | 2.24 | 72%, 4.7 times |
+| That, with late binding by each client's own timing, and hedged reads | 1.07 | 1.31 | 1.08 | not run | 65%, 3.3 times |
+| **Late binding on the manager's word, and demotion by probes** | 1.07 1.10 1.09 | 1.16 1.23 1.20 | 1.04 1.10 1.11 | 1.07 1.13 1.08 | 93 to 101%, 1.1 to 1.8 times (six runs) |
+
+Short checkpoints with three slow drives took 1.23 to 1.26 times as long, and with one stalled 1.02 to 1.13.
+
+Demotion alone looks best in two columns, and is not. Write-behind hides the three seconds that it needs only if the checkpoint is
+long, and it then writes an eighth of the chunks with two copies, which is less work. With three copies, losing one drive of 24 costs
+1.04 and losing three 1.14, before any waste.
+
+Hedging wrote 0.0% extra in every healthy checkpoint here, and 1 to 2% with a slow drive (5% with three). Within 5 s of the drives'
+recovery and the checkpoint's deletion, every chain was whole and every drive held 0 bytes, so the losers are collected.
+
+## Who notices
+
+**A client cannot, soon enough.** Behind a checkpoint's queues a healthy write takes about a second, so three times the median is
+three seconds. And a late write accuses three drives. Clients still hedge that way, as a backstop that needs no manager.
+
+**Nor can write latency**, which the first demotion used: it is mostly the queue. With every drive equally overloaded it demoted two.
+
+**Chosen: pace**, a drive's busy time for each byte that it moves, which no queue changes. The manager adds up how far each drive
+falls behind one that is three times slower than the median. Past the time for three chunks, the drive is *in doubt*. Clients with writes waiting hear of it within
+75 ms in a small cluster, send those chunks elsewhere at once, and stripe around it. A wrong doubt costs a few chunks.
+
+**Verdicts come from probes**, because an avoided drive gets no writes, and clients' writes differ too much to compare. The drive
+writes and syncs 4 MiB of free space, and so do three peers, taken in turn. Four times their pace for 2.5 s demotes it; three good probes
+bring it back, and twice as many after each relapse. This replaced a timer of 30 s, which kept a recovered drive out for 23 to 25 s, and let a
+sick one back. `catena status` says: `laggard: it moves 5.0 MiB/s, where its peers move 48.2 MiB/s; demoted until it recovers`.
+
+| Overwrites, 32 writers: % of the healthy rate in second | 1 | 2 | 3 | 4 | 5 | 10 | Worst of 11 to 20 |
+|---|---|---|---|---|---|---|---|
+| Plain CRAQ, 1 MiB | 71 | 27 | 9 | 8 | 7 | 18 | 8 |
+| Now, 1 MiB, worst of four runs | 68 | 13 | 0 | 4 | 84 | 93 | 89 |
+| Now, 64 KiB, worst of four runs | 27 | 3 | 11 | 51 | 85 | 94 | 67 |
+
+The 67 came as the lab began to rebuild the missing copies; that run's mean for those ten seconds was 85. A recovered drive was trusted
+again in 2 to 3 s. With all drives overloaded, and then all ten times slower: no doubt and no demotion, in four runs.
+
+## Real disks proved it wrong
+
+On 24 virtual machines of one core and one disk each, in 12 failure domains, capped at 30 MiB/s from outside; two more ran
+`catena bench checkpoint --checkpoint-size 2G --writers 4 --ranks 2`. The disks allow 8.5 s. These are *healthy* checkpoints, two runs each:
+
+| Each row adds to the one above | Seconds | Extra bytes | |
+|---|---|---|---|
+| As it passed in the lab | 14.0, 12.0 | 40%, 18% | Dozens of false doubts; busy servers evicted as cut off |
+| Count bytes once synced; doubt only past three times the peers' worst lag; no `fallocate` under a replica's lock | 13.4, 12.5 | 18%, 7% | Healthy drives still finished nothing for 3 s |
+| Give the device only 200 ms of writes at a time (`chunks/src/window.rs`) | 10.5, 9.5 | 10%, 1% | A rested disk takes a burst, which opened the window too far |
+| The window at most doubles in a round | **9.2, 9.7** | **0, 0** | No doubts |
+
+The lab's throttle ends writes one by one. A real disk ends them together, at a sync, and a sync is several requests that each wait
+behind the whole queue. With the window:
+
+| On those machines | Healthy just before | With the fault | Ratio |
+|---|---|---|---|
+| One disk capped at 3 MiB/s | 9.69, 9.10, 9.23 s | 9.75, 9.65, 9.90 s | 1.01, 1.06, 1.07 |
+| Three such | 9.27 s | 11.03 s | 1.19 |
+| One frozen with `fsfreeze` | 9.43, 9.21 s | 9.58, 9.83 s | 1.02, 1.07 |
+
+**What the window costs.** Unthrottled, on a quiet machine's one disk (6 servers, 4 mounts, 2 GiB, three runs each), the median
+checkpoint was 1.69 s with it and without, and each run's longest fell from 15 to 17 s to between 2.6 and 7.2. Under the main job in the
+throttled lab, reads now overtake a checkpoint's queue: read p99.9 fell from 970 to about 570 ms, and the checkpoint rose from 2.0 to 2.6 s.
+
+## Reads
+
+Keeping a read at its chunk's home replica (`c191c8b`) took the main job with a slow drive from 95% of its rate to 84 to 91%, and p99.9
+to 2.2 to 4.3 times. A drive that has just turned slow sends no answers to say so, its last pace fades, and reads piled up there for 3.6 s. Now
+a target's silence counts as its pace. That left p99.9 at 1.0 to 2.35 times in six runs. Hedging each read by the percentile of its own
+size, and not of small reads too, gave the table's figures, which are little below the limit of 2.
+
+## Checked
+
+`catena lab chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation. The
+simulator slows drives and answers probes; 20,000 seeds pass, with 780 slow members evicted. It found that a drive in doubt with fewer than
+two peers left could never be cleared. It does not model files, so hedged writes are checked only on real processes.
+
+## Wrong guesses, and limits
+
+- The servers' write budgets were expected to clog behind a stalled drive. A stall cost no more than a slow drive, so they were left alone.
+- A drive less than three times slower raises no doubt, and nothing but the clients' backstop keeps it from slowing a checkpoint.
+- Only writes raise a doubt. Under reads alone each client avoids the drive for itself, and `status` says nothing.
+- Doubts live in the manager's memory. After a failover a demoted drive rejoins, and must be caught again.
+- Clients of a large cluster ask for news less often, about once a second from 20,000 chains. That was not measured.
