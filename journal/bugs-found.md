@@ -10,3 +10,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: `ftruncate` gave `EINTR` for ever | A descriptor remembers a failed write, and remembered a killed process's `EINTR` too | It gives `EIO` | The same test |
 | Review: `EIO` from a mere meta failover | When a close had committed but its answer died with the leader, the join called the file lost, and the client took that to mean its lock too | The join lists lost locks apart | `a_lock_outlasts_a_close_whose_answer_died_with_the_leader` |
 | Review: a read at the end of a growing file chased its appenders | To avoid cutting a write in two, it started again until the size held still: about 35 fetches for each read of 3 MiB on the appending host | The second try takes all that the last chunk has, and learns afterwards where to stop: 215 fetches for 111 reads | `a_read_that_meets_the_end_does_not_chase_appenders` |
+| Review: **a meta server on an empty or old store deleted the old files** | It handed out inode numbers that were in use, and its sweep took every chunk that its store did not name | The manager keeps each volume's founding number and, to the second, its log's length. A server that is short of either stops before it campaigns | `a_meta_server_refuses_a_store_that_is_empty_or_old` |
+| Review: **a manager on an old store could have true copies discarded** | Only running servers knew that they had seen a later chain table, and were merely refused. Restarted ones were seated by the old table | Each drive records the table's founding number and revision. A manager that meets a later one stops | `a_manager_refuses_a_store_that_is_empty_or_old_whether_or_not_the_servers_restart` |

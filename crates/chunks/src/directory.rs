@@ -8,6 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use catena_types::heartbeat::Lineage;
 use catena_types::{ClusterId, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
 
@@ -20,6 +21,7 @@ pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
 const FORMAT: u64 = 2;
+const LINEAGE_FILE: &str = "lineage";
 
 pub struct Directory {
     disk: Arc<dyn Disk>,
@@ -70,7 +72,7 @@ impl Directory {
             );
         }
         let path = self.path.join(IDENTITY_FILE);
-        let [format, owner, target] = parse_identity(&fs::read(&path).map_err(at(&path))?)
+        let [format, owner, target] = parse(&fs::read(&path).map_err(at(&path))?, identity_text)
             .ok_or_else(|| Error::Damaged(format!("{} does not match its checksum", path.display())))?;
         if format != FORMAT {
             return Err(self.refuse(format!("has format {format}, not {FORMAT}; run a newer Catena")));
@@ -99,6 +101,20 @@ impl Directory {
         self.apply(FORMATTING_FILE, Mutation::Rename { to: &self.path.join(IDENTITY_FILE) })?;
         self.sync()?;
         Ok(target)
+    }
+
+    /// It is only ever evidence against a manager, so one that is damaged counts as none.
+    pub fn lineage(&self) -> Option<Lineage> {
+        let [founding, revision] = parse(&fs::read(self.path.join(LINEAGE_FILE)).ok()?, lineage_text)?;
+        Some(Lineage { founding, revision })
+    }
+
+    /// In place: the text has a fixed length, within one sector.
+    pub fn record_lineage(&self, lineage: Lineage) -> io::Result<()> {
+        let file =
+            self.open(LINEAGE_FILE).or_else(|_| self.create(LINEAGE_FILE)).map_err(io::Error::other)?;
+        file.write(0, lineage_text([lineage.founding, lineage.revision]).as_bytes())?;
+        file.sync()
     }
 
     /// Opens a file, first making it durably if it does not exist.
@@ -152,17 +168,25 @@ pub fn data_file_number(name: &str) -> Option<u64> {
 }
 
 fn is_ours(name: &str) -> bool {
-    [IDENTITY_FILE, FORMATTING_FILE, INDEX_FILE, LOG_FILE].contains(&name) || data_file_number(name).is_some()
+    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE].contains(&name)
+        || data_file_number(name).is_some()
 }
 
 fn identity_text([format, cluster, target]: [u64; 3]) -> String {
-    let text = format!("catena-drive {format:x}\ncluster {cluster:016x}\ntarget {target:016x}\n");
+    with_checksum(&format!("catena-drive {format:x}\ncluster {cluster:016x}\ntarget {target:016x}\n"))
+}
+
+fn lineage_text([founding, revision]: [u64; 2]) -> String {
+    with_checksum(&format!("founding {founding:016x}\nrevision {revision:016x}\n"))
+}
+
+fn with_checksum(text: &str) -> String {
     format!("{text}checksum {:08x}\n", checksum(text.as_bytes()))
 }
 
-fn parse_identity(bytes: &[u8]) -> Option<[u64; 3]> {
-    let mut values = str::from_utf8(bytes).ok()?.split_whitespace().skip(1).step_by(2);
-    let mut next = || u64::from_str_radix(values.next()?, 16).ok();
-    let fields = [next()?, next()?, next()?];
-    (identity_text(fields).as_bytes() == bytes).then_some(fields)
+/// The fields that `text` would turn into exactly these bytes.
+fn parse<const COUNT: usize>(bytes: &[u8], text: fn([u64; COUNT]) -> String) -> Option<[u64; COUNT]> {
+    let values = str::from_utf8(bytes).ok()?.split_whitespace().skip(1).step_by(2).take(COUNT);
+    let fields: Vec<_> = values.map(|value| u64::from_str_radix(value, 16).ok()).collect::<Option<_>>()?;
+    fields.try_into().ok().filter(|&fields| text(fields).as_bytes() == bytes)
 }

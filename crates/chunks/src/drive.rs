@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use catena_types::heartbeat::Holding;
+use catena_types::heartbeat::{Holding, Lineage};
 use catena_types::{Buffer, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version};
 
 use crate::data::Source;
@@ -125,6 +125,16 @@ impl Drive {
 
     pub fn id(&self) -> TargetId {
         self.id
+    }
+
+    /// What was last given to [`Self::record_lineage`], unless it has been damaged since.
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.engine.directory.lineage()
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_lineage(&self, lineage: Lineage) -> std::io::Result<()> {
+        self.engine.directory.record_lineage(lineage)
     }
 
     /// Counts durable commits. Only an old copy of the drive opens below a mark that it once had.

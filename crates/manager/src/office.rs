@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::Moment;
 use parking_lot::Mutex;
@@ -43,20 +43,33 @@ impl Office {
     pub async fn hold_one_term(&self, role: &Role, settings: &Settings) -> anyhow::Result<()> {
         let leader = role.campaign(&self.address.to_string()).await;
         let elected_at = Moment::now();
-        let records = load(role).await?;
+        let mut records = load(role).await?;
+        if !records.iter().any(|record| record.key() == Key::Founding) {
+            let founding = Record::Founding(rand::random());
+            let change = Change { key: founding.key(), record: Some(founding.clone()) };
+            let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(()) };
+            records.push(founding);
+        }
         info!(term = leader.term(), records = records.len(), "this manager leads");
         let planner = Planner::new(settings.clone(), leader.term(), records, elected_at);
         *self.term.lock() = Some(Term { leader: leader.clone(), planner });
 
-        let Err(Deposed) = self.govern(&leader).await;
+        let outcome = self.govern(&leader).await;
         *self.term.lock() = None;
+        if let Ok(reason) = outcome {
+            bail!(reason);
+        }
         warn!(term = leader.term(), "this manager no longer leads, and stands by");
         Ok(())
     }
 
-    async fn govern(&self, leader: &Leader) -> Result<std::convert::Infallible, Deposed> {
+    /// Returns only why the store is not fit to govern from.
+    async fn govern(&self, leader: &Leader) -> Result<String, Deposed> {
         loop {
             leader.valid().await?;
+            if let Some(reason) = self.term.lock().as_ref().and_then(|term| term.planner.wrong_store()) {
+                return Ok(reason.into());
+            }
             let Some(changes) = self.while_leading(Planner::plan).flatten() else {
                 tokio::time::sleep(PLAN_INTERVAL).await;
                 continue;
@@ -87,6 +100,8 @@ fn encode(changes: &[Change]) -> Batch {
             Key::Server(id) => format!("{RECORDS}server/{}", id.0),
             Key::Target(id) => format!("{RECORDS}target/{:x}", id.0),
             Key::Chain(id) => format!("{RECORDS}chain/{}", id.0),
+            Key::Founding => format!("{RECORDS}founding"),
+            Key::Volume(volume) => format!("{RECORDS}volume/{volume}"),
         };
         match &change.record {
             Some(record) => batch.put(key, postcard::to_stdvec(record).expect("records can be encoded")),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
-use catena_wire::manager::{Admin, Manager, MetaServer, Request, Response, Status};
+use catena_wire::manager::{Manager, MetaServer, Request, Response, Status};
 use catena_wire::{Handler, Peer, Role};
 use parking_lot::Mutex;
 
@@ -34,13 +34,23 @@ impl Handler<Manager> for Service {
                 self.office.while_leading(|planner, now| planner.heartbeat(&heartbeat, now))
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
-            (Request::Admin(order), Role::Admin) => self.obey(&order).await,
+            (Request::Admin(order), Role::Admin) => {
+                self.durably(|planner, now| planner.admin(&order, now)).await
+            }
+            (Request::NoteVolume(volume, lineage), Role::Server) => {
+                self.durably(|planner, _| planner.note_volume(volume, lineage)).await
+            }
+            (Request::Volume(volume), _) => {
+                self.in_turn(|planner, _| Response::Volume(planner.volume(volume))).await
+            }
             (Request::Table { since }, _) => {
                 self.in_turn(|planner, _| Response::Table(planner.table(since))).await
             }
             (Request::Metas, _) => self.in_turn(|_, now| Response::Metas(self.metas(now))).await,
             (Request::Status, _) => self.in_turn(|planner, now| self.status(planner, now)).await,
-            (Request::Heartbeat(_) | Request::AnnounceMeta(_), _) => Some(needs("server")),
+            (Request::Heartbeat(_) | Request::AnnounceMeta(_) | Request::NoteVolume(..), _) => {
+                Some(needs("server"))
+            }
             (Request::Admin(_), _) => Some(needs("admin")),
         };
         answer.unwrap_or(Response::NotLeader)
@@ -61,9 +71,9 @@ impl Service {
         self.office.while_leading(act)
     }
 
-    async fn obey(&self, order: &Admin) -> Option<Response> {
+    async fn durably(&self, order: impl Fn(&mut Planner, Moment) -> Response) -> Option<Response> {
         for _ in 0..ORDER_CHECKS {
-            match self.in_turn(|planner, now| planner.admin(order, now)).await? {
+            match self.in_turn(&order).await? {
                 Response::NotYet => tokio::time::sleep(PLAN_INTERVAL).await,
                 answer => return Some(answer),
             }

@@ -5,9 +5,11 @@
 //! - `tree` is the durable state, and `log` its form in the store.
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
 //! - `office` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
+//! - `lineage` makes sure that the store is the volume's own.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 
 mod collector;
+mod lineage;
 mod log;
 mod office;
 mod term;

@@ -100,6 +100,16 @@ impl Reader {
         }
     }
 
+    /// Counts the segments that were ever written, up to the last that was read.
+    pub fn revision(&self) -> u64 {
+        self.extent.next
+    }
+
+    /// Whether the store still has the last segment that was read. The log's last is never trimmed.
+    pub async fn is_still_stored(&self, role: &Role) -> bool {
+        self.revision() == 0 || role.get(&key(self.revision() - 1)).await.is_some()
+    }
+
     pub fn unread(&self) -> Range<Vec<u8>> {
         key(self.extent.next)..key(u64::MAX)
     }
@@ -157,6 +167,11 @@ struct Pass {
 }
 
 impl Writer {
+    /// As [`Reader::revision`], once every batch so far has been committed.
+    pub fn revision(&self) -> u64 {
+        self.extent.next
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.extent.stored_bytes
     }

@@ -12,6 +12,7 @@ use catena_wire::{Handler, Peer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::lineage::Witness;
 use crate::log::{Reader, SLACK_BYTES};
 use crate::term::Term;
 use crate::volume::Settings;
@@ -34,7 +35,9 @@ impl Office {
     }
 
     pub async fn hold_one_term(&self) -> anyhow::Result<()> {
-        let (leader, reader) = self.stand_by().await?;
+        let witness =
+            Witness { volume: self.settings.volume, role: &self.role, manager: self.chunks.manager() };
+        let Some((leader, reader, founding)) = self.stand_by(&witness).await? else { return Ok(()) };
         let (tree, log) = reader.into_writer(SLACK_BYTES);
         let volume = self.settings.volume.0;
         tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
@@ -45,15 +48,19 @@ impl Office {
             term.end();
         });
         collector::start(&term, self.settings.volume)?;
-        term.run().await;
+        tokio::select! {
+            () = term.run() => {}
+            error = witness.follow(founding, || term.durable_revision()) => return Err(error),
+        }
         tracing::warn!(volume, "another server leads the volume now");
         Ok(())
     }
 
     /// Loads the volume before it campaigns, so that a standby that is ready wins over one that is not.
-    async fn stand_by(&self) -> anyhow::Result<(Leader, Reader)> {
+    /// Nothing, if it was deposed as soon as it was elected.
+    async fn stand_by(&self, witness: &Witness<'_>) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
         let (mut reader, began) = (Reader::default(), Instant::now());
-        reader.catch_up(&self.role).await?;
+        let founding = witness.check(&mut reader).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
         let follow = async {
             loop {
@@ -69,7 +76,12 @@ impl Office {
             error = follow => return Err(error),
         };
         reader.catch_up(&self.role).await?;
-        Ok((leader, reader))
+        if let Err(error) = witness.check_again(&reader).await {
+            // A successor may have trimmed the log.
+            return if leader.valid().await.is_ok() { Err(error) } else { Ok(None) };
+        }
+        let founding = if founding.is_some() { founding } else { witness.found(&leader).await? };
+        Ok(founding.map(|founding| (leader, reader, founding)))
     }
 
     /// Tells the manager where this server is, and whether it leads.

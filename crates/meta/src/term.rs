@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_chunk_client::ChunkClient;
@@ -33,6 +33,7 @@ pub struct Term {
     state: Mutex<State>,
     changed: Notify,
     ended: AtomicBool,
+    durable_revision: AtomicU64,
 }
 
 struct State {
@@ -53,13 +54,25 @@ impl Term {
         tree: Tree,
         log: Writer,
     ) -> Arc<Self> {
+        let durable_revision = log.revision().into();
         let volume = Volume::new(settings, leader.term(), tree, log, now());
         let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
-        Arc::new(Self { leader, chunks, state, changed: Notify::new(), ended: AtomicBool::new(false) })
+        Arc::new(Self {
+            leader,
+            chunks,
+            state,
+            changed: Notify::new(),
+            ended: AtomicBool::new(false),
+            durable_revision,
+        })
     }
 
     pub fn number(&self) -> u64 {
         self.leader.term()
+    }
+
+    pub fn durable_revision(&self) -> u64 {
+        self.durable_revision.load(Ordering::Relaxed)
     }
 
     /// Returns when the leader has been deposed.
@@ -154,7 +167,10 @@ impl Term {
                     for batch in batches {
                         self.leader.commit(batch).await?;
                     }
-                    self.with_volume(Volume::committed);
+                    self.with_volume(|volume| {
+                        self.durable_revision.store(volume.revision(), Ordering::Relaxed);
+                        volume.committed();
+                    });
                 }
             }
         }

@@ -13,6 +13,7 @@
 
 mod budget;
 mod heartbeat;
+mod lineage;
 mod meter;
 mod peers;
 mod probe;

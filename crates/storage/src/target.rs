@@ -13,6 +13,7 @@ use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::budget::Budget;
+use crate::lineage::Witness;
 use crate::meter::Meter;
 use crate::peers::Peers;
 use crate::probe::Prober;
@@ -40,6 +41,7 @@ pub struct Target {
     pub meter: Meter,
     pub prober: Prober,
     pub tombstones: Tombstones,
+    pub witness: Witness,
     /// For whatever a client is waiting on.
     pub disk_workers: Workers,
     /// For copies and discards.
@@ -59,6 +61,7 @@ impl Target {
         let (mail, mailbox) = sync_channel(MAIL);
         let target = Arc::new(Self {
             id: drive.id(),
+            witness: Witness::new(&drive),
             drive,
             peers,
             meter: Meter::default(),
@@ -99,6 +102,7 @@ impl Target {
     }
 
     pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
+        self.witness.see(grant);
         for chain in &grant.chains {
             let slot = if names(chain, self.id) { self.slot_or_new(chain.id) } else { self.slot(chain.id) };
             if let Some(slot) = slot.filter(|slot| slot.offer_chain(chain)) {
@@ -124,6 +128,7 @@ impl Target {
             slot,
             mark: self.drive.mark(),
             mark_at_open: self.drive.mark_at_open(),
+            lineage: self.witness.latest(),
             capacity_bytes,
             free_bytes,
             failure: self.failure.get().cloned(),

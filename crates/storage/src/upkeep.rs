@@ -120,10 +120,11 @@ fn has_repairs_to_do(target: &Target) -> bool {
     chains.iter().any(|chain| chain.joiner.is_some() || chain.members.len() != chains[0].members.len())
 }
 
-/// Drops tombstones meanwhile. Nothing, if the target has failed.
+/// Drops tombstones and records the lineage meanwhile. Nothing, if the target has failed.
 fn rest(target: &Target, span: Duration) -> Option<()> {
     let until = Instant::now() + span;
     while !target.has_failed() {
+        target.witness.record(&target.drive);
         while let Some((_, chain, chunk, version)) = target.tombstones.next_expired() {
             target.drive.purge(chain, chunk, version);
         }

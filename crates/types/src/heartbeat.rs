@@ -38,6 +38,8 @@ pub struct TargetReport {
     /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
     pub mark: u64,
     pub mark_at_open: u64,
+    /// The latest chain table that the drive has served under, in any incarnation.
+    pub lineage: Option<Lineage>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     /// Why the target has stopped for the rest of this incarnation, if it has.
@@ -48,6 +50,16 @@ pub struct TargetReport {
     pub holdings: Option<Vec<Holding>>,
     /// Repeated in every heartbeat for as long as they hold.
     pub notes: Vec<ReplicaNote>,
+}
+
+/// How far a record has come, and which record it is. Whoever depends on a store keeps one of these elsewhere,
+/// so that a store that is empty, somebody else's or an old copy is found out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Drawn at random when the record was begun.
+    pub founding: u64,
+    /// Counts durable changes.
+    pub revision: u64,
 }
 
 /// A target's latest trial write of [`PROBE_BYTES`], so far.
@@ -125,6 +137,8 @@ pub struct GrantId {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grant {
     pub id: GrantId,
+    /// Of the chain table. See [`Lineage`].
+    pub founding: u64,
     pub lease: Duration,
     /// Every chain that changed since `Heartbeat::applied` and that names, or used to name, one of the
     /// server's targets. A restarted server gets no grant until each chain that it was a member or the

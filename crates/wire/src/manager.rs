@@ -7,7 +7,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use catena_types::heartbeat::{Counters, Grant, Heartbeat};
+use catena_types::heartbeat::{Counters, Grant, Heartbeat, Lineage};
 use catena_types::{Chain, ChainId, TargetId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,11 @@ pub enum Request {
     Status,
     /// Admins only. Answered by `Done` once the order is durable, by `NotYet` or by `Refused`.
     Admin(Admin),
+    /// How far a volume's log is known to have come. Answered by `Volume`.
+    Volume(u32),
+    /// Servers only. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
+    /// founded in another store.
+    NoteVolume(u32, Lineage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +67,8 @@ pub enum Response {
     NotLeader,
     /// Asking again will not help. The text is for the operator.
     Refused(String),
+    /// Nothing, for a volume that has not been founded.
+    Volume(Option<Lineage>),
 }
 
 /// A page of changes to the chain table, and the latest advice on where to put new data.

@@ -7,3 +7,4 @@ mod model;
 mod repair;
 mod sharing;
 mod slow;
+mod stores;

@@ -167,7 +167,7 @@ impl Planner {
             Key::Target(id) => {
                 Some(self.fleet.host(*id)).filter(|server| server.dead).map(|server| server.record.id)
             }
-            Key::Chain(_) => None,
+            Key::Chain(_) | Key::Founding | Key::Volume(_) => None,
         }));
     }
 }

@@ -344,7 +344,7 @@ impl Fleet {
                 self.server_mut(target.record.server).targets.remove(&id);
                 self.target_list.retain(|&other| other != id);
             }
-            Key::Chain(_) => unreachable!("chains never go away"),
+            Key::Chain(_) | Key::Founding | Key::Volume(_) => unreachable!("{key:?} never goes away"),
         }
     }
 

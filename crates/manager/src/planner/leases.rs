@@ -40,11 +40,6 @@ impl Planner {
         if self.in_flight.as_ref().is_some_and(|batch| batch.displaced.contains(&id)) {
             return Response::NotYet;
         }
-        if heartbeat.applied.is_some_and(|applied| applied.table > self.table.revision()) {
-            let reason = "this server has seen a later chain table than the manager's store holds; \
-                          the manager was started on an old or empty store";
-            return Response::Refused(reason.into());
-        }
         // A server whose heartbeats arrive, but to which no answer gets through, serves nothing. It must
         // count as silent, and its lease must be left to run out.
         let server = self.fleet.server_mut(id);
@@ -120,6 +115,7 @@ impl Planner {
             server.targets.iter().filter_map(|&id| Some((id, self.fleet.targets[&id].pace.ordered_probe()?)));
         Grant {
             id: grant_id,
+            founding: self.lineages.founding,
             lease,
             chains: self.news_for(server, heartbeat.applied),
             withheld: withheld.collect(),

@@ -15,6 +15,7 @@
 //! - Once an incarnation is on record, no earlier one holds a lease (`admission`). It gets none itself
 //!   while a chain still counts on what its predecessor held in memory.
 //! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
+//! - No server that has seen a table which this store lacks is ever granted or told anything (`lineage`).
 
 mod admin;
 mod admission;
@@ -23,6 +24,7 @@ mod fleet;
 mod joins;
 mod laggards;
 mod leases;
+mod lineage;
 mod membership;
 mod placement;
 mod record;
@@ -42,6 +44,7 @@ use catena_wire::manager::Response;
 use self::admission::Claim;
 use self::cuts::Cuts;
 use self::fleet::Fleet;
+use self::lineage::Lineages;
 use self::record::{ChainRecord, Intent, ServerId};
 pub use self::record::{Change, Key, Record};
 use self::status::Outlook;
@@ -87,6 +90,7 @@ pub struct Planner {
     now: Moment,
     fleet: Fleet,
     table: Table,
+    lineages: Lineages,
     /// The revision that this term began with.
     inherited_revision: u64,
     grant_serial: u64,
@@ -151,6 +155,7 @@ impl Planner {
             term,
             now,
             table: Table::default(),
+            lineages: Lineages::default(),
             inherited_revision: 0,
             grant_serial: 0,
             claims: BTreeMap::new(),
@@ -187,6 +192,9 @@ impl Planner {
     /// Answers with `Grant`, `Incumbent`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived.
     pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment) -> Response {
         self.advance(now);
+        if let Err(reason) = self.check_lineage(heartbeat) {
+            return Response::Refused(reason);
+        }
         if heartbeat.applied.is_some_and(|applied| applied.term > self.term) {
             return Response::NotLeader;
         }
@@ -199,7 +207,7 @@ impl Planner {
     /// The next changes to commit, all or none. There are none while an earlier batch is out.
     pub fn plan(&mut self, now: Moment) -> Option<Vec<Change>> {
         self.advance(now);
-        if self.in_flight.is_some() {
+        if self.in_flight.is_some() || self.wrong_store().is_some() {
             return None;
         }
         self.round += 1;
@@ -209,6 +217,7 @@ impl Planner {
         let mut batch = Batch::default();
         self.admit_claims(&mut batch);
         self.record_orders(&mut batch);
+        self.record_volumes(&mut batch);
         self.review_watched(&mut batch);
         self.grow(&mut batch);
         if self.now >= self.next_sweep {
@@ -259,6 +268,8 @@ impl Planner {
         match record {
             Record::Server(record) => self.fleet.adopt_server(record),
             Record::Target(record) => self.fleet.adopt_target(record),
+            Record::Founding(founding) => self.lineages.founding = founding,
+            Record::Volume(volume, lineage) => _ = self.lineages.volumes.insert(volume, lineage),
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
                 self.watched.insert(record.id);

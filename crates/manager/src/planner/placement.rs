@@ -67,6 +67,9 @@ impl Planner {
 
     /// Why no chains can be made now, as the operator should read it.
     pub(super) fn obstacle_to_growth(&self) -> Option<String> {
+        if let Some(reason) = self.wrong_store() {
+            return Some(reason.into());
+        }
         let is_first = self.table.len() == 0;
         let has_settled = self.now - self.last_arrival >= self.settings.lease && self.claims.is_empty();
         let servers = self.fleet.servers.values().filter(|server| self.fleet.answers(server)).count();
@@ -79,25 +82,11 @@ impl Planner {
         }
         let hosts = self.usable_targets().map(|target| self.fleet.host(target.record.id));
         let domains = hosts.map(|server| &server.record.domain).collect::<BTreeSet<_>>().len();
-        let has_data = |target: &Target| {
-            target
-                .report
-                .holdings
-                .iter()
-                .flat_map(|holdings| holdings.values())
-                .any(|holding| holding.chunks > 0)
-        };
         if domains < usize::from(self.settings.copies) {
             Some(format!(
                 "{} copies need as many failure domains, and {domains} are up",
                 self.settings.copies
             ))
-        } else if is_first && self.fleet.targets.values().any(has_data) {
-            // New chains would have these copies discarded.
-            Some(
-                "drives hold data of which the store has no record: check --store, or empty the drives"
-                    .into(),
-            )
         } else {
             None
         }

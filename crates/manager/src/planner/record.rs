@@ -1,7 +1,8 @@
-//! What the manager keeps in its store: one record for each server, target and chain.
+//! What the manager keeps in its store: one record for each server, target, chain and volume.
 
 use std::net::SocketAddr;
 
+use catena_types::heartbeat::Lineage;
 use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub enum Key {
     Server(ServerId),
     Target(TargetId),
     Chain(ChainId),
+    Founding,
+    Volume(u32),
 }
 
 /// A stored format: a new layout is a new variant, added at the end.
@@ -26,6 +29,9 @@ pub enum Record {
     Server(ServerRecord),
     Target(TargetRecord),
     Chain(ChainRecord),
+    /// Tells this store's chain table from any other. The first leader draws it.
+    Founding(u64),
+    Volume(u32, Lineage),
 }
 
 impl Record {
@@ -34,6 +40,8 @@ impl Record {
             Self::Server(server) => Key::Server(server.id),
             Self::Target(target) => Key::Target(target.id),
             Self::Chain(chain) => Key::Chain(chain.id),
+            Self::Founding(_) => Key::Founding,
+            Self::Volume(volume, _) => Key::Volume(*volume),
         }
     }
 }

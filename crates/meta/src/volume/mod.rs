@@ -230,6 +230,11 @@ impl Volume {
         self.journal.commit();
     }
 
+    /// Of the log, up to the last group that was sealed.
+    pub fn revision(&self) -> u64 {
+        self.log.revision()
+    }
+
     pub fn take_outputs(&mut self) -> Vec<Output> {
         self.journal.take_ready()
     }

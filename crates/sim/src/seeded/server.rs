@@ -79,6 +79,7 @@ impl Bay {
             slot: slot as u16,
             mark: drive.mark,
             mark_at_open: self.mark_at_open,
+            lineage: None,
             capacity_bytes: CAPACITY_BYTES,
             free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },
             failure: self.has_failed.then(|| "a sync failed".to_owned()),

@@ -1,0 +1,93 @@
+//! Finds out a store that is empty, another cluster's, or an old copy.
+//!
+//! A manager on such a store would make chains anew over drives that hold data, or hand a chain to a drive that
+//! left it long ago, and would then order the true copies discarded. So every drive remembers the [`Lineage`] of
+//! the chain table, and a planner that meets a later one stops for good. In turn it remembers the lineage of
+//! each volume, by which a meta server finds out its own store.
+
+use std::collections::BTreeMap;
+
+use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport};
+use catena_wire::manager::Response;
+
+use super::record::Record;
+use super::{Batch, Planner};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lineages {
+    pub founding: u64,
+    pub volumes: BTreeMap<u32, Lineage>,
+    /// The latest of each volume that was heard in this term, durable or not.
+    noted: BTreeMap<u32, Lineage>,
+    wrong_store: Option<String>,
+}
+
+impl Planner {
+    /// Why this manager must stop, if it must. From then on it plans nothing and grants nothing.
+    pub fn wrong_store(&self) -> Option<&str> {
+        self.lineages.wrong_store.as_deref()
+    }
+
+    pub fn volume(&self, volume: u32) -> Option<Lineage> {
+        self.lineages.volumes.get(&volume).copied()
+    }
+
+    /// Answers `NotYet` until the lineage has been committed, and then `Done`; or `Refused`.
+    pub fn note_volume(&mut self, volume: u32, lineage: Lineage) -> Response {
+        let durable = self.volume(volume);
+        let noted = self.lineages.noted.entry(volume).or_insert(durable.unwrap_or(lineage));
+        if noted.founding != lineage.founding {
+            return Response::Refused(format!("volume {volume} was founded in another store"));
+        }
+        noted.revision = noted.revision.max(lineage.revision);
+        let is_durable = durable.is_some_and(|durable| durable.revision >= lineage.revision);
+        if is_durable { Response::Done } else { Response::NotYet }
+    }
+
+    pub(super) fn record_volumes(&self, batch: &mut Batch) {
+        for (&volume, &noted) in &self.lineages.noted {
+            if self.volume(volume) != Some(noted) && !batch.is_full() {
+                batch.put(Record::Volume(volume, noted));
+            }
+        }
+    }
+
+    pub(super) fn check_lineage(&mut self, heartbeat: &Heartbeat) -> Result<(), String> {
+        if let Some(flaw) = heartbeat.targets.iter().find_map(|report| self.flaw_shown_by(report)) {
+            self.lineages.wrong_store.get_or_insert_with(|| {
+                format!(
+                    "the manager's store {flaw}: {} holds data under a chain table that it lacks. Nothing has \
+                     been changed. Start the manager with the --store that this cluster last used",
+                    heartbeat.server
+                )
+            });
+        }
+        if let Some(reason) = self.wrong_store() {
+            return Err(reason.into());
+        }
+        // A stray drive must not stop a cluster that is in good order.
+        let is_stranger = |report: &&TargetReport| {
+            report.lineage.is_some_and(|lineage| lineage.founding != self.lineages.founding)
+        };
+        heartbeat.targets.iter().find(is_stranger).map_or(Ok(()), |report| {
+            Err(format!(
+                "drive {} of {} holds data under another chain table. Either the manager was started on the \
+                 wrong --store, or the drive must be emptied before it can be used here",
+                report.slot, heartbeat.server
+            ))
+        })
+    }
+
+    fn flaw_shown_by(&self, report: &TargetReport) -> Option<&'static str> {
+        // A drive records its lineage a moment after its first chunks.
+        let has_served = report.lineage.is_some() || report.holdings.iter().flatten().next().is_some();
+        let is_ahead = |lineage: Lineage| {
+            lineage.founding == self.lineages.founding && lineage.revision > self.table.revision()
+        };
+        if self.table.revision() == 0 && has_served {
+            Some("has no chains")
+        } else {
+            report.lineage.is_some_and(is_ahead).then_some("is an old copy")
+        }
+    }
+}

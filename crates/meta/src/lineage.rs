@@ -1,0 +1,123 @@
+//! Makes sure that a store is the volume's own, and up to date, before anything is served or collected from it.
+//!
+//! A leader on an empty, wrong or old store would hand out inode numbers that are in use, and its sweep would
+//! delete every chunk that its store does not name. So the manager keeps each volume's [`Lineage`].
+//!
+//! Invariants:
+//! - The founding is in the store before the manager hears of it, and with the manager before the log begins.
+//! - The manager hears only of revisions that are durable, so the true store is never behind it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use catena_store::{Batch, Leader, Role};
+use catena_types::heartbeat::Lineage;
+use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::meta::VolumeId;
+use tokio::time::sleep;
+
+use crate::log::Reader;
+
+const FOUNDING_KEY: &[u8] = b"founding";
+const ATTEMPT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A copy of the store that is no older than this may pass for the real one.
+const NOTE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Witness<'a> {
+    pub volume: VolumeId,
+    pub role: &'a Role,
+    pub manager: &'a catena_wire::Leader<Manager>,
+}
+
+impl Witness<'_> {
+    /// Brings the reader up to date, and returns the founding if the manager has it. It waits for a manager.
+    ///
+    /// A leader may be at work meanwhile, so each side is read after the one that it must not be behind.
+    pub async fn check(&self, reader: &mut Reader) -> anyhow::Result<Option<u64>> {
+        let volume = self.volume.0;
+        reader.catch_up(self.role).await?;
+        let Response::Volume(known) = self.ask(&Request::Volume(volume.into())).await? else {
+            bail!("the manager gave an answer that this server does not know; run the same version on both")
+        };
+        let Some(known) = known else {
+            ensure!(
+                reader.revision() == 0,
+                "the manager does not know volume {volume}, though this store holds it. One of the two was \
+                 started on the wrong --store"
+            );
+            return Ok(None);
+        };
+        reader.catch_up(self.role).await?;
+        match self.founding().await? {
+            None => Err(self.refusal("is empty")),
+            Some(founding) if founding != known.founding => Err(self.refusal("is another cluster's")),
+            Some(_) if reader.revision() < known.revision => Err(self.refusal("is an old copy")),
+            founding => Ok(founding),
+        }
+    }
+
+    /// For a new leader that has read to the end. The store may have been replaced while it stood by.
+    pub async fn check_again(&self, reader: &Reader) -> anyhow::Result<()> {
+        if reader.is_still_stored(self.role).await {
+            Ok(())
+        } else {
+            Err(self.refusal("has gone back in time"))
+        }
+    }
+
+    /// For the leader of a volume that the manager may not know yet. Nothing, if it was deposed.
+    pub async fn found(&self, leader: &Leader) -> anyhow::Result<Option<u64>> {
+        let founding = self.founding().await?.unwrap_or_else(rand::random);
+        let mut batch = Batch::default();
+        batch.put(FOUNDING_KEY, founding.to_be_bytes());
+        let Ok(()) = leader.commit(batch).await else { return Ok(None) };
+        self.note(Lineage { founding, revision: 0 }).await.map(|()| Some(founding))
+    }
+
+    /// Keeps the manager up to date. It returns only if the manager disowns the store.
+    pub async fn follow(&self, founding: u64, durable_revision: impl Fn() -> u64) -> anyhow::Error {
+        let mut noted = 0;
+        loop {
+            let revision = durable_revision();
+            if std::mem::replace(&mut noted, revision) < revision
+                && let Err(error) = self.note(Lineage { founding, revision }).await
+            {
+                return error;
+            }
+            sleep(NOTE_INTERVAL).await;
+        }
+    }
+
+    async fn note(&self, lineage: Lineage) -> anyhow::Result<()> {
+        match self.ask(&Request::NoteVolume(self.volume.0.into(), lineage)).await? {
+            Response::Refused(reason) => bail!("the manager refuses this server: {reason}"),
+            _ => Ok(()),
+        }
+    }
+
+    async fn founding(&self) -> anyhow::Result<Option<u64>> {
+        let stored = self.role.get(FOUNDING_KEY).await.map(|bytes| <[u8; 8]>::try_from(&bytes[..]));
+        Ok(stored.transpose().context("the volume's founding is damaged")?.map(u64::from_be_bytes))
+    }
+
+    async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
+        loop {
+            match self.manager.call(request, ATTEMPT, Instant::now() + 10 * ATTEMPT).await {
+                Ok(Response::NotYet) => {}
+                Ok(response) => return Ok(response),
+                Err(error) if error.is_permanent() => return Err(error.into()),
+                Err(error) => tracing::warn!(%error, "waiting for a manager"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn refusal(&self, flaw: &str) -> anyhow::Error {
+        anyhow::anyhow!(
+            "volume {} exists, but this server's store {flaw}. Serving from it would destroy the files that it \
+             lacks, so nothing has been touched. Start the server with the --store that the volume last used",
+            self.volume.0
+        )
+    }
+}
