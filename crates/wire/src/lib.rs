@@ -22,7 +22,7 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use control::{Caller, Handler, Leader, Service};
+pub use control::{Caller, Handler, Leader, MAX_CALLS, Service};
 pub use credentials::{Credentials, CredentialsError, Role};
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;

@@ -8,7 +8,9 @@ use super::journal::Gate;
 use super::{Attempt, Halt, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
 
-const CALLS_PER_SESSION_MAX: usize = 4096;
+/// Only calls that have to wait count against this, and they leave the client's connection room for the rest.
+/// Otherwise the commit or the unlock that they are waiting for could be stuck behind them.
+pub const WAITING_CALLS_MAX: usize = catena_wire::MAX_CALLS / 2;
 /// Calls are turned away while this much waits for the store.
 const OPEN_GROUP_BYTES_MAX: usize = 32 << 20;
 
@@ -50,24 +52,24 @@ impl Volume {
                 self.end_session(client);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
-            _ if crowded || session.tickets.len() >= CALLS_PER_SESSION_MAX => {
-                self.reply(ticket, Err(Error::Busy))
-            }
+            _ if crowded => self.reply(ticket, Err(Error::Busy)),
             operation => match session.tickets.insert(sequence, ticket) {
                 // A retry of a call that is waiting takes over its place.
                 Some(earlier) => self.reply(earlier, Err(Error::Busy)),
                 None => {
                     let (since, arrived) = (self.now.moment, Serial(self.serial));
-                    self.attempt(Waiter { client, sequence, operation, since, arrived });
+                    let may_wait = self.session(client).tickets.len() <= WAITING_CALLS_MAX;
+                    self.attempt(Waiter { client, sequence, operation, since, arrived }, may_wait);
                 }
             },
         }
     }
 
-    pub(super) fn attempt(&mut self, waiter: Waiter) {
+    pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
         match self.resume(&waiter) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
+            Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
             Err(Halt::Wait(inode)) => self.waiters.entry(inode).or_default().push(waiter),
             Err(Halt::Gathered) => self.gather_append(waiter),
         }
@@ -85,7 +87,7 @@ impl Volume {
         let gate = self.gate(waiter, &response);
         let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Err(error) = response
-            && !matches!(error, Error::Rejoin { .. })
+            && !matches!(error, Error::Rejoin { .. } | Error::Busy)
         {
             // A copy of the call that was delayed on the way must not succeed after this one failed.
             session.failed.insert(waiter.sequence, error);

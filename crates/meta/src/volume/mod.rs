@@ -204,8 +204,8 @@ impl Volume {
         self.drift();
         self.remind_of_orphans();
         self.reap();
-        // Whatever waits for time to pass is simply attempted again.
-        self.woken.extend(self.waiters.keys());
+        // Whatever waits for time to pass is simply attempted again. A call that was turned away may have left a bar.
+        self.woken.extend(self.waiters.keys().chain(&self.barred));
         self.ticked = now.moment;
         self.run();
     }
@@ -254,7 +254,7 @@ impl Volume {
         while let Some(inode) = self.woken.pop_first() {
             self.barred.remove(&inode);
             for waiter in self.waiters.remove(&inode).unwrap_or_default() {
-                self.attempt(waiter);
+                self.attempt(waiter, true);
             }
         }
         self.failure = None;

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::Peer;
 
 /// The calls that one connection may have in progress.
-const MAX_CALLS: usize = 1024;
+pub const MAX_CALLS: usize = 1024;
 
 /// The messages of one kind of server, implemented on a marker type that both ends can name.
 pub trait Service: Send + Sync + 'static {

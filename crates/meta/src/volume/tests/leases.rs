@@ -1,4 +1,5 @@
 use super::*;
+use crate::volume::calls::WAITING_CALLS_MAX;
 use crate::volume::grants::CONTENTION;
 use crate::volume::sessions::{EXPIRE_AFTER, LAPSE_AFTER};
 
@@ -206,4 +207,22 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
             .lost,
         [inode]
     );
+}
+
+#[test]
+fn waiting_calls_never_keep_out_the_commit_that_would_end_their_wait() {
+    let mut rig = Rig::new();
+    let (ours, theirs) = (rig.make_owned(A, "ours"), rig.make_owned(B, "theirs"));
+    rig.peer(B).manner = Manner::Manual;
+    let calls: Vec<_> = (0..5000).map(|_| rig.send(A, truncate(theirs.inode, 0))).collect();
+    rig.settle();
+    let (waiting, turned_away) = calls.split_at(WAITING_CALLS_MAX);
+    assert!(turned_away.iter().all(|call| rig.replies[call] == Err(Error::Busy)));
+
+    assert_eq!(rig.call(A, commit(&ours, 10, Tenure::Release)), Ok(Reply::Done));
+    rig.call(B, commit(&theirs, 10, Tenure::Release)).unwrap();
+    assert!(waiting.iter().all(|&call| rig.answer(call).is_some_and(|response| response.is_ok())));
+    let sequence = rig.peer(A).sequence - 1;
+    let retry = rig.post_call(A, sequence, vec![], truncate(theirs.inode, 0));
+    assert!(rig.answer(retry).unwrap().is_ok());
 }
