@@ -15,6 +15,7 @@ pub(crate) struct Budget {
 #[derive(Default)]
 struct Ledger {
     used_bytes: usize,
+    overdraft_bytes: usize,
     /// First come, first served, or small writes would starve large ones.
     queue: VecDeque<Arc<Condvar>>,
 }
@@ -36,9 +37,23 @@ impl Budget {
         self.limit_bytes
     }
 
+    /// Whether taking this much would go past the limit, overdraft aside.
+    pub fn is_short_of(&self, bytes: usize) -> bool {
+        self.ledger.lock().used_bytes + bytes > self.limit_bytes
+    }
+
+    /// For while some of the budget is held by work that cannot finish.
+    pub fn allow_overdraft(&self, bytes: usize) {
+        self.ledger.lock().overdraft_bytes = bytes;
+    }
+
+    fn has_room(&self, ledger: &Ledger, bytes: usize) -> bool {
+        ledger.used_bytes + bytes <= self.limit_bytes + ledger.overdraft_bytes
+    }
+
     pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Credit> {
         let mut ledger = self.ledger.lock();
-        (ledger.queue.is_empty() && ledger.used_bytes + bytes <= self.limit_bytes).then(|| {
+        (ledger.queue.is_empty() && self.has_room(&ledger, bytes)).then(|| {
             ledger.used_bytes += bytes;
             Credit { budget: self.clone(), bytes }
         })
@@ -52,7 +67,7 @@ impl Budget {
         }
         let turn = Arc::new(Condvar::new());
         let is_first = |ledger: &Ledger| Arc::ptr_eq(&ledger.queue[0], &turn);
-        let fits = |ledger: &Ledger| is_first(ledger) && ledger.used_bytes + bytes <= self.limit_bytes;
+        let fits = |ledger: &Ledger| is_first(ledger) && self.has_room(ledger, bytes);
         let mut ledger = self.ledger.lock();
         ledger.queue.push_back(turn.clone());
         let mut outcome = Ok(());

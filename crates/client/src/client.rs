@@ -20,7 +20,7 @@ use crate::inode::Inode;
 use crate::loan::TakeBack;
 use crate::pool::Pool;
 use crate::session::{Keeper, Session};
-use crate::write::{Hedging, LEAST_BUDGET_BYTES};
+use crate::write::{Hedging, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
 use crate::{Error, ROOT, Result, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
@@ -43,7 +43,7 @@ pub struct Config {
     /// Encrypt the contents of files in transit, as everything else always is
     #[arg(long)]
     pub encrypt_bulk: bool,
-    /// Memory for writes that have not yet reached the servers (at least 32)
+    /// Memory for writes that have not yet reached the servers (at least 32; 32 more while a chain is down)
     #[arg(long, value_name = "MIB", default_value_t = WRITE_BEHIND_MIB)]
     pub write_behind_mib: usize,
     /// Memory for reading ahead of sequential readers (0 turns that off)
@@ -105,6 +105,8 @@ pub(crate) struct Core {
     pub sending_bytes: AtomicUsize,
     pub read_budget: Arc<Budget>,
     pub hedging: Mutex<Hedging>,
+    /// Locked after an inode's state, never before.
+    pub overwrites: Mutex<Overwrites>,
     pub pages: OnceLock<Arc<Pages>>,
     pub take_back: OnceLock<TakeBack>,
     // Jobs may wait for those of a pool above their own, never below.
@@ -199,7 +201,8 @@ impl Core {
             hedging: Mutex::default(),
             pages: OnceLock::new(),
             take_back: OnceLock::new(),
-            senders: Pool::new("sender", 32),
+            senders: Pool::new("sender", SENDERS),
+            overwrites: Mutex::default(),
             prefetchers: Pool::new("prefetcher", 32),
             recalls: Pool::new("recall", 256),
             chores: Pool::new("chore", 32),

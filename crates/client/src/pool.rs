@@ -15,7 +15,6 @@ type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Pool {
     name: &'static str,
-    most_threads: usize,
     state: Mutex<State>,
     work: Condvar,
 }
@@ -24,19 +23,36 @@ pub(crate) struct Pool {
 struct State {
     queue: VecDeque<Job>,
     threads: usize,
+    most_threads: usize,
 }
 
 impl Pool {
     pub fn new(name: &'static str, most_threads: usize) -> Arc<Self> {
-        Arc::new(Self { name, most_threads, state: Mutex::default(), work: Condvar::new() })
+        Arc::new(Self {
+            name,
+            state: State { most_threads, ..State::default() }.into(),
+            work: Condvar::new(),
+        })
     }
 
     pub fn run(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
         state.queue.push_back(Box::new(job));
-        if self.work.notify_one() || state.threads == self.most_threads {
-            return;
+        if !self.work.notify_one() && state.threads < state.most_threads {
+            self.add_thread(&mut state);
         }
+    }
+
+    /// Threads that are too many end as they run out of work.
+    pub fn resize(self: &Arc<Self>, most_threads: usize) {
+        let mut state = self.state.lock();
+        state.most_threads = most_threads;
+        for _ in 0..most_threads.saturating_sub(state.threads).min(state.queue.len()) {
+            self.add_thread(&mut state);
+        }
+    }
+
+    fn add_thread(self: &Arc<Self>, state: &mut State) {
         let pool = self.clone();
         match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
             Ok(_) => state.threads += 1,
@@ -49,7 +65,9 @@ impl Pool {
         loop {
             if let Some(job) = state.queue.pop_front() {
                 MutexGuard::unlocked(&mut state, job);
-            } else if self.work.wait_for(&mut state, IDLE_LIMIT).timed_out() && state.queue.is_empty() {
+            } else if state.threads > state.most_threads
+                || self.work.wait_for(&mut state, IDLE_LIMIT).timed_out() && state.queue.is_empty()
+            {
                 state.threads -= 1;
                 return;
             }

@@ -26,6 +26,7 @@ impl Core {
         while !self.is_stopped() {
             std::thread::sleep(INTERVAL);
             let now = Moment::now();
+            self.tend_stalls(now);
             self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
             self.handles.all().iter().for_each(|file| file.stream.lock().trim(now));
             self.give_back(self.cache.sweep());

@@ -1,11 +1,16 @@
 //! Servers and hosts that die, freeze, fill up or are cut off.
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::thread::spawn;
 
-use catena_client::{Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode};
-use catena_lab::{Cut, Kind, Options};
+use catena_client::{
+    Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode,
+};
+use catena_lab::{Cut, Flag, Kind, Options};
 
-use crate::cluster::{CHUNK, CREATOR, Cluster, File, assert_same, errno, eventually, load, pattern, store};
+use crate::cluster::{
+    CHUNK, CREATOR, Cluster, File, MIB, assert_same, errno, eventually, load, pattern, store,
+};
 use crate::leases::Chains;
 use crate::sharing::{Register, Tail, record, while_watching};
 
@@ -106,6 +111,37 @@ fn what_was_synced_closed_or_renamed_survives_the_death_of_everything() {
     catena_lab::Lab::up(&cluster).unwrap();
     let client = cluster.client();
     ["synced", "closed", "renamed"].iter().for_each(|name| assert_same(&load(&client, name), &bytes));
+}
+
+#[test]
+fn overwrites_that_wait_for_dead_chains_hold_up_no_other_file() {
+    // With one copy, a server takes all of its chains with it.
+    let flags = vec![Flag { kind: Kind::Manager, argument: "--copies=1".into() }];
+    let cluster = Cluster::with(Options { servers: Some(3), drives: Some(1), flags, ..Options::default() });
+    let client = Client::connect(Config { write_behind_mib: 32, ..cluster.config() }).unwrap();
+    let (chains, stuck, victim) = (Chains::of(&cluster), File::open(&client, "stuck"), Kind::Storage.node(0));
+    (0..900).for_each(|index| stuck.write(index * CHUNK, b"old"));
+    stuck.sync();
+    let mut doomed = chains.chunks_of(stuck.inode);
+    doomed.retain(|&(chain, _)| chains.members(chain) == [cluster.plan().address(victim)]);
+    let (patch, healthy) = (pattern(1, MIB / 4), pattern(2, 12 * CHUNK));
+    let ends: Vec<_> = doomed.iter().map(|(_, chunk)| (chunk.index as usize + 1) * CHUNK).collect();
+
+    cluster.kill(victim).unwrap();
+    // These take every sender, and all the memory that a write of one chunk does not need.
+    ends[..112].iter().for_each(|end| stuck.write(end - patch.len(), &patch));
+    let more = spawn(move || {
+        ends[112..].iter().for_each(|end| stuck.write(end - patch.len(), &patch));
+        stuck.sync();
+        ends.iter().for_each(|end| assert_same(&stuck.read(end - patch.len(), patch.len()), &patch));
+    });
+    let other = spawn(move || {
+        store(&client, "healthy", &healthy);
+        assert_same(&load(&client, "healthy"), &healthy);
+    });
+    eventually("the healthy file is written", || other.is_finished());
+    cluster.start(victim).unwrap();
+    [other, more].into_iter().for_each(|thread| thread.join().unwrap());
 }
 
 fn may_cut() -> bool {

@@ -22,6 +22,10 @@ impl Chains {
         Self(chunks)
     }
 
+    pub fn members(&self, chain: ChainId) -> Vec<std::net::SocketAddr> {
+        self.0.chain(chain).unwrap().members.iter().map(|member| member.address).collect()
+    }
+
     pub fn chunks_of(&self, inode: InodeId) -> Vec<(ChainId, ChunkId)> {
         let on_chain = |chain| {
             let chunks = self.0.list(chain, None, 10_000, Patience::default()).unwrap();

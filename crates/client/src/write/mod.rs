@@ -9,6 +9,7 @@ mod owner;
 mod placement;
 mod send;
 mod shared;
+mod stalls;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub(crate) use owner::Owner;
 pub(crate) use placement::Hedging;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
+pub(crate) use send::{Overwrites, SENDERS};
 
 use self::shared::Progress;
 use crate::client::Core;
@@ -179,6 +181,11 @@ impl Core {
             let range = range_of(offset, inside.len() as u64)?;
             let needed = indexes(&range).count() * CHUNK_BYTES as usize;
             let enough = credit.take().filter(|credit: &crate::budget::Credit| credit.bytes() >= needed);
+            if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(&state, &range) {
+                drop(enough);
+                interrupt::wait(&inode.changed, &mut state)?;
+                continue;
+            }
             match enough.or_else(|| self.write_budget.try_take(needed)) {
                 Some(mut credit) => {
                     accepted.inspect(|accepted| accepted());

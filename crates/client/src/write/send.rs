@@ -1,24 +1,30 @@
 //! Sends an owner's dirty chunks to the chains, many at once, each on a thread of the pool.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use catena_chunk_client::Patience;
-use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Operation, Patch, Payload, Place};
+use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place};
 
+use super::LEAST_BUDGET_BYTES;
 use super::dirty::Frozen;
 use super::owner::Sends;
 use super::placement::{NewChunk, Placed};
-use crate::Result;
+use super::stalls::Stalls;
 use crate::client::Core;
 use crate::inode::{Inode, State};
-use crate::piece::Piece;
+use crate::piece::{Piece, indexes};
+use crate::{Error, Result};
 
 /// Each patch of a chunk waits for the one before. Past this many, it is quicker to read what lies
 /// between the runs and send one.
 const PATCHES_MAX: usize = 3;
+pub(crate) const SENDERS: usize = 32;
 
-struct Send {
+pub(crate) type Overwrites = Stalls<Send>;
+
+pub(crate) struct Send {
     inode: Arc<Inode>,
     epoch: Epoch,
     index: u64,
@@ -55,8 +61,7 @@ impl Core {
                 sends: owner.sends.clone(),
             };
             self.sending_bytes.fetch_add(send.bytes.memory_bytes(), Ordering::Relaxed);
-            let core = self.clone();
-            self.senders.run(move || core.finish(&send, core.transfer(&send)));
+            self.queue(send);
             inode.changed.notify_all();
         }
     }
@@ -72,24 +77,51 @@ impl Core {
     /// For a writer that is short of memory. While much is being sent it only has to wait, and chunks
     /// that are still being filled are better left whole.
     pub(super) fn make_room(self: &Arc<Self>) {
-        if self.sending_bytes.load(Ordering::Relaxed) < self.write_budget.limit_bytes() / 4 {
+        let is_stuck = self.overwrites.lock().stuck(Moment::now()) > 0;
+        if is_stuck || self.sending_bytes.load(Ordering::Relaxed) < self.write_budget.limit_bytes() / 4 {
             self.watched_inodes().iter().for_each(|inode| self.send_all(inode, &mut inode.state.lock()));
         }
     }
 
-    /// Returns where the chunk went, if it is a new one.
-    fn transfer(&self, send: &Send) -> Result<Option<Placed>> {
+    /// Makes up for the senders and the memory that stalled chains hold.
+    pub fn tend_stalls(self: &Arc<Self>, now: Moment) {
+        let mut overwrites = self.overwrites.lock();
+        let stuck = overwrites.stuck(now);
+        let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
+        drop(overwrites);
+        self.senders.resize(SENDERS + stuck);
+        self.write_budget.allow_overdraft(if stuck > 0 { LEAST_BUDGET_BYTES } else { 0 });
+        cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
+    }
+
+    pub(super) fn touches_stalled_chain(&self, state: &State, range: &Range<u64>) -> bool {
+        let (overwrites, now) = (self.overwrites.lock(), Moment::now());
+        let mut places = indexes(range).filter_map(|index| state.layout.place(index));
+        places.any(|place| overwrites.is_stalled(place.chain, now))
+    }
+
+    fn queue(self: &Arc<Self>, send: Send) {
+        let core = self.clone();
+        self.senders.run(move || core.transfer(send));
+    }
+
+    fn transfer(self: &Arc<Self>, send: Send) {
         let run = &send.bytes.runs()[0];
         // A whole chunk need not wait for a troubled chain, but an index is bound only once in an epoch.
         let may_move = |place: &Place| run.len() == CHUNK_BYTES as usize && place.generation != send.epoch.0;
-        if let Some(place) =
+        let Some(place) =
             send.place.filter(|place| !may_move(place) || self.chunks.looks_healthy(place.chain))
-        {
-            return self.overwrite(send, place).map(|()| None);
-        }
-        let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
-        let payload = Payload::seal(run.start, send.bytes.bytes(run));
-        self.place(&NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends }).map(Some)
+        else {
+            let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
+            let payload = Payload::seal(run.start, send.bytes.bytes(run));
+            let placed = self.place(&NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends });
+            return self.finish(&send, placed.map(Some));
+        };
+        let Some(send) = self.overwrites.lock().begin(place.chain, send, Moment::now()) else { return };
+        let outcome = self.overwrite(&send, place);
+        let parked = self.overwrites.lock().end(place.chain, Moment::now());
+        parked.into_iter().for_each(|send| self.queue(send));
+        self.finish(&send, outcome.map(|()| None));
     }
 
     fn overwrite(&self, send: &Send, place: Place) -> Result<()> {
@@ -133,6 +165,7 @@ impl Core {
             .map(drop)
     }
 
+    /// `outcome` says where the chunk went, if it is a new one.
     fn finish(self: &Arc<Self>, send: &Send, outcome: Result<Option<Placed>>) {
         let Send { inode, epoch, index, .. } = send;
         self.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
