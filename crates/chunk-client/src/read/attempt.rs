@@ -124,3 +124,38 @@ impl<'a> Attempt<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use catena_types::{Chain, ChunkId, TargetId};
+    use catena_wire::{Credentials, Endpoint};
+
+    use super::*;
+    use crate::ChunkClient;
+    use crate::call::route;
+    use crate::liveness::Standing;
+
+    #[test]
+    fn losing_a_race_during_the_handshake_counts_against_neither_the_drive_nor_the_server() {
+        let [_, _, credentials] = Credentials::ephemeral();
+        let client = ChunkClient::new(&Endpoint::new(credentials), &[]);
+        let (shared, mute) = (&*client.0, TcpListener::bind("127.0.0.1:0").unwrap());
+        let member = Member { target: TargetId(1), address: mute.local_addr().unwrap() };
+        let (bytes, now) = (4096, Instant::now());
+        let choose = |targets: &[TargetId]| shared.load.lock().begin_read(targets, None, bytes, now).unwrap();
+
+        // Twice, as one defeat is forgiven anyway.
+        for _ in 0..2 {
+            choose(&[member.target]);
+            let (route, chunk) = (route(&Chain::default(), member), ChunkId::default());
+            let read = Read { route, chunk, offset: 0, length: bytes as u32, known: None, verify: false };
+            let claim = Claim { shared, member, bytes, is_detour: false };
+            Attempt { waited: Duration::from_secs(1), ..Attempt::start(claim, read).unwrap() }.overtaken();
+        }
+        assert_eq!(shared.liveness.standing(member.address, Instant::now()), Standing::Answering);
+        let targets = [TargetId(2), member.target];
+        assert_eq!([choose(&targets), choose(&targets)], targets);
+    }
+}
