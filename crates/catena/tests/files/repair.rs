@@ -17,6 +17,7 @@ use catena_wire::Role;
 use catena_wire::manager::{ActivityKind, Status, TargetState, TargetStatus};
 
 use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, eventually, load, pattern, store};
+use crate::sharing::{Tail, record, while_watching};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How long a call that must not finish is watched.
@@ -374,4 +375,35 @@ fn a_cluster_grows_drains_and_restarts_under_load() {
     assert_eq!(cluster.drives(0)[0].state, TargetState::Drained);
     cluster.wipe_all(&[0, 1, 2]);
     cluster.assert_holds(&files);
+}
+
+#[test]
+fn losing_half_of_the_servers_at_once_or_more_is_only_a_stall() {
+    for (servers, victims) in [(3, &[0, 1][..]), (6, &[0, 1, 2])] {
+        let cluster = Cluster::of(servers, 1);
+        let [client, other] = cluster.clients();
+        let mut files = populate(&client, 1);
+        let (logs, mut tail) =
+            ([&client, &other].map(|it| File::open(it, "log")), Tail::new(File::open(&other, "log")));
+        let mut counts = [0, 0];
+        let appenders = logs.iter().zip(0..).zip(&mut counts).map(|((log, writer), count)| {
+            Box::new(move || {
+                log.client.append(log.handle, &record(writer, *count)).unwrap();
+                *count += 1;
+            }) as Box<dyn FnMut() + Send>
+        });
+        while_watching(appenders.collect(), || {
+            under_load(&client, &mut files, || {
+                eventually("the log is in use", || logs[0].size() > 0);
+                victims.iter().for_each(|&index| cluster.kill(server(index)).unwrap());
+                // Past the manager's doubt, and past the patience of the meta server's own writes.
+                std::thread::sleep(7 * WATCH);
+                cluster.start_all(victims);
+                cluster.whole();
+            })
+        });
+        tail.catch_up();
+        assert_eq!(tail.counts[..2], counts);
+        cluster.assert_holds(&files);
+    }
 }
