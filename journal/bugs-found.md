@@ -12,3 +12,6 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a read at the end of a growing file chased its appenders | To avoid cutting a write in two, it started again until the size held still: about 35 fetches for each read of 3 MiB on the appending host | The second try takes all that the last chunk has, and learns afterwards where to stop: 215 fetches for 111 reads | `a_read_that_meets_the_end_does_not_chase_appenders` |
 | Review: **a meta server on an empty or old store deleted the old files** | It handed out inode numbers that were in use, and its sweep took every chunk that its store did not name | The manager keeps each volume's founding number and, to the second, its log's length. A server that is short of either stops before it campaigns | `a_meta_server_refuses_a_store_that_is_empty_or_old` |
 | Review: **a manager on an old store could have true copies discarded** | Only running servers knew that they had seen a later chain table, and were merely refused. Restarted ones were seated by the old table | Each drive records the table's founding number and revision. A manager that meets a later one stops | `a_manager_refuses_a_store_that_is_empty_or_old_whether_or_not_the_servers_restart` |
+| Review: a host with a thousand waiting calls could deadlock | They filled its connection to meta, and the commit or unlock that they waited for queued behind them | Meta tries every call, and turns away only those that would wait, past half of the connection's room | `waiting_calls_never_keep_out_the_commit_that_would_end_their_wait` |
+| Review: overwrites of a dead chain stopped all of a host's writes | They held all 32 senders, and in the end all the write-behind memory | After a second without progress the chain's senders are replaced, its writers wait, and the others may overdraw the memory by 32 MiB | `overwrites_that_wait_for_dead_chains_hold_up_no_other_file` |
+| A test of unsynced writes found them synced | Starting a process from the lab copied and closed the test's first 64 descriptors, which flushes a FUSE file | One thread leaves the descriptor table before any mount is up, and starts every process | `a_frozen_owner_overwrites_nothing_and_loses_only_what_another_wanted` |

@@ -43,7 +43,7 @@ pub(crate) fn mounted_under(path: &Path) -> Result<Vec<Mounted>> {
 pub(crate) fn answers(mount: &Path, limit: Duration) -> bool {
     let mut command = Command::new("stat");
     command.arg(mount).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-    without_descriptors(|| {
+    without_descriptors(move || {
         let Ok(mut probe) = command.spawn() else { return false };
         let _ = poll(limit, || Ok(probe.try_wait()?.is_some()));
         let _ = probe.kill();
@@ -61,7 +61,7 @@ impl Mounted {
         }
         let mut command = Command::new("fusermount3");
         command.args(["-u", "-z"]).arg(&self.path).stdin(Stdio::null());
-        let complaint = match without_descriptors(|| command.output()) {
+        let complaint = match without_descriptors(move || command.output()) {
             Ok(output) => String::from_utf8_lossy(&output.stderr).into_owned(),
             Err(error) => format!("it takes root or fusermount3: {error}"),
         };

@@ -50,7 +50,7 @@ pub(crate) fn group(plan: &Plan, member: Node) -> u32 {
 pub(crate) fn enforce(plan: &Plan, cuts: &[Cut]) -> Result<()> {
     let nft = find_program("nft").context("cutting needs nft, from Debian's package nftables")?;
     let script = script(plan, cuts);
-    let output = without_descriptors(|| {
+    let output = without_descriptors(move || {
         let mut command = Command::new(nft);
         command.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.spawn()?;

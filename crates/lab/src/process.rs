@@ -7,6 +7,8 @@ use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -34,6 +36,7 @@ impl Process {
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         // SAFETY: `setsid` is a single system call, which is safe between fork and exec.
         unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+        let log = log.to_owned();
         let id = without_descriptors(move || {
             let log = fs::File::options().create(true).append(true).open(log)?;
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -95,16 +98,22 @@ pub(crate) fn await_exit(processes: &[Process], limit: Duration) -> bool {
 /// Runs `work` on a thread that has no descriptors but the standard three, so that its children inherit none.
 ///
 /// Marking them close-on-exec would not be enough. Closing the copy of a file on a FUSE mount flushes it, so
-/// a caller with a file open on a paused mount could never start another process.
-pub(crate) fn without_descriptors<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    let isolated = || {
-        // SAFETY: only this new thread's private copy of the table loses the descriptors, and the callers'
-        // work uses none but those that it opens and closes itself. Before Linux 5.9 the call just fails.
-        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-        work()
-    };
-    let outcome = std::thread::scope(|scope| scope.spawn(isolated).join());
-    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+/// a caller with a file open on a paused mount could never start another process. Even leaving the table copies
+/// and closes its first 64, so that is done once, when the first process is started and no mount is up yet.
+pub(crate) fn without_descriptors<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static NURSERY: LazyLock<SyncSender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
+        let (nursery, jobs) = sync_channel(0);
+        std::thread::spawn(move || {
+            // SAFETY: only this new thread's private copy of the table loses the descriptors, and the callers'
+            // work uses none but those that it opens and closes itself. Before Linux 5.9 the call just fails.
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+            jobs.into_iter().for_each(|job| drop(std::thread::spawn(job)));
+        });
+        nursery
+    });
+    let (finish, outcome) = sync_channel(1);
+    NURSERY.send(Box::new(move || drop(finish.send(work())))).expect("the nursery never ends");
+    outcome.recv().expect("starting a process does not panic")
 }
 
 /// Looks on the PATH, and where Debian keeps the administrator's programs.

@@ -42,10 +42,8 @@ fn noise(length: usize) -> Vec<u8> {
     bytes
 }
 
-/// When the lab starts a process, the kernel still copies and closes the first 64 descriptors, which flushes them.
 fn create(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    Ok(rustix::io::fcntl_dupfd_cloexec(file, 256)?.into())
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
 }
 
 /// Dropping a file would discard the result.
