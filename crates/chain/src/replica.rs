@@ -23,7 +23,7 @@ const EARLY_MESSAGES: usize = 256;
 const EARLY_WAIT: Duration = Duration::from_millis(500);
 
 /// Ticks, not time, so that a replica that was paused itself does not blame its neighbour.
-const SILENT_AFTER_TICKS: u32 = 14;
+const SILENT_AFTER_TICKS: u32 = 26;
 
 /// Sizes that the simulator shrinks, so that a handful of chunks and clients reach them. Every replica of
 /// a chain must have the same.

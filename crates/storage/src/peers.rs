@@ -48,7 +48,7 @@ impl Handler<ChainService> for Server {
         if peer.role == Role::Server
             && let Some(slot) = self.find(envelope.to, envelope.chain, envelope.version)
         {
-            slot.excuse_delay(&envelope);
+            slot.show_life(&envelope);
             slot.target.clone().post(slot, envelope);
         }
     }
@@ -105,10 +105,11 @@ impl Peers {
 }
 
 impl Slot {
-    /// A neighbour whose probes go unanswered is reported as cut off. One that merely waits for its disk says so.
-    fn excuse_delay(&self, envelope: &Envelope) {
+    /// A neighbour whose probes go unanswered is reported as cut off. So that a slow disk or a busy processor
+    /// cannot be taken for that, a probe gets a first answer here, ahead of the target's mail.
+    fn show_life(&self, envelope: &Envelope) {
         if matches!(envelope.message, Message::Probe { .. })
-            && self.target.is_held_up()
+            && !self.target.is_hung()
             && let Some(asker) = self.chain().members.iter().find(|member| member.target == envelope.from)
         {
             let (from, to, message) = (envelope.to, envelope.from, Message::Working);

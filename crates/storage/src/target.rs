@@ -22,6 +22,7 @@ use crate::upkeep::{self, Tombstones};
 use crate::workers::{self, Workers};
 
 const MAIL: usize = 16_384;
+const MAIL_BETWEEN_TICKS: usize = 1024;
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(10);
 const DISK_THREADS: usize = 64;
 const COPY_THREADS: usize = 4;
@@ -151,9 +152,8 @@ impl Target {
         }
     }
 
-    /// Whether the mail is late, though not so late that the drive should be given up.
-    pub fn is_held_up(&self) -> bool {
-        (2 * TICK..LONGEST_HOLD_UP).contains(&self.last_tick.lock().elapsed())
+    pub fn is_hung(&self) -> bool {
+        self.last_tick.lock().elapsed() >= LONGEST_HOLD_UP
     }
 
     pub fn has_failed(&self) -> bool {
@@ -186,12 +186,15 @@ impl Target {
     fn read_mail(&self, mailbox: &Receiver<Mail>) {
         let mut tick_at = Instant::now();
         while !self.has_failed() {
-            match mailbox.recv_timeout(tick_at.saturating_duration_since(Instant::now())) {
-                Ok(Mail::Message(slot, envelope)) => {
-                    slot.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
+            let first = mailbox.recv_timeout(tick_at.saturating_duration_since(Instant::now()));
+            // Ticks count a neighbour's silence, so they wait until what it has said has been read.
+            for mail in first.into_iter().chain(mailbox.try_iter()).take(MAIL_BETWEEN_TICKS) {
+                match mail {
+                    Mail::Message(slot, envelope) => {
+                        slot.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
+                    }
+                    Mail::NewChain(slot) => slot.step(Event::Tick),
                 }
-                Ok(Mail::NewChain(slot)) => slot.step(Event::Tick),
-                Err(_) => {}
             }
             if Instant::now() >= tick_at {
                 self.slots().iter().filter(|slot| slot.is_busy()).for_each(|slot| slot.step(Event::Tick));

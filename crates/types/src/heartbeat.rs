@@ -120,7 +120,7 @@ pub enum Note {
     /// This replica cannot follow the chain: its copy does not match, or it is a joiner with no room.
     /// It must leave, and may join again.
     Broken,
-    /// This neighbour has owed an answer for over half a second and sent nothing at all.
+    /// This neighbour has owed an answer for over a second and sent nothing at all.
     Silent(TargetId),
 }
 

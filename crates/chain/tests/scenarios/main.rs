@@ -105,6 +105,8 @@ fn the_head_resends_what_a_dead_middle_never_passed_on() {
     rig.hold = |envelope| envelope.from == TargetId(1);
     let write = rig.patch((1, 2), 1, "NE");
     rig.pass(SECOND);
+    assert_eq!(rig.notes(0), []);
+    rig.pass(SECOND / 2);
     assert_eq!(rig.notes(0), [Note::Silent(TargetId(1))]);
     rig.publish(&[0, 2], None, &[]);
     rig.run();
