@@ -12,7 +12,7 @@ use catena_types::CHUNK_BYTES;
 use parking_lot::{Condvar, Mutex};
 
 /// Far longer than a sync takes on an idle drive, so that the window never limits its bandwidth.
-const MOMENT: Duration = Duration::from_millis(200);
+const MOMENT: Duration = Duration::from_millis(40);
 /// One write can move while another is synced.
 const LEAST_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 
