@@ -154,6 +154,7 @@ impl LaneHandler for Corpus {
             length,
             checksums,
             queue_depth: 0,
+            was_cached: false,
         }))?;
         lane.send_file(&self.file, start as u64, length as usize)
     }

@@ -17,6 +17,8 @@ const SLACK_SECONDS: f64 = 0.002;
 const MEMORY_PACE: f64 = 0.001;
 /// A server that is merely waiting for a core is silent for less than this.
 const HARMLESS_SILENCE_SECONDS: f64 = 0.02;
+/// A read that misses the cache, on a drive that is writing a checkpoint.
+const MISS_SECONDS: f64 = 0.05;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
 
 const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -38,7 +40,7 @@ fn read_units(bytes: usize) -> f64 {
 
 /// A target that answers from memory serves its reads side by side, so they are no queue at all.
 fn ahead_at_home(ahead: f64, pace: f64, detour_pace: f64) -> f64 {
-    if pace < MEMORY_PACE.max(detour_pace / SAME_SPEED_FACTOR) { 0.0 } else { (ahead - 1.0).max(0.0) }
+    if pace < MEMORY_PACE.max(detour_pace) { 0.0 } else { (ahead - 1.0).max(0.0) }
 }
 
 /// A sync costs about as much as a MiB.
@@ -130,8 +132,9 @@ pub struct Load {
     /// The 95th percentile for each [`size_class`]. A queue holds up a small read as long as a large one, so
     /// going by the small ones' pace, a large one would hardly ever be late.
     slow_read_paces: [Quantile; SIZE_CLASSES],
-    /// Of reads that went to another member than the chunk's home, which is where cache misses gather.
-    detour_pace: Fading,
+    /// The share of recent reads that were found in memory: at their chunks' homes, and at other members.
+    home_hits: f64,
+    detour_hits: f64,
     hedge_debt: f64,
 }
 
@@ -148,10 +151,13 @@ impl Load {
         let units = read_units(bytes);
         let unknown = Target::default();
         let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
-        let detour_pace = self.detour_pace.at(now);
-        let least_pace = |id: &TargetId| if home.is_some_and(|home| home != *id) { detour_pace } else { 0.0 };
-        let seconds =
-            |id: &TargetId| known(id).expected_pace(units, now).max(least_pace(id)) * units + SLACK_SECONDS;
+        let detour_seconds = self.detour_seconds();
+        let seconds = |id: &TargetId| {
+            let is_detour = home.is_some_and(|home| home != *id);
+            known(id).expected_pace(units, now) * units
+                + SLACK_SECONDS
+                + if is_detour { detour_seconds } else { 0.0 }
+        };
         let fastest = candidates.iter().map(seconds).reduce(f64::min)?;
         let rank = |id: &&TargetId| {
             let target = known(id);
@@ -160,7 +166,7 @@ impl Load {
             let ahead = (target.read_units / units + queue).round();
             let is_home = Some(**id) == home;
             let ahead = if is_home {
-                ahead_at_home(ahead, target.expected_pace(units, now), detour_pace)
+                ahead_at_home(ahead, target.expected_pace(units, now), detour_seconds / units)
             } else {
                 ahead
             };
@@ -197,9 +203,14 @@ impl Load {
         target.queue = Fading::queue(others, pace * read_units(bytes), now);
     }
 
-    /// Follows `read_answered` for a read that was not sent to its chunk's home.
-    pub fn detour_answered(&mut self, bytes: usize, waited: Duration, now: Instant) {
-        self.detour_pace.blend(waited.as_secs_f64() / read_units(bytes), 0.25, read_units(bytes), now);
+    pub fn note_cache(&mut self, is_detour: bool, was_cached: bool) {
+        let hits = if is_detour { &mut self.detour_hits } else { &mut self.home_hits };
+        *hits += (f64::from(was_cached) - *hits) * 0.02;
+    }
+
+    /// What it is likely to cost to ask another member than a chunk's home.
+    fn detour_seconds(&self) -> f64 {
+        (self.home_hits - self.detour_hits).max(0.0) * MISS_SECONDS
     }
 
     /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.
@@ -219,6 +230,7 @@ impl Load {
     pub fn hedge_delay(&self, bytes: usize) -> Duration {
         let pace = self.slow_read_paces[size_class(bytes)].0.or(self.slow_read_pace.0).unwrap_or(0.01);
         Duration::from_secs_f64(1.5 * pace * read_units(bytes)).max(SHORTEST_HEDGE_DELAY)
+            + Duration::from_secs_f64(self.detour_seconds())
     }
 
     /// Draws on a budget that answered reads refill, so that hedges stay rare when everything is late.
@@ -344,8 +356,10 @@ mod tests {
         };
         (0..20).for_each(|_| load.read_answered(TARGETS[0], BYTES, Duration::from_millis(4), 5, now));
         assert_ne!(choose(&mut load), TARGETS[0]);
-        (0..20).for_each(|_| load.detour_answered(BYTES, Duration::from_millis(40), now));
+        (0..200).for_each(|_| load.note_cache(false, true));
         assert_eq!(choose(&mut load), TARGETS[0]);
+        (0..400).for_each(|_| load.note_cache(true, true));
+        assert_ne!(choose(&mut load), TARGETS[0]);
     }
 
     #[test]
@@ -360,7 +374,7 @@ mod tests {
             } else {
                 load.end_read(target, BYTES);
             }
-            load.detour_answered(BYTES, Duration::from_millis(50), now);
+            load.note_cache(true, false);
         }
         assert!(at_home <= 2, "{at_home}");
     }

@@ -187,16 +187,17 @@ impl Data {
         Payload::verify(range.start, buffer.freeze(), &record.checksums_in(range)).map_err(|_| Error::Corrupt)
     }
 
-    /// Starts to read whatever of `extent` is not cached, and says where it lies. Left to itself,
+    /// Says where `extent` lies, and whether it is cached. If not, this starts to read it: left to itself,
     /// `sendfile` would fetch it one pipeful at a time.
-    pub fn prefetch(&self, extent: Extent) -> (Arc<File>, u64) {
+    pub fn prefetch(&self, extent: Extent) -> (Arc<File>, u64, bool) {
         let (file, offset) = self.locate(extent.address);
         let end = offset + u64::from(extent.length);
-        for start in (offset..end).step_by(PREFETCH_BYTES as usize) {
+        let is_cached = crate::residence::is_cached(file.cached.handle(), offset..end);
+        for start in (offset..end).step_by(PREFETCH_BYTES as usize).filter(|_| !is_cached) {
             let bytes = NonZeroU64::new(PREFETCH_BYTES.min(end - start));
             let _ = fadvise(file.cached.handle(), start, bytes, Advice::WillNeed);
         }
-        (file.cached.handle().clone(), offset)
+        (file.cached.handle().clone(), offset, is_cached)
     }
 
     /// The bytes of a pinned extent of a hot chunk, in order and unverified.

@@ -32,6 +32,7 @@ mod log;
 mod patch;
 mod pinned;
 mod record;
+mod residence;
 mod runs;
 mod sector;
 mod space;

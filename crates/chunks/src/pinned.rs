@@ -27,6 +27,8 @@ pub struct Plan {
     pub length: u32,
     pub checksums: Vec<u32>,
     pub spans: Vec<Span>,
+    /// None of it has to come from the device.
+    pub is_cached: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -57,9 +59,10 @@ impl Pinned {
     pub fn plan(&self, range: Range<u32>) -> Plan {
         let range = self.record.widen(range);
         let is_hot = self.engine.data.heat.lock().note_read(self.key, Instant::now());
-        let spans = is_hot.then(|| self.in_memory(&range)).flatten().unwrap_or_else(|| self.in_files(&range));
+        let in_memory = is_hot.then(|| self.in_memory(&range)).flatten();
+        let (spans, is_cached) = in_memory.map_or_else(|| self.in_files(&range), |spans| (spans, true));
         let (offset, length) = (range.start, range.end - range.start);
-        Plan { offset, length, checksums: self.record.checksums_in(range), spans }
+        Plan { offset, length, checksums: self.record.checksums_in(range), spans, is_cached }
     }
 
     /// Nothing if the drive cannot read them. The usual way then finds that out, and has it repaired.
@@ -67,13 +70,16 @@ impl Pinned {
         self.spans(range, |extent| Some(self.engine.data.recall(extent).ok()?.into_iter().map(Span::Memory)))
     }
 
-    fn in_files(&self, range: &Range<u32>) -> Vec<Span> {
+    /// With whether they were all cached. A throttled drive stands for one with no cache.
+    fn in_files(&self, range: &Range<u32>) -> (Vec<Span>, bool) {
+        let all_cached = std::cell::Cell::new(!self.engine.data.throttle.is_on());
         let _transfer = self.engine.data.throttle.admit_read(stored_bytes(&self.record, range.clone()));
         let in_file = |extent: Extent| {
-            let (file, offset) = self.engine.data.prefetch(extent);
+            let (file, offset, is_cached) = self.engine.data.prefetch(extent);
+            all_cached.set(all_cached.get() && is_cached);
             Some([Span::File { file, offset, length: extent.length }])
         };
-        self.spans(range, in_file).expect("every extent lies in a file")
+        (self.spans(range, in_file).expect("every extent lies in a file"), all_cached.get())
     }
 
     fn spans<Spans: IntoIterator<Item = Span>>(

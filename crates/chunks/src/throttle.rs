@@ -51,6 +51,10 @@ impl Throttle {
         }
     }
 
+    pub fn is_on(&self) -> bool {
+        self.queue.lock().bytes_per_second.is_some()
+    }
+
     pub fn depth(&self) -> usize {
         self.depth.load(Ordering::Relaxed)
     }

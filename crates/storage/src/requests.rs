@@ -76,6 +76,7 @@ impl Server {
             length,
             checksums: Vec::new(),
             queue_depth: request.others,
+            was_cached: false,
         };
         if is_known {
             lane.send(&Response::Unchanged)
@@ -146,7 +147,7 @@ impl Server {
 fn send_unread(lane: &mut Lane, pinned: &Pinned, data: Data) -> io::Result<()> {
     let plan = pinned.plan(data.offset..data.offset + data.length);
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
-    lane.queue(&Response::Data(Data { checksums: plan.checksums, ..data }))?;
+    lane.queue(&Response::Data(Data { checksums: plan.checksums, was_cached: plan.is_cached, ..data }))?;
     plan.spans.iter().try_for_each(|span| match span {
         Span::File { file, offset, length } => lane.send_file(file, *offset, *length as usize),
         Span::Memory(bytes) => lane.send_bytes(bytes),

@@ -67,6 +67,8 @@ pub struct Data {
     pub checksums: Vec<u32>,
     /// How many other requests the target had in progress.
     pub queue_depth: u32,
+    /// The bytes were in the server's memory.
+    pub was_cached: bool,
 }
 
 impl Read {

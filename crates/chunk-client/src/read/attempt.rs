@@ -101,9 +101,7 @@ impl<'a> Attempt<'a> {
                 let (queue, now) = (body.queue_depth(), Instant::now());
                 let mut load = shared.load.lock();
                 load.read_answered(member.target, bytes, self.waited, queue, now);
-                if is_detour {
-                    load.detour_answered(bytes, self.waited, now);
-                }
+                load.note_cache(is_detour, body.was_cached());
                 drop(load);
                 self.call.finish();
             }

@@ -58,6 +58,10 @@ impl Body {
         !self.direct.is_empty()
     }
 
+    pub fn was_cached(&self) -> bool {
+        self.data.was_cached
+    }
+
     pub fn queue_depth(&self) -> u32 {
         self.data.queue_depth
     }
@@ -140,7 +144,18 @@ mod tests {
         let (offset, length) = read.span(chunk_length);
         let bytes: Vec<_> = chunk.iter().copied().skip(offset as usize).take(length as usize).collect();
         let checksums = Payload::seal(offset, bytes.clone().into()).checksums().into();
-        (Data { version: Version::default(), chunk_length, offset, length, checksums, queue_depth: 0 }, bytes)
+        (
+            Data {
+                version: Version::default(),
+                chunk_length,
+                offset,
+                length,
+                checksums,
+                queue_depth: 0,
+                was_cached: false,
+            },
+            bytes,
+        )
     }
 
     fn feed(body: &mut Body, destination: &mut [u8], mut bytes: &[u8]) -> Progress {

@@ -242,6 +242,7 @@ impl Node {
             length,
             checksums,
             queue_depth: 0,
+            was_cached: false,
         }))?;
         if mood == Mood::FreezesMidStream {
             lane.send_bytes(&bytes[..bytes.len() / 2])?;
