@@ -85,7 +85,7 @@ impl Server {
         } else if read.verify {
             send_verified(lane, &slot, read.chunk, &pinned, data)
         } else {
-            send_unread(lane, &pinned, data)
+            send_unread(lane, &slot, &pinned, data)
         }
     }
 
@@ -144,15 +144,24 @@ impl Server {
 }
 
 /// The bytes go from the page cache to the socket untouched. The reader checks them.
-fn send_unread(lane: &mut Lane, pinned: &Pinned, data: Data) -> io::Result<()> {
+fn send_unread(lane: &mut Lane, slot: &Slot, pinned: &Pinned, data: Data) -> io::Result<()> {
     let plan = pinned.plan(data.offset..data.offset + data.length);
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
     lane.queue(&Response::Data(Data { checksums: plan.checksums, was_cached: plan.is_cached, ..data }))?;
     plan.spans.iter().try_for_each(|span| match span {
         Span::File { file, offset, length } => lane.send_file(file, *offset, *length as usize),
-        Span::Memory(bytes) => lane.send_bytes(bytes),
+        Span::Memory(bytes) => send_in_turn(lane, slot, bytes),
         Span::Zeros(length) => pieces(*length).try_for_each(|piece| lane.send_bytes(&ZEROS[..piece])),
     })
+}
+
+/// No drive holds back the readers of a hot chunk, so hundreds would be runnable at once, and each step of a write
+/// would wait for a processor behind them. They wait here instead. A reader that is slow does so out of turn.
+fn send_in_turn(lane: &mut Lane, slot: &Slot, mut bytes: &[u8]) -> io::Result<()> {
+    let turn = slot.target.hot_turn.lock();
+    let is_sent = lane.try_send(&mut bytes)?;
+    drop(turn);
+    if is_sent { Ok(()) } else { lane.send_bytes(bytes) }
 }
 
 fn send_verified(

@@ -40,6 +40,8 @@ pub struct Target {
     pub drive: Drive,
     pub peers: Arc<Peers>,
     pub meter: Meter,
+    /// Held by the reader that is sending a hot chunk's bytes.
+    pub hot_turn: parking_lot::FairMutex<()>,
     pub prober: Prober,
     pub tombstones: Tombstones,
     pub witness: Witness,
@@ -66,6 +68,7 @@ impl Target {
             drive,
             peers,
             meter: Meter::default(),
+            hot_turn: ().into(),
             prober: Prober::default(),
             tombstones: Tombstones::default(),
             disk_workers: Workers::new("disk", DISK_THREADS),
