@@ -1,6 +1,6 @@
 # Chaos, and what it found
 
-**Problem.** The promises are made at the system call, and every other test was written by the author of the code under it. The
+**Problem.** The promises are made at the system call, and every other test was written with the code under it in view. The
 simulator has no kernel, no meta and no client. So the recorder and the checker were written from the documents, without
 reading the system, and their crate depends on the lab alone.
 
@@ -44,6 +44,6 @@ A mount cut from one storage server held up another's read for the whole cut, 15
 ## A wrong guess
 
 The test of a host cut from meta first failed with a successful `fsync`, and once hung. The test was at fault: to cut, the lab starts
-`nft`, and `close_range` with `CLOSE_RANGE_UNSHARE` still copies and closes the first 64 descriptors. Each close is a FUSE flush, so the
-writes were durable before the cut. The same steps from another process gave `EIO` three times of three. The test now moves its
-descriptors higher; its assertions are unchanged.
+`nft`, and each start called `close_range` with `CLOSE_RANGE_UNSHARE`, which still copies and closes the first 64 descriptors. Each close is a FUSE flush, so the
+writes were durable before the cut. The same steps from another process gave `EIO` three times of three. The lab now starts every
+process from one thread, which leaves the descriptor table before any mount is up. The test's assertions are unchanged.

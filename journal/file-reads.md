@@ -28,7 +28,8 @@ in memory, every byte verified, the two builds in turn, three runs each. GiB/s, 
 A bare FUSE server that only relays reads gave 13.6 / **15.0** / 15.7 at 1.18 to `fio` in the same runs, and `fio` verifies nothing.
 
 **Wrong guess.** We expected a lone reader to be held back by one thread receiving and checksumming. Splitting gained nothing for half as
-much CPU again, and was removed. (With 16 readers it hardly ever split, so that row shows the noise.) The pieces of a read that spans
+much CPU again, and was removed; [a second try](large-reads.md), with a pool of threads, gained a little and stays. (With 16 readers
+it hardly ever split, so that row shows the noise.) The pieces of a read that spans
 chunks are already fetched in parallel, by one thread.
 
 | `--readers 1 --sequential` | `--read-ahead-mib 0` | Default |

@@ -75,8 +75,9 @@ A larger kernel read-ahead looked like a free gain for `mmap`. Two runs each of 
 
 A fifth more for large samples would cost small ones over half, so the default stays.
 
-## What could not be removed
+## Directories that move
 
 Six processes on two mounts that did nothing but make, move and remove the same twelve directories saw `ESTALE` in about
 one call of 500 that changed or found something. `strace` showed that the mount never sent it: the kernel gives up when it
-cannot at once lock a directory that it finds under a new name. It is listed among the limits.
+cannot at once lock a directory that it finds under a new name. We took that for a limit of FUSE, until chaos met it
+again and [a moved directory became a new node](moved-directories.md). This workload was not repeated afterwards.

@@ -23,7 +23,8 @@ copy, but throws away progress just when the cluster is short of it.
 
 The cost of a replica is the work ahead of the read (this client's bytes in progress, and the queue that the server last
 reported), times its slowness. Speeds within a factor of two count as equal, and equals take turns; otherwise noise becomes
-an uneven spread.
+an uneven spread. Since then, a chunk that is not hot has been given [a home](large-reads.md), which is preferred so that
+it is cached only once.
 
 **What failed.** An avoided target cannot show that it has recovered, so bad news fades. At first it faded with the seconds
 *for each MiB*. A small read that lost one hedge, 10 ms late, looked like a drive of a few MiB/s, and was shunned for over ten

@@ -62,7 +62,8 @@ heard nor dead, its chain waits. Writes are stalled by that member anyway.
 A complaint counts after 0.3 s during which both ends sent heartbeats without a gap. The pair is then parted in every chain at
 once; chain by chain, one call could meet the stall several times. The end at odds with more servers leaves. With one complaint
 alone nothing tells them apart, and either rule lets a bad server displace one good one until a second complaint arrives. We remove
-the accused, since the accuser has at least received a write. Writes resume within 1.5 s (scenario). Each return to a link that is
+the accused, since the accuser has at least received a write. Writes resume within 1.5 s in the scenario, whose stand-ins
+complain 0.5 s after a chain's last change; a real replica first waits out 1.3 s of silence. Each return to a link that is
 still cut costs another stall: doubling a 4 s separation gave four in the first minute, so it triples.
 
 ## Do the scenarios bite?

@@ -13,7 +13,8 @@ the loops that drive the state machines are models.
 100,000 seeds are 816 million events and 433 simulated hours, with 428,256 server crashes, 69,470 power losses, 291,120
 partitions, 80,137 manager failovers and 251,801 promotions. The rarest counted paths were a chain losing its last copy (1,014)
 and a resync removing an extra chunk (2,593). The trace hash was the same on 10 and 12 threads. Seeds 0 to 299,999 pass.
-After any *single* fault the longest stall was 2.54 s; after any storm all was whole within 13.8 s.
+After any *single* fault the longest stall was 2.54 s; after any storm all was whole within 13.8 s. [Slow drives](slow-disks.md) were added to the
+faults later, which changed what each seed draws: the seeds and counts on this page are from before that.
 
 ## Real bugs
 
@@ -21,7 +22,7 @@ After any *single* fault the longest stall was 2.54 s; after any storm all was w
 |---|---|---|---|
 | Joiner | A live write that replaces a chunk whole needs no base, and the joiner took that for proof that its chunk was right. It reported `CaughtUp` with the write still pending. As the tail it would have served the stale chunk underneath, or none | 18 of the first 16,569 seeds | The chunk stays wanted until the write commits |
 | Source | After a power cut, a joiner with a page of orphans only fetches and never lists, and only a listing asked for the heirs to be dropped. The chain stayed frozen for good. It takes 256 orphans; the simulator shrinks pages to 1 | 2 of those seeds | A blocked fetch asks too |
-| Election | A leader cut off one way kept renewing, never heard that it had, and kept the standby out | 2 of 30,000 | It stops renewing when it hears nothing (leader-election.md) |
+| Election | A leader cut off one way kept renewing, never heard that it had, and kept the standby out | 2 of 30,000 | It stops renewing when it hears nothing ([elections](leader-election.md)) |
 | Planner | One delayed heartbeat of a dead process made the manager tell its wiped successor to "stop one of the two". Harmless, but it sends an operator hunting | 5 of 100,000 | It takes a run of heartbeats |
 
 Each has a regression test beside its code. No hand-written test had found any of them.
@@ -71,5 +72,5 @@ assertions, and is otherwise a `const fn` that returns false.
 - **A drive rolled back by less than the lag of its recorded mark** (a second or so, more in a large fleet) looks like the real one. If no
   other member of its chain stays up, and it is the first back, it takes over and the last writes are lost. Only waiting for a second
   holder could tell, and then one survivor would no longer be enough.
-- Corruption and its repair, the dropping of old tombstones, and slow drives being moved out are not simulated. Nor are the chunk engine, the
+- Corruption and its repair, and the dropping of old tombstones, are not simulated. Nor are the chunk engine, the
   server's threads or the real client: they have their own tests.

@@ -67,7 +67,7 @@ On 24 virtual machines of one core and one disk each, in 12 failure domains, cap
 | The window at most doubles in a round | **9.2, 9.7** | **0, 0** | No doubts |
 
 The lab's throttle ends writes one by one. A real disk ends them together, at a sync, and a sync is several requests that each wait
-behind the whole queue. With the window:
+behind the whole queue. The window has since been narrowed to 40 ms (`2e0ba30`); this page's figures are all for 200. With it:
 
 | On those machines | Healthy just before | With the fault | Ratio |
 |---|---|---|---|
