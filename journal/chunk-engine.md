@@ -5,7 +5,9 @@ are from one 32-core VM with ext4 on virtio, Linux 6.18, under a load average ne
 
 ## Direct or buffered writes
 
-    cargo run --release -p catena-chunks --example throughput -- /tmp direct 16 4096 2048    # and: cached
+    cargo run --release -p catena-chunks --example throughput -- /tmp 16 4096 2048
+
+Up to `4750ec5` a word after the directory, `direct` or `cached`, chose between the two.
 
 | Two runs each, 4 MiB chunks, durable | direct: GiB/s | CPU-s/GiB | buffered: GiB/s | CPU-s/GiB |
 |---|---|---|---|---|
@@ -17,7 +19,7 @@ are from one 32-core VM with ext4 on virtio, Linux 6.18, under a load average ne
 Beside each pair, `fio --direct=1 --bs=4m --numjobs=16` wrote new files at 1.73 and 2.02 GiB/s and read them at 1.19
 and 1.46. Buffered writes are nine times slower into fresh page cache, cost 9 CPU-s for each GiB of three copies, and
 would push the corpus out of memory. **Writes are direct.** The price is that the first read of new data, at each
-replica, comes from the disk; `cache_writes` is there for those who would rather pay the other way. A direct write over
+replica, comes from the disk. A direct write over
 cached pages pays for dropping them, which is the second row. We do not mix the two by size: the kernel fails to
 invalidate a large folio that a buffered neighbour has dirtied, and reports that as an I/O error.
 

@@ -1,4 +1,4 @@
-//! Measures one drive: `throughput DIRECTORY direct|cached THREADS CHUNK_KIB TOTAL_MIB`.
+//! Measures one drive: `throughput DIRECTORY THREADS CHUNK_KIB TOTAL_MIB`.
 //!
 //! It writes to fresh space, reads that back by `sendfile` to `/dev/null`, writes again to recycled
 //! space, and reads with a cold and then a warm cache. CPU is this process's own.
@@ -40,15 +40,14 @@ impl Load {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [_, parent, mode, threads, chunk_kib, total_mib] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: throughput DIRECTORY direct|cached THREADS CHUNK_KIB TOTAL_MIB".into());
+    let [_, parent, threads, chunk_kib, total_mib] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: throughput DIRECTORY THREADS CHUNK_KIB TOTAL_MIB".into());
     };
     let chunk_bytes = chunk_kib.parse::<u32>()? << 10;
     let chunks = (total_mib.parse::<u64>()? << 20) / u64::from(chunk_bytes);
     let load = Load { threads: threads.parse()?, chunks, chunk_bytes };
     let directory = tempfile::tempdir_in(parent)?;
-    let options = Options { cache_writes: mode == "cached", ..Options::default() };
-    let drive = Drive::open(directory.path(), ClusterId(0), options)?;
+    let drive = Drive::open(directory.path(), ClusterId(0), Options::default())?;
 
     let mut bytes = Buffer::new(chunk_bytes as usize);
     rand::fill(&mut bytes[..]);

@@ -1,7 +1,7 @@
 //! The files that hold chunks' bytes, behind one space of addresses.
 //!
-//! All writes to a drive go the same way, direct or buffered. Mixing them is unsafe even on different
-//! pages: the kernel cannot invalidate a large folio that a neighbouring buffered write has dirtied.
+//! Every write is direct, where the host's file system allows it. Mixing in buffered ones would be unsafe even
+//! on different pages: the kernel cannot invalidate a large folio that a neighbouring write has dirtied.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -50,7 +50,6 @@ pub struct Data {
     /// Held until the outcome is known: the kernel reports a failed write-back to only one of those who sync.
     sync_has_failed: Mutex<bool>,
     synced_bytes: AtomicU64,
-    cache_writes: bool,
     pub throttle: Throttle,
     pub heat: Mutex<Heat>,
     pub kept: Mutex<Kept>,
@@ -60,14 +59,13 @@ pub struct Data {
 }
 
 impl Data {
-    pub fn open(directory: &Directory, cache_writes: bool) -> Result<Self> {
+    pub fn open(directory: &Directory) -> Result<Self> {
         let throttle = Throttle::new(directory.path());
         let data = Self {
             files: RwLock::default(),
             unsynced: Mutex::default(),
             sync_has_failed: Mutex::default(),
             synced_bytes: 0.into(),
-            cache_writes,
             throttle,
             heat: Mutex::default(),
             kept: Mutex::default(),
@@ -122,7 +120,7 @@ impl Data {
             let (file, offset) = self.locate(run.start);
             let piece;
             (piece, bytes) = bytes.split_at(length(run) as usize);
-            if self.cache_writes { &file.cached } else { &file.direct }.write(offset, piece)?;
+            file.direct.write(offset, piece)?;
             *self.unsynced.lock().entry(run.start / FILE_STRIDE).or_default() += length(run);
             let slabs = if is_hot { slabs(run.start, piece) } else { Vec::new() };
             let mut kept = self.kept.lock();

@@ -31,9 +31,6 @@ const NO_CHAIN: ChainId = ChainId(u32::MAX);
 pub struct Options {
     /// The most that chunks may take. By default, all that the host file system has.
     pub capacity_bytes: Option<u64>,
-    /// Writes go through the page cache, so that new data is read from memory. It costs CPU, and pushes
-    /// older data out of the cache.
-    pub cache_writes: bool,
 }
 
 /// Tests shrink these, so that little work fills the log and misses the cache.

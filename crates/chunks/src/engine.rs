@@ -67,7 +67,7 @@ impl Engine {
         let summary = index.summary()?;
         let log = Log::open(directory.open(LOG_FILE)?, summary.log_pages)?;
         let Replay { changes, pieces, end } = log.replay(summary.filed)?;
-        let data = Data::open(&directory, options.cache_writes)?;
+        let data = Data::open(&directory)?;
         if end != summary.filed {
             data.restore(&pieces)?;
             index.file(&changes, end)?;

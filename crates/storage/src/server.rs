@@ -133,7 +133,7 @@ impl Server {
 
     fn options(&self) -> Options {
         let capacity_bytes = self.config.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64);
-        Options { capacity_bytes, ..Options::default() }
+        Options { capacity_bytes }
     }
 }
 

@@ -12,7 +12,7 @@ use super::*;
 use crate::{Error, Span, THROTTLE_FILE};
 
 fn open_with_capacity(path: &Path, bytes: u32) -> Drive {
-    Drive::open(path, CLUSTER, Options { capacity_bytes: Some(bytes.into()), ..Options::default() }).unwrap()
+    Drive::open(path, CLUSTER, Options { capacity_bytes: Some(bytes.into()) }).unwrap()
 }
 
 fn used_bytes(drive: &Drive) -> u64 {
@@ -23,8 +23,8 @@ fn used_bytes(drive: &Drive) -> u64 {
 
 #[test]
 fn the_drive_follows_the_model_and_leaks_no_space() {
-    for (directory, cache_writes) in [(tempfile::tempdir().unwrap(), false), (scratch(), true)] {
-        let options = Options { capacity_bytes: Some(64 << 20), cache_writes };
+    for directory in [tempfile::tempdir().unwrap(), scratch()] {
+        let options = Options { capacity_bytes: Some(64 << 20) };
         let mut workload = Workload::new(3, 5);
         let reopen =
             || Drive::open_on(Arc::new(HostDisk), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
@@ -62,7 +62,7 @@ fn check_ranges(drive: &Drive, workload: &mut Workload) {
 #[test]
 fn small_writes_small_chunks_and_gaps_cost_little() {
     let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
-    let options = Options { capacity_bytes: Some(16 << 20), ..Options::default() };
+    let options = Options { capacity_bytes: Some(16 << 20) };
     let drive = Drive::open_on(disk.clone(), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
     write(&drive, 0, 1, Patch::overwrite(0, 100)).unwrap();
     assert_eq!(used_bytes(&drive), 4096);

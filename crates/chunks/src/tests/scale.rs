@@ -56,9 +56,7 @@ fn fill(path: &Path) {
 
 fn measure(path: &Path) {
     let start = Instant::now();
-    let drive =
-        Drive::open(path, CLUSTER, Options { capacity_bytes: Some(u64::MAX / 2), ..Options::default() })
-            .unwrap();
+    let drive = Drive::open(path, CLUSTER, Options { capacity_bytes: Some(u64::MAX / 2) }).unwrap();
     println!("opened in {:?}", start.elapsed());
     assert_eq!(drive.holdings().iter().map(|holding| holding.chunks).sum::<u64>(), CHUNKS);
     let (start, mut random) = (Instant::now(), SmallRng::seed_from_u64(0));
