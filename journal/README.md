@@ -1,0 +1,66 @@
+# The journal
+
+One entry for each decision: the problem, the options that were tried, their figures, and the guesses that were wrong.
+A figure is from the code of its day, and comes with its command and its conditions. For how things are now, see
+[the architecture](../docs/architecture.md).
+
+## The aim
+
+| | |
+|---|---|
+| [The job and the target](job-and-target.md) | A lock-step training run on 3,000 hosts, and what followed from it before any code |
+| [The benchmark](benchmark.md) | Checking every byte without measuring the check, and finding the rate that keeps accelerators busy |
+
+## Chains
+
+| | |
+|---|---|
+| [The chain protocol](chain-protocol.md) | Nine places where it departs from the CRAQ paper, and why each is safe |
+| [Resync](resync.md) | Copying only the missed bytes, from every survivor, without slowing readers |
+| [The manager's leases](manager-leases.md) | Taking a server out of its chains safely, in under three seconds |
+| [Placement and repair](placement-and-repair.md) | Keeping 30,000 chains whole on a fraction of a core |
+| [Leader election](leader-election.md) | A failover that fits inside a storage lease, which etcd's own leases cannot give |
+
+## Drives
+
+| | |
+|---|---|
+| [The chunk engine](chunk-engine.md) | Direct writes, cached reads, and a crash at every step |
+| [The chunk index](chunk-index.md) | What flipped bits did to two embedded databases, and what we put under one |
+| [A slow disk](slow-disks.md) | Keeping one drive from setting a checkpoint's pace, and what real disks did to the first design |
+
+## Files
+
+| | |
+|---|---|
+| [Meta's leases](meta-leases.md) | Caches that are never stale, and the six bugs that a simulation found in them |
+| [Meta's log](meta-log.md) | Ten million files kept as a log that cleans itself, so that a standby is always ready |
+| [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
+| [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
+| [Moved directories](moved-directories.md) | A rename that gave `ESTALE` with no fault at all |
+
+## Reading
+
+| | |
+|---|---|
+| [Large reads](large-reads.md) | The main job against the least that a FUSE file system can do; caching one copy and not three |
+| [Connections](connections.md) | Control connections and bulk lanes, and what encryption costs |
+| [Hedged reads](hedged-reads.md) | Choosing a replica, and telling a frozen server from an overloaded cluster |
+| [File reads](file-reads.md) | Checking the lease after the bytes have come; read-ahead that must be earned |
+| [Hot chunks](hot-chunks.md) | 500 readers of chunks that are being rewritten: the writers starved, and the tail was not to blame |
+
+## Writing
+
+| | |
+|---|---|
+| [Large writes](large-writes.md) | Where a checkpoint's processor time went, and a slow disk that passed for a cut |
+| [Write-behind](write-behind.md) | Buffering whole calls, answering before copying, and going around a dead server |
+
+## How we know
+
+| | |
+|---|---|
+| [The simulator](simulator.md) | The production protocol under seeded faults and an exhaustive search, with planted bugs to test the checks |
+| [Chaos](chaos.md) | Every promise checked at the system call, on real processes, and the four that broke |
+| [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
+| [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |
