@@ -27,7 +27,8 @@ One thread writes 1.7 GiB/s of 4 MiB chunks, or 1,350 chunks of 4 KiB a second. 
 or 10,600 of 64 KiB. On tmpfs one drive takes 1.9 GiB/s fresh and 3.1 recycled.
 
 A batch syncs the data and then the log. One sync for both would do if recovery verified the last batch's bytes, but
-it would then take a flipped bit for an unfinished write, and drop an acknowledged one.
+it would then take a flipped bit for an unfinished write, and drop an acknowledged one. Small writes now [ride in the log](small-operations.md)
+instead.
 
 ## Cold reads
 
