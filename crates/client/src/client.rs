@@ -20,7 +20,7 @@ use crate::inode::Inode;
 use crate::loan::TakeBack;
 use crate::pool::Pool;
 use crate::session::{Keeper, Session};
-use crate::write::{Hedging, LEAST_BUDGET_BYTES, Overwrites, SENDERS, SmallFiles};
+use crate::write::{Hedging, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
 use crate::{Error, ROOT, Result, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
@@ -199,7 +199,6 @@ impl Core {
             sending_bytes: AtomicUsize::new(0),
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
             hedging: Mutex::default(),
-            small_files: Mutex::default(),
             pages: OnceLock::new(),
             take_back: OnceLock::new(),
             senders: Pool::new("sender", SENDERS),

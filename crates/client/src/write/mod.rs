@@ -17,7 +17,7 @@ use std::sync::Arc;
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX, Patch, Payload, Place};
 use catena_wire::meta::{self, Want};
 pub(crate) use owner::Owner;
-pub(crate) use placement::{Hedging, SmallFiles};
+pub(crate) use placement::Hedging;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};

@@ -28,8 +28,6 @@ const STRIPE_WIDTH: usize = 64;
 const DETOURS_MAX: u32 = 8;
 /// One that was drawn while few chains were healthy is drawn again after this many turns.
 const NARROW_TURNS_MAX: usize = 4;
-const SMALL_FILE_BYTES: usize = 16 << 10;
-const SMALL_FILES_IN_A_ROW: u32 = 32;
 
 const COPIES_AT_ONCE_MAX: u32 = 3;
 /// When this many chains on different drives are full, so is the cluster.
@@ -89,23 +87,6 @@ impl Striping {
             let chains = chunks.choose_chains(STRIPE_WIDTH, &[]);
             *self = Self { stripe: (!chains.is_empty()).then(|| chains.into()), uses: 0, detours: 0 };
         }
-    }
-}
-
-/// The chain that takes this client's small files for now. Those that are closed together then share its syncs.
-#[derive(Default)]
-pub(crate) struct SmallFiles {
-    chain: Option<ChainId>,
-    uses: u32,
-}
-
-impl SmallFiles {
-    fn choose(&mut self, chunks: &ChunkClient) -> Option<ChainId> {
-        if self.uses == SMALL_FILES_IN_A_ROW || !self.chain.is_some_and(|chain| chunks.looks_healthy(chain)) {
-            *self = Self { chain: chunks.choose_chains(1, &[]).first().copied(), uses: 0 };
-        }
-        self.uses += 1;
-        self.chain
     }
 }
 
@@ -173,12 +154,7 @@ impl Core {
     pub(super) fn place(&self, new: &NewChunk<'_>) -> Result<Placed> {
         let mut tried = Vec::new();
         while !new.sends.cancelled.load(Ordering::Relaxed) && !self.is_stopped() {
-            let length = new.payload.bytes().len();
-            let first = if new.chunk.index == 0 && length <= SMALL_FILE_BYTES && tried.is_empty() {
-                self.small_files.lock().choose(&self.chunks).map(|chain| exception(new.chunk, chain))
-            } else {
-                new.sends.striping.lock().choose(&self.chunks, new.chunk, length)
-            };
+            let first = new.sends.striping.lock().choose(&self.chunks, new.chunk, new.payload.bytes().len());
             if let Some(first) = first {
                 let chain = first.place(new.chunk.index).chain;
                 let race = Race {
