@@ -4,14 +4,10 @@
 //! request calls another before it serves, so no number of blocked calls holds up a new one, short of
 //! `MOST_THREADS`. Receivers are few, because the kernel takes them in turn and each keeps a large
 //! buffer warm; other idle threads rest, and exit if they are not called.
-//!
-//! Small requests come in runs, and waking a thread takes longer than serving one. So a thread that has
-//! answered one looks out for the next for a moment before it sleeps.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::SyncSender;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustix::io::{Errno, Result};
@@ -26,9 +22,6 @@ use crate::memory::{Held, Memory};
 pub const MOST_THREADS: usize = 4096;
 const MOST_RECEIVERS: usize = 6;
 const REST_LIMIT: Duration = Duration::from_secs(10);
-const SMALL_TRANSFER_BYTES: usize = 256 << 10;
-const LOOKOUT_LIMIT: Duration = Duration::from_micros(150);
-const CORES_FOR_EACH_LOOKOUT: usize = 4;
 
 pub struct Workers {
     device: Arc<Device>,
@@ -37,8 +30,6 @@ pub struct Workers {
     calls: Calls,
     crew: Mutex<Crew>,
     called: Condvar,
-    lookouts: AtomicUsize,
-    most_lookouts: usize,
     end: SyncSender<Ending>,
 }
 
@@ -56,11 +47,7 @@ impl Workers {
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
         let (memory, calls, called) = (Memory::new(), Calls::default(), Condvar::new());
-        let most_lookouts =
-            std::thread::available_parallelism().map_or(1, usize::from) / CORES_FOR_EACH_LOOKOUT;
-        let lookouts = AtomicUsize::new(0);
-        let workers =
-            Arc::new(Self { device, adapter, memory, calls, crew, called, lookouts, most_lookouts, end });
+        let workers = Arc::new(Self { device, adapter, memory, calls, crew, called, end });
         workers.spawn().map(|()| workers)
     }
 
@@ -86,32 +73,16 @@ impl Workers {
             let header = Request::parse(&inbox[..length])?.header;
             let held = self.memory.hold(inbox, length);
             self.stop_receiving();
-            let reply_bytes = self.serve(header, held);
+            self.serve(header, held);
             if !self.await_turn() {
                 return Ok(None);
             }
-            if length.max(reply_bytes) <= SMALL_TRANSFER_BYTES {
-                self.look_out();
-            }
         }
     }
 
-    /// Yields as it goes, so that on a busy machine it takes no time from anyone.
-    fn look_out(&self) {
-        if self.lookouts.fetch_add(1, Relaxed) < self.most_lookouts {
-            let began = Instant::now();
-            while !self.device.has_request() && began.elapsed() < LOOKOUT_LIMIT {
-                std::thread::yield_now();
-            }
-        }
-        self.lookouts.fetch_sub(1, Relaxed);
-    }
-
-    /// Returns the length of the reply.
-    fn serve(&self, header: InHeader, held: Held) -> usize {
+    fn serve(&self, header: InHeader, held: Held) {
         let Some(mut call) = self.calls.begin(header) else {
-            self.device.reply(header.unique, Err(Errno::NOTCONN));
-            return 0;
+            return self.device.reply(header.unique, Err(Errno::NOTCONN));
         };
         let answer = self.memory.open(held, &mut call, |bytes, call| {
             let mut request = Request::parse(bytes)?;
@@ -126,12 +97,11 @@ impl Workers {
             let found = self.calls.watch_signalled(request.arguments.take::<InterruptIn>()?.unique);
             if found { Ok(None) } else { Err(Errno::AGAIN) }
         });
-        match &answer {
+        match answer {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(answer.bytes())),
             Ok(None) => {}
-            Err(errno) => self.device.reply(header.unique, Err(*errno)),
+            Err(errno) => self.device.reply(header.unique, Err(errno)),
         }
-        answer.ok().flatten().map_or(0, |answer| answer.bytes().len())
     }
 
     fn stop_receiving(self: &Arc<Self>) {

@@ -4,7 +4,6 @@ use std::io::IoSlice;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, ensure};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, Result};
 use rustix::param::page_size;
 use zerocopy::IntoBytes;
@@ -110,11 +109,6 @@ impl Device {
     pub fn drop_attributes(&self, node: u64) -> bool {
         let no_pages = InvalInodeOut { node, offset: -1, length: 0 };
         self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()) != Err(Errno::NOENT)
-    }
-
-    /// Whether a request waits to be received.
-    pub fn has_request(&self) -> bool {
-        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
