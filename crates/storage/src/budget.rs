@@ -22,15 +22,21 @@ pub const RELAY_HOP: u8 = COPY_HOP - 1;
 
 /// Charged for even the smallest write, which bounds their number too.
 const LEAST_CHARGE_BYTES: u32 = 128 << 10;
+const EXPRESS_WRITES: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A sender that freezes halfway must not keep others out of the budget.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 
-pub struct Budget(Arc<Semaphore>);
+pub struct Budget {
+    common: Arc<Semaphore>,
+    /// For small writes that find the common part taken, so that an append does not queue behind a checkpoint.
+    express: Arc<Semaphore>,
+}
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        Self(Semaphore::new(bytes.max(CHUNK_BYTES as usize)).into())
+        let common = Semaphore::new(bytes.max(CHUNK_BYTES as usize)).into();
+        Self { common, express: Semaphore::new(EXPRESS_WRITES * LEAST_CHARGE_BYTES as usize).into() }
     }
 
     /// Shares a drive's memory out. The first three hops carry every write; the rest are rarely used.
@@ -41,8 +47,9 @@ impl Budget {
     /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
     pub fn take(&self, bytes: u32) -> Option<Charge> {
         let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
-        let permit = self.0.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
-            let turn = self.0.clone().acquire_many_owned(bytes);
+        let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
+            let part = if bytes == LEAST_CHARGE_BYTES { &self.express } else { &self.common };
+            let turn = part.clone().acquire_many_owned(bytes);
             runtime().block_on(async { tokio::time::timeout(LONGEST_WAIT, turn).await.ok()?.ok() })
         });
         Some(Charge { _permit: permit? })
