@@ -41,7 +41,7 @@ what they have in common, and the chain alone still decides which version a read
 one fetch is out at a time, and it serves those who were waiting when it began. It names the version that the mount
 already has, so bytes cross the network once for each version. Every read still costs an answer from a replica.
 
-Neither touches a file that nobody is writing, nor a range that is read once: such reads pay one look in a hash table.
+Neither copies from a file that nobody is writing, nor what is read once. Such a read pays one look in a hash table.
 
 The throttle charges for page-cache hits, which flatters the first of these. A real drive would read each version once
 at each replica, since writes go around the page cache, and not once for each reader. That was not measured.
@@ -54,7 +54,7 @@ One run each on a quiet machine of 32 cores, shared by readers and servers: `scr
 | and shared fetches (`CATENA_WITHOUT=VALIDATE`) | 107,203 | 5,232 | 34% | 1,440 | 6,107 | 40% |
 | and "is my version current?" | 128,808 | 309 | 39% | 1,212 | 2,685 | 47% |
 
-The same readers get 6,000-8,000 and 100 a second from the drives. Phases of 1.5 s are too short for the 4 MiB reads,
+The same readers get 6,000-8,000 and about 100 a second from the drives. Phases of 1.5 s are too short for the 4 MiB reads,
 which spend most of that loading; and the MiB/s include the phase's overrun.
 
 Only at this speed do the three ways to answer a dirty read differ (500 clients, 64 KiB, the same conditions):
@@ -65,8 +65,46 @@ Only at this speed do the three ways to answer a dirty read differ (500 clients,
 | joins a batch | 124,844 | 2,066 | 1,753, 773 | 35% |
 | waits for the acknowledgement | 141,743 | 2,966 | none | 52% |
 
-Waiting alone was best in this one run. Batches stay all the same: without a query, one slow drive further down the
-chain would stall every reader of a chunk for as long as it stalls the writer.
+Waiting alone was best in this one run. Batches stay all the same: without a query, a slow drive further down the chain
+would stall a chunk's readers for as long as it stalls the writer. That is reasoned, not measured.
 
 Tails sent 23-46% of the bytes in these runs. Chunks of middling rank were read at their *home* replica, and with 64 of
 them it is luck how many homes are tails. A range of a shared file that is read again now has no home.
+
+## Then the processors
+
+With no drive to hold them back, 500 readers fill the machine, and each step of a write waits for a processor. Giving
+the servers 12 cores of their own (`--server-cores 12`) was the wrong guess: with separate clients it made the servers
+the bottleneck, and writers kept 4%. So **readers take turns** to send hot bytes, one at a time for each drive, and a
+write never takes that turn. In that set-up, back to back on a busy machine, writers went from 14% to 80%, and reads
+from 91,787 to 65,450 a second.
+
+## Where it stands
+
+`scripts/hot-chunks --seconds 8` (64 KiB) and `--seconds 20` (4 MiB): 50 MiB/s drives, and 32 cores for everything. One
+run each on the quiet machine. Reads are compared with the readers alone *before* the writers start, when the drives
+serve them, and just *after* the writers stop, when memory still does. The script demands 80% of the higher.
+
+| | Reads/s | Of before, of after | Writes/s | Writers keep | Tails' bytes | Queries/s, 50 and 500 |
+|---|---|---|---|---|---|---|
+| mounts, 64 KiB | 124,494 | 1,815%, 93% | 517 | **37%** | 34% | 1,264, 810 |
+| mounts, 4 MiB | 2,484 | 1,576%, 84% | 16 | **45%** | 35% | 55, 25 |
+| clients, 64 KiB | 42,818 | 489%, 95% | 672 | **49%** | 31% | 1,372, 991 |
+| clients, 4 MiB | 1,954 | 3,582%, 81% | 10 | 61% | 33% | 22, 12 |
+
+**Writers miss their half in three rows.** On the busy machine the same code gave them 45% and 50%, 56%, and 68% in
+those rows; and separate clients' reads fell to 73% (4 MiB) and 78% (64 KiB) of *after*. The likely cause is that the
+writers share saturated processors with the readers. Separate machines would show whether that is so.
+
+Also open:
+- With separate clients, the writers alone were sometimes far too slow (they "kept" 244% and 1,416%), and at 4 MiB they
+  always were: 16 a second or fewer, against 35 on mounts. Perhaps the drives were still serving abandoned reads of the
+  phase before. The last row's 61% is therefore flattering.
+- With only the 4 hottest chunks rewritten (`--rewritten 4 --server-cores 12`, before turns), clients' reads kept 234% of
+  before and 75% of after, and writers 46%.
+- A write still waits its turn behind readers of *other* files on its drive.
+- Only a read that lies within one chunk is shared, and only with reads of exactly the same range.
+
+`scripts/hot-chunks --kill` kills three servers in turn, each in the middle of a run: no read was torn or stale in any of
+the four rows. The simulator's clients now keep copies, and use them when a replica names the same version. The sharing
+of fetches is not simulated; `crowd.rs` tests its rule with a fetch that is held open.
