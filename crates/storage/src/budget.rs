@@ -90,3 +90,15 @@ pub fn receive(
         lane.receive_some(into)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_write_does_not_wait_for_large_ones() {
+        let budget = Budget::new(CHUNK_BYTES as usize);
+        let _large = budget.take(CHUNK_BYTES).unwrap();
+        assert!(budget.take(4096).is_some());
+    }
+}
