@@ -30,6 +30,17 @@ It was faster in two runs of three with 64 mounts, and no different with two. Si
 Writers on *one* mount did not gain: 64 of them on four mounts made 352 a second against 294 for two, probably because the kernel lets one append
 at a time into a file.
 
+## An append that waited 3.2 s for a 2.1 s lease
+
+We guessed at timeouts and back-offs in series. There were none: with the lab in memory, `catena bench train --gibps 0.5` and a server killed,
+the longest append took 2.07 to 2.17 s (four runs in which its chain was hit). On a busy disk, beside a 1 GiB checkpoint, it took up to 3.8 s.
+Timers in each layer showed where. The manager committed the eviction within 60 ms of its verdict. Each append then waited for two syncs of
+200 to 300 ms: the batch before it, and its own. And the kernel lets the four appenders of a mount in one at a time, so the run whose longest call
+inside the mount took 2.5 s reported 3.8 s. With `--hosts 2`, one appender to a mount, both said 2.17 s.
+
+One wait was ours: a small write queued for up to 490 ms behind 4 MiB ones for a storage server's memory. With a first version of the queue that small writes now have,
+none waited 150 ms there in eight more runs. The kernel's queue remains. All these figures are from a machine that was doing much else.
+
 ## Truncation without a copy
 
 The first design gave a truncated file a fresh copy of its boundary chunk. That reads and writes up to 4 MiB, and fails on full
