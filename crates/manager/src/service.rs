@@ -40,9 +40,7 @@ impl Handler<Manager> for Service {
             (Request::NoteVolume(volume, lineage), Role::Server) => {
                 self.durably(|planner, _| planner.note_volume(volume, lineage)).await
             }
-            (Request::Volume(volume), _) => {
-                self.in_turn(|planner, _| Response::Volume(planner.volume(volume))).await
-            }
+            (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
             (Request::Table { since }, _) => {
                 self.in_turn(|planner, _| Response::Table(planner.table(since))).await
             }

@@ -45,7 +45,7 @@ pub enum Request {
     Status,
     /// Admins only. Answered by `Done` once the order is durable, by `NotYet` or by `Refused`.
     Admin(Admin),
-    /// How far a volume's log is known to have come. Answered by `Volume`.
+    /// How far a volume's log is known to have come. Answered by `Volume`, or by `NotYet` until the cluster has formed.
     Volume(u32),
     /// Servers only. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
     /// founded in another store.

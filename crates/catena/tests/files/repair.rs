@@ -133,7 +133,7 @@ fn read_in_background(client: &Client, name: &str) -> JoinHandle<Result<Vec<u8>,
     spawn(move || file.try_read(0, MIB))
 }
 
-fn copy_directory(from: &Path, to: &Path) {
+pub fn copy_directory(from: &Path, to: &Path) {
     let _ = fs::remove_dir_all(to);
     assert!(Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status().unwrap().success());
 }

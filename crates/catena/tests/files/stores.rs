@@ -9,33 +9,23 @@ use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Leader, Role};
 
 use crate::cluster::{Cluster, assert_same, eventually, load, pattern, store};
+use crate::repair::copy_directory;
 
 const META: Node = Kind::Meta.node(0);
 const MANAGER: Node = Kind::Manager.node(0);
-
-fn copy(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        if entry.path().is_dir() {
-            copy(&entry.path(), &to.join(entry.file_name()));
-        } else {
-            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
-        }
-    }
-}
 
 impl Cluster {
     /// Leaves the node dead.
     fn back_up(&self, node: Node, name: &str) -> PathBuf {
         self.kill(node).unwrap();
         let backup = self.directory().root().join(name);
-        copy(&self.directory().data(node), &backup);
+        copy_directory(&self.directory().data(node), &backup);
         backup
     }
 
     fn restore(&self, node: Node, backup: &Path) {
-        self.wipe(node).unwrap();
-        copy(backup, &self.directory().data(node));
+        self.kill(node).unwrap();
+        copy_directory(backup, &self.directory().data(node));
     }
 
     #[track_caller]

@@ -28,7 +28,13 @@ impl Planner {
         self.lineages.wrong_store.as_deref()
     }
 
-    pub fn volume(&self, volume: u32) -> Option<Lineage> {
+    /// Answers `NotYet` until there are chains. Only then have the drives vouched for this store, and without
+    /// that a meta server whose store was lost along with it would found its volume anew.
+    pub fn recall_volume(&self, volume: u32) -> Response {
+        if self.table.revision() == 0 { Response::NotYet } else { Response::Volume(self.volume(volume)) }
+    }
+
+    fn volume(&self, volume: u32) -> Option<Lineage> {
         self.lineages.volumes.get(&volume).copied()
     }
 

@@ -170,6 +170,7 @@ fn a_manager_with_an_empty_store_does_not_form_a_new_cluster_over_old_data() {
     cluster.run(seconds(10));
     assert!(cluster.chains().is_empty() && cluster.nodes.iter().all(|node| node.discarded.is_empty()));
     assert!(cluster.status().warnings[0].contains("--store"));
+    assert_eq!(cluster.planner.recall_volume(0), Response::NotYet);
 }
 
 #[test]
@@ -185,4 +186,15 @@ fn one_straggling_heartbeat_does_not_make_a_wiped_server_an_impostor() {
         assert_eq!(cluster.nodes[2].last_answer, Some(Response::NotYet));
     }
     cluster.until_whole(seconds(10));
+}
+
+#[test]
+fn a_drive_from_under_another_chain_table_is_refused_and_stops_nobody_else() {
+    let mut cluster = Cluster::of(6);
+    let (before, stray) = (cluster.chains(), cluster.add("rack-6", 1));
+    let lineage = catena_types::heartbeat::Lineage { founding: 7, revision: u64::MAX };
+    cluster.nodes[stray].heartbeat.targets[0].lineage = Some(lineage);
+    cluster.run(seconds(5));
+    assert!(matches!(cluster.nodes[stray].last_answer, Some(Response::Refused(_))));
+    assert!(cluster.planner.wrong_store().is_none() && cluster.chains() == before);
 }
