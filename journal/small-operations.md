@@ -1,0 +1,107 @@
+# Small operations: count the trips, the writes and the wake-ups
+
+**Problem.** Eight processes on two mounts, each in a directory of its own, create a file, write 4 KiB and close it; then
+each file is `stat`ed once through the other mount. We made 850 creates and 6,700 stats a second. CephFS makes 2,900 creates
+and MooseFS 22,000 stats. No core was busy, so we counted: FUSE requests with `strace`, and disk requests with
+`perf record -e block:block_rq_issue` under a lab on a loop device of its own (ext4).
+
+| One process | Before | After |
+|---|---|---|
+| FUSE requests for a `stat` | 5 | 2 |
+| Calls to meta for a `stat`, just after the creates | 2 | 1 |
+| Calls to meta for a create | 5 | 4 |
+| Disk writes (flushes included) and flushes for a create | 33 and 8 | 17 and 5 |
+
+| Quiet 32-core VM, 8d3c0b3 and 774b060 in turn | Before | After |
+|---|---|---|
+| Creates a second, on disk | 871, 885, 809 | 1,063, 1,094, 1,131 |
+| Stats a second | 6,718, 6,497, 6,647 | 14,288, 6,966, 14,497 |
+| Creates a second, on tmpfs | 1,118, 832, 1,212 | 1,408, 618, 1,529 |
+
+In the second round the VM waited 13 s for its host's processors. The changes were timed together, and only counted apart.
+
+## Attributes in the kernel
+
+The kernel asked for the attributes of every directory on a path, and again for the file's. Three ways to stop that:
+
+| | Verdict |
+|---|---|
+| Short timeouts, which a recall waits out | Not built. The kernel starts a timeout when the caller next runs, so there is no knowing when it ends |
+| Cache names too, and invalidate them | Not built. That takes the parent's lock, which a rename can hold while it waits for the very recall. The lock-free way voids every name, and detaches what is mounted on them |
+| **Lend attributes under a lease; take them back when it ends** | Chosen. That notice waits for no request, and also voids answers that are on their way |
+
+So each part of a path still costs one lookup. A loan is a field beside the rights that it needs, and dropping it sends the notice, so
+no way of losing a right can forget to.
+
+Meta also withheld a directory's lease for a second after every change, so each path through it went to meta. It now does so only once a
+change has had to recall somebody. One client that fills a directory alone hands its lease back with each create, for nothing.
+
+## The disk
+
+- A chunk write synced the data file and then the log, on three drives. Up to 32 KiB of a batch's bytes now ride in its log record,
+  and recovery writes them again. We had rejected one sync because recovery could not tell a flipped bit from an unfinished write; with a copy
+  in the log it does not have to. `many_more_crashes` passes at 104,259 points. We broke it three ways (no replay, replay past a sync,
+  no sync before a checkpoint), and the quick crash test caught each. The price is that such bytes are written twice.
+- The log began as a hole, so on its first lap every sync also allocated a block. It is now filled 256 KiB ahead.
+- That left the embedded store as the larger half: eight scattered pages for each commit of a hundred bytes. A journal in front of it takes one.
+  With etcd nothing changes.
+
+## Wake-ups
+
+On tmpfs a create still takes 5 ms, and one buffered 4 KiB `write`, which goes no further than the mount, 0.1 ms. On these VMs it is waking
+threads that costs. A small call or chain message is now written by the thread that has it, if its connection is idle, which saves one on each hop.
+
+## What did not help
+
+**Polling for the next FUSE request** for 150 µs before sleeping (75ca6d7). We expected it to halve the wake-ups. Probably the kernel's
+waking of a sleeping receiver, which goes on all the same, is the cost. Same quiet VM, tmpfs:
+
+| | Polling | Not |
+|---|---|---|
+| Stats a second | 14,940, 10,522, 14,040 | 13,263, 13,335, 13,896 |
+| One thread of 64 KiB writes, GiB/s | 0.49, 0.50, 0.53 | 0.43, 0.54, 0.56 |
+| 100 kB in sequence, four readers, GiB/s | 2.39, 2.20, 2.79 | 2.43, 2.42, 2.59 |
+
+**Sending a client's small files to one chain at a time** (023d442), so that they share syncs: 1,202, 1,181 and 1,205 creates a second
+against 1,505, 1,497 and 1,202, on a busy machine, with no fewer flushes. Four writers on a mount seldom meet in one batch.
+
+## Appends
+
+`catena bench append MOUNT... --writers N --seconds 2`, one writer a mount, on tmpfs and a busy machine: 888, 1,019 and 993 a second
+from 2 mounts, and 14,385, 20,165 and 18,372 from 64. That is 16, 20 and 18 times.
+
+In `catena bench train --data 512M --seconds 4 --gibps 2 --checkpoint-every 2 --checkpoint-size 512M`, appends waited for as long as a
+checkpoint took. Two queues on the servers were first come, first served: the drive's window and the memory budget. Small writes now pass
+both. Passing the window alone changed nothing that we could see. Passing the budget too took p99 on disk from 1,019, 1,036 and 893 ms to 738,
+700 and 600, and on tmpfs from 151, 189 and 160 to 181, 119 and 76. We have not traced the rest; twelve drives shared one disk's queue.
+
+## Beside the peers
+
+`scripts/measure-small-operations MOUNT MOUNT` with `SECONDS_EACH=1`, and the workload above. Six servers on one disk, one system after
+another, twice, at load averages of 20 to 50 from other work: take only large ratios from this. The first round was a few commits earlier.
+
+| | Catena | MooseFS | GlusterFS | CephFS |
+|---|---|---|---|---|
+| An open for each sample, GiB/s | **8.4, 11.8** | 3.7, 5.3 | 4.3, 2.0 | 1.7, 1.5 |
+| An open for each 100 kB | **1.44, 1.48** | 0.92, 1.03 | 0.54, 0.42 | 0.72, 0.68 |
+| 100 kB in sequence | **2.8, 2.4** | 1.5, 2.1 | 0.60, 0.51 | 0.32, 0.38 |
+| All read one file | **11.3, 14.0** | 3.9, 5.6 | 4.0, 3.0 | 1.6, 1.6 |
+| All write one file | **0.43, 0.53** | 0.39, 0.45 | 0.13, 0.11 | under 0.1 |
+| One thread of 64 KiB writes | **0.64** | 0.30 | 0.14 | 0.22 |
+| One mapping, from the host's memory | 42 | **77** | 69 | 69 |
+| A mapping for each sample | 2.0, 2.1 | 8.3, **9.3** | **9.2**, 7.7 | 7.7, 7.9 |
+| Creates a second | 1,153, 1,417 | 25, 390 | 1,144, 955 | **2,820, 2,709** |
+| Stats a second | **14,717**, 17,757 | 5,108, **22,421** | 6,668, 4,272 | 971, 932 |
+| Stats a second in `catena bench metadata` | 6,945 | **18,417** | 5,817 | 596 |
+| Appends a second, two writers | 276, 657 | **3,166, 4,671** | the run failed | the run failed |
+
+## Where we are still behind
+
+- **Creates.** Ours wait for three durable steps in a row: the name, the bytes, the size. CephFS's `close` took 0.2 ms, less than one sync of this
+  disk, and in one round GlusterFS wrote nothing to the disk at all.
+- **Stats.** Every part of a path is a request to the mount.
+- **Appends from few clients.** Each of ours is on three disks and in meta's log when it returns.
+- **A mapping for each sample.** The data set fitted the peers' page caches. The kernel drops a file's pages at each `open` and `mmap` of a file that is
+  opened for direct I/O, which ours must be to stay current.
+- **64 KiB writes** reach 0.5 GiB/s on tmpfs, under a third of the 1.7 of 4 MiB writes. Each is a round trip of 0.1 ms through FUSE. FUSE over io_uring, which
+  serves a request on its caller's core, is the next thing to try.
