@@ -20,6 +20,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [The manager's leases](manager-leases.md) | Taking a server out of its chains safely, in under three seconds |
 | [Placement and repair](placement-and-repair.md) | Keeping 30,000 chains whole on a fraction of a core |
 | [Leader election](leader-election.md) | A failover that fits inside a storage lease, which etcd's own leases cannot give |
+| [The wrong store](wrong-stores.md) | Keeping a manager or meta server that was started on an empty or old store from destroying data |
 
 ## Drives
 
@@ -36,6 +37,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Meta's leases](meta-leases.md) | Caches that are never stale, and the six bugs that a simulation found in them |
 | [Meta's log](meta-log.md) | Ten million files kept as a log that cleans itself, so that a standby is always ready |
 | [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
+| [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups, and where we are still behind |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
 | [Moved directories](moved-directories.md) | A rename that gave `ESTALE` with no fault at all |
 
