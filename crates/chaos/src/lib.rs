@@ -3,10 +3,10 @@
 //! This crate knows Catena only as its users do: by its documents, through system calls. It must never depend
 //! on a crate of the system, or it would come to share that crate's mistakes.
 //!
-//! A run is a series of *rounds*. In each, a recorder process drives the [`workloads`] through every mount
-//! and logs each call, while the main job runs and *episodes* of [`faults`] follow one another. Then every
+//! A run is a series of *rounds*. In each, a recorder process drives the `workloads` through every mount
+//! and logs each call, while the main job runs and *episodes* of `faults` follow one another. Then every
 //! process of the cluster is killed at once, the cluster is restarted, and an *audit* reads everything back.
-//! The [`check`] is a pure function of the resulting [`history`].
+//! The `check` is a pure function of the resulting `history`.
 //!
 //! The process that conducts a run makes no call into a mount, so nothing that a mount does can hang it.
 
