@@ -28,10 +28,12 @@ The kernel asked for the attributes of every directory on a path, and again for 
 |---|---|
 | Short timeouts, which a recall waits out | Not built. The kernel starts a timeout when the caller next runs, so there is no knowing when it ends |
 | Cache names too, and invalidate them | Not built. That takes the parent's lock, which a rename can hold while it waits for the very recall. The lock-free way voids every name, and detaches what is mounted on them |
-| **Lend attributes under a lease; take them back when it ends** | Chosen. That notice waits for no request, and also voids answers that are on their way |
+| Lend attributes under a lease; take them back when it ends | Built in `7c41801`, and removed again. That notice waits for no request, and also voids answers that are on their way |
+| **Let the kernel ask every time** | Chosen |
 
-So each part of a path still costs one lookup. A loan is a field beside the rights that it needs, and dropping it sends the notice, so
-no way of losing a right can forget to.
+The loans are in the "after" figures above, and are most of the gain in stats. They had one hole. If the mount or the caller froze while
+an answer was on its way, the lease could end unannounced and the kernel would then start its 20 ms; a `stat` of the root, of the working
+directory or of an `O_PATH` descriptor would be stale. A pause may cost time but never an answer, so we gave the speed back.
 
 Meta also withheld a directory's lease for a second after every change, so each path through it went to meta. It now does so only once a
 change has had to recall somebody. One client that fills a directory alone hands its lease back with each create, for nothing.

@@ -71,7 +71,6 @@ impl Cache {
     }
 
     pub fn end_names(&self, id: InodeId, state: &mut State) {
-        state.loan = None;
         state.names = false;
         for (parent, name) in state.entries.drain(..) {
             let mut entries = self.entries.write();

@@ -17,7 +17,6 @@ use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::file::Handles;
 use crate::inode::Inode;
-use crate::loan::TakeBack;
 use crate::pool::Pool;
 use crate::session::{Keeper, Session};
 use crate::write::{Hedging, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
@@ -108,7 +107,6 @@ pub(crate) struct Core {
     /// Locked after an inode's state, never before.
     pub overwrites: Mutex<Overwrites>,
     pub pages: OnceLock<Arc<Pages>>,
-    pub take_back: OnceLock<TakeBack>,
     // Jobs may wait for those of a pool above their own, never below.
     pub senders: Arc<Pool>,
     pub prefetchers: Arc<Pool>,
@@ -173,7 +171,6 @@ impl Client {
             outcome = outcome.and(state.faults.check_writes_since(&faults));
         }
         for session in self.core.sessions() {
-            self.core.cache.of(session.volume).iter().for_each(|inode| inode.state.lock().loan = None);
             session.leave();
         }
         self.core.stop();
@@ -200,7 +197,6 @@ impl Core {
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
             hedging: Mutex::default(),
             pages: OnceLock::new(),
-            take_back: OnceLock::new(),
             senders: Pool::new("sender", SENDERS),
             overwrites: Mutex::default(),
             prefetchers: Pool::new("prefetcher", 32),

@@ -195,7 +195,6 @@ impl State {
 impl Core {
     pub fn open(self: &Arc<Self>, inode: Arc<Inode>, kind: Kind, options: OpenOptions) -> Result<Handle> {
         let mut state = inode.state.lock();
-        state.loan = None;
         state.opens += 1;
         state.writable_opens += u32::from(options.write);
         state.opening += 1;

@@ -17,7 +17,6 @@ use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Timestamp, Want};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::loan::Loan;
 use crate::locks::HeldLocks;
 use crate::session::Session;
 use crate::write::Owner;
@@ -71,9 +70,6 @@ pub(crate) struct State {
     pub names: bool,
     /// The parents and names that are known to lead here. Empty without `names`.
     pub entries: Vec<(InodeId, Name)>,
-
-    /// Needs both `names` and the mode.
-    pub loan: Option<Loan>,
 
     pub mode: Mode,
     pub tenure: u64,
@@ -176,7 +172,6 @@ impl State {
             has_chore: false,
             names: false,
             entries: Vec::new(),
-            loan: None,
             mode: Mode::None,
             tenure: 0,
             layout: Layout::default(),
@@ -223,13 +218,8 @@ impl State {
 
     /// Whether the size and the modification time are exact.
     pub fn knows_contents(&self) -> bool {
-        self.knows_contents_at(Moment::now())
-    }
-
-    /// Whether they will still be at that moment, unless they are recalled.
-    pub fn knows_contents_at(&self, moment: Moment) -> bool {
         match self.mode {
-            Mode::Cached => !self.is_directory() || moment < self.expires,
+            Mode::Cached => !self.is_directory() || Moment::now() < self.expires,
             Mode::Owned(_) => true,
             Mode::None | Mode::SharedRead | Mode::SharedWrite(_) => false,
         }
@@ -321,7 +311,6 @@ impl State {
         if let Some(owner) = self.owner.take() {
             self.retired = owner.epoch;
         }
-        self.loan = None;
         self.mode = Mode::None;
         self.tenure += 1;
         self.absent = HashSet::new();

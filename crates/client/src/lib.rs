@@ -23,7 +23,6 @@ mod growing;
 mod inode;
 mod interrupt;
 mod lease;
-mod loan;
 mod locks;
 mod namespace;
 mod piece;

@@ -6,8 +6,8 @@
 //!
 //! The thread that receives a request serves it and replies; nothing is handed over. `workers` keeps one
 //! ready however many are blocked, `memory` bounds what they hold, `calls` lets signals reach them, and
-//! `adapter` translates. The kernel caches only mapped pages and, for a moment, attributes that the
-//! client lends it under its leases. What users may rely on is in `docs/semantics.md`.
+//! `adapter` translates. The kernel caches nothing but mapped pages: all other caching is the client's,
+//! under leases. What users may rely on is in `docs/semantics.md`.
 
 mod adapter;
 mod calls;
@@ -57,8 +57,6 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let device = Arc::new(device);
     let notifier = device.clone();
     client.on_stale_pages(move |inode| notifier.drop_pages(inode.0));
-    let notifier = device.clone();
-    client.on_stale_attributes(move |inode| notifier.drop_attributes(inode.0));
     let workers = Workers::start(device, Adapter::new(client.clone()), end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
 

@@ -81,11 +81,7 @@ impl Session {
 
     /// Whether leases may be relied on at this moment. Ask while holding the lock of the inode in question.
     pub fn is_valid(&self) -> bool {
-        self.is_valid_at(Moment::now())
-    }
-
-    pub fn is_valid_at(&self, moment: Moment) -> bool {
-        moment.0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
+        Moment::now().0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
     }
 
     pub fn wait_until_valid(&self) -> Result<()> {

@@ -36,7 +36,15 @@ pub fn kind_of(mode: u32) -> Result<Kind> {
 
 /// Inode numbers are never reused, so the generation stays zero.
 pub fn entry(attributes: Attributes) -> Vec<u8> {
-    encode(EntryOut { node: attributes.inode.0, attr: attr(attributes), ..EntryOut::default() })
+    entry_as(attributes.inode.0, attributes)
+}
+
+pub fn entry_as(node: u64, attributes: Attributes) -> Vec<u8> {
+    encode(EntryOut { node, attr: attr(attributes), ..EntryOut::default() })
+}
+
+pub fn alone(attributes: Attributes) -> Vec<u8> {
+    encode(AttrOut { attr: attr(attributes), ..AttrOut::default() })
 }
 
 fn attr(attributes: Attributes) -> Attr {
@@ -77,22 +85,6 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 }
 
 impl Adapter {
-    pub(super) fn entry_as(&self, node: u64, attributes: Attributes) -> Vec<u8> {
-        let attr_valid_ns = self.lend(node, &attributes);
-        encode(EntryOut { node, attr_valid_ns, attr: attr(attributes), ..EntryOut::default() })
-    }
-
-    pub(super) fn getattr(&self, node: u64) -> Result<Vec<u8>> {
-        let attributes = self.client.getattr(self.nodes.inode(node)).errno()?;
-        let attr_valid_ns = self.lend(node, &attributes);
-        Ok(encode(AttrOut { attr_valid_ns, attr: attr(attributes), ..AttrOut::default() }))
-    }
-
-    /// Attributes are taken back by their inode's number, which would miss any other node for it.
-    fn lend(&self, node: u64, attributes: &Attributes) -> u32 {
-        if node == attributes.inode.0 { self.client.lend(attributes).subsec_nanos() } else { 0 }
-    }
-
     pub(super) fn setattr(&self, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
         let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
         // After a failed asynchronous write the kernel truncates to the size that it last saw, in words that
@@ -122,7 +114,7 @@ impl Adapter {
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
         let attributes = self.client.setattr(inode, handle, changes).errno()?;
         self.unprivileged.note_change(&attributes);
-        Ok(encode(AttrOut { attr: attr(attributes), ..AttrOut::default() }))
+        Ok(alone(attributes))
     }
 
     pub(super) fn statfs(&self) -> Result<Vec<u8>> {

@@ -1,8 +1,8 @@
 //! Translates FUSE requests into calls of the client library.
 //!
-//! The kernel checks permissions (`default_permissions`), against attributes that it fetches each time
-//! unless the client has lent them. It looks every name up again. Files are opened for direct I/O, so that
-//! each read and write comes here whatever size the kernel believes the file to have.
+//! The kernel checks permissions (`default_permissions`), against attributes that it must fetch each
+//! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
+//! comes here whatever size the kernel believes the file to have.
 
 mod attributes;
 mod data;
@@ -77,7 +77,6 @@ impl Adapter {
                 Answer::Small(encode(self.copy(header, arguments.take()?, call, memory)?))
             }
             opcode::LOOKUP => Answer::Small(self.lookup(node, arguments.name()?)?),
-            opcode::GETATTR => Answer::Small(self.getattr(node)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
                 let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
@@ -117,6 +116,7 @@ impl Adapter {
             // Every change to a directory was durable when it returned.
             opcode::FSYNCDIR => Ok(Vec::new()),
 
+            opcode::GETATTR => client.getattr(inode).errno().map(attributes::alone),
             opcode::SETATTR => self.setattr(header, arguments.take()?),
             opcode::STATFS => self.statfs(),
             opcode::GETXATTR => self.getxattr(inode, arguments.take()?, arguments.name()?),

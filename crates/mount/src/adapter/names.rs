@@ -4,7 +4,7 @@ use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, Ren
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::attributes::{entry, kind_bits, kind_of};
+use super::attributes::{entry, entry_as, kind_bits, kind_of};
 use super::data::opened;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
@@ -43,8 +43,8 @@ impl Adapter {
 
     fn entry_in(&self, parent: u64, attributes: Attributes) -> Vec<u8> {
         match attributes.kind {
-            Kind::Directory => self.entry_as(self.nodes.show(attributes.inode, parent), attributes),
-            _ => self.entry_as(attributes.inode.0, attributes),
+            Kind::Directory => entry_as(self.nodes.show(attributes.inode, parent), attributes),
+            _ => entry(attributes),
         }
     }
 

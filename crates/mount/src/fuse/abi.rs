@@ -114,10 +114,8 @@ structures! {
         inode: u64, size: u64, blocks: u64, atime: i64, mtime: i64, ctime: i64, atime_ns: u32, mtime_ns: u32,
         ctime_ns: u32, mode: u32, links: u32, uid: u32, gid: u32, device: u32, block_size: u32, _flags: u32,
     }
-    EntryOut = 128 {
-        node: u64, _generation: u64, _seconds: [u64; 2], _entry_valid_ns: u32, attr_valid_ns: u32, attr: Attr,
-    }
-    AttrOut = 104 { _seconds: u64, attr_valid_ns: u32, _pad: u32, attr: Attr }
+    EntryOut = 128 { node: u64, _generation: u64, _timeouts: [u64; 3], attr: Attr }
+    AttrOut = 104 { _timeout: [u64; 2], attr: Attr }
     SetattrIn = 88 {
         valid: u32, _pad: u32, handle: u64, size: u64, _lock_owner: u64, atime: i64, mtime: i64, _ctime: i64,
         atime_ns: u32, mtime_ns: u32, _ctime_ns: u32, mode: u32, _unused: u32, uid: u32, gid: u32, _end: u32,

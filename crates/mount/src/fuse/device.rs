@@ -104,13 +104,6 @@ impl Device {
         let _ = self.send(0, abi::NOTIFY_INVAL_INODE, whole_file.as_bytes());
     }
 
-    /// Voids a node's cached attributes, and those in replies to requests that were made before now. It waits
-    /// for no request. Returns false if the kernel does not have the node.
-    pub fn drop_attributes(&self, node: u64) -> bool {
-        let no_pages = InvalInodeOut { node, offset: -1, length: 0 };
-        self.send(0, abi::NOTIFY_INVAL_INODE, no_pages.as_bytes()) != Err(Errno::NOENT)
-    }
-
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
         let header = OutHeader { length: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
         rustix::io::writev(&self.0, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)]).map(drop)
