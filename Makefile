@@ -13,10 +13,9 @@ build:
 	@scripts/provide compiler
 	$(CARGO) build --locked --release --package catena
 
-test: lint
-	@scripts/provide fuse etcd nftables
-	$(CARGO) test --locked --workspace --no-fail-fast
-	scripts/conformance target/debug/catena --quick
+test:
+	@scripts/provide compiler linters fuse etcd nftables conformance
+	@scripts/test
 
 conformance: build
 	scripts/conformance target/release/catena
