@@ -13,6 +13,8 @@ use crate::{Lab, Options};
 
 /// Labs that starve each other miss heartbeats, and a test then meets faults that it never asked for.
 const CORES_FOR_EACH_LAB: usize = 8;
+/// But a lab mostly waits, for leases to end, so even a small machine takes this many.
+const LEAST_LABS: usize = 2;
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
@@ -81,7 +83,7 @@ impl Turn {
     fn take() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut running = RUNNING.lock();
-        ENDED.wait_while(&mut running, |running| *running >= (cores / CORES_FOR_EACH_LAB).max(1));
+        ENDED.wait_while(&mut running, |running| *running >= (cores / CORES_FOR_EACH_LAB).max(LEAST_LABS));
         *running += 1;
         Self
     }
