@@ -68,3 +68,15 @@ two cores before any more tests were written. Most of it was compiling. CPU-seco
 
 Lowering the level alone did little for the tests' build, which was not what we expected. With the last row, every test passed under
 `taskset` on two cores in 397 s, one lab at a time, so a cold run should take about 12 minutes. That is a sum, not one measurement.
+
+More tests came, and run one binary after another on two cores they took 722 s, before any compiling. But a
+lab mostly waits for a lease to end. `taskset -c A,B make test` in a fresh clone, with the packages installed and the crates
+downloaded, one run each, while other cores were busy:
+
+| | Seconds | CPU-seconds |
+|---|---|---|
+| Compile the unit tests, the lints and the conformance tools while the cluster tests run, at the lowest priority | 935 | 1,290 |
+| **That, and two labs at once** | 678 | 1,271 |
+
+We had kept to one lab for fear of false evictions. With two, 17 further runs of the six binaries that start labs all passed. The
+cores are now 94% busy, so any new test will add its processor time in full.
