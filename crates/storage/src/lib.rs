@@ -91,5 +91,6 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let server = server.clone();
         move || server.replace_damaged_drives()
     });
+    catena_wire::be_urgent();
     heartbeat::run(&server)
 }

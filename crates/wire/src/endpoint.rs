@@ -21,7 +21,11 @@ pub fn runtime() -> &'static Runtime {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(cores.clamp(2, 4)).thread_name("wire").enable_all();
+        builder
+            .worker_threads(cores.clamp(2, 4))
+            .thread_name("wire")
+            .on_thread_start(crate::be_urgent)
+            .enable_all();
         builder.build().expect("the process can start threads")
     });
     &RUNTIME

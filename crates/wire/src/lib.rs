@@ -18,6 +18,7 @@ mod lane;
 mod listener;
 pub mod manager;
 pub mod meta;
+mod priority;
 pub mod storage;
 #[cfg(test)]
 mod tests;
@@ -28,3 +29,4 @@ pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
 pub use listener::{Listener, Server};
+pub use priority::be_urgent;

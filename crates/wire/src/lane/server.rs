@@ -116,6 +116,7 @@ impl Crew {
     }
 
     fn work(self: Arc<Self>) {
+        crate::priority::be_usual();
         while let Some(lane) = self.next_lane() {
             self.keep_one_waiting();
             let peer = lane.peer().address;
