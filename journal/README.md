@@ -9,6 +9,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | | |
 |---|---|
 | [The job and the target](job-and-target.md) | A lock-step training run on 3,000 hosts, and what followed from it before any code |
+| [The baseline, and the peers](baseline.md) | The first commit that ran the main job, and how it, the latest and three other file systems compare |
 | [The benchmark](benchmark.md) | Checking every byte without measuring the check, and finding the rate that keeps accelerators busy |
 
 ## Chains
@@ -64,5 +65,6 @@ A figure is from the code of its day, and comes with its command and its conditi
 |---|---|
 | [The simulator](simulator.md) | The production protocol under seeded faults and an exhaustive search, with planted bugs to test the checks |
 | [Chaos](chaos.md) | Every promise checked at the system call, on real processes, and the four that broke |
+| [Separate machines](separate-machines.md) | Power cuts, long outages, a saturated processor, and a newer kernel that gave a wrong size |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |

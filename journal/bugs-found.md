@@ -15,3 +15,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a host with a thousand waiting calls could deadlock | They filled its connection to meta, and the commit or unlock that they waited for queued behind them | Meta tries every call, and turns away only those that would wait, past half of the connection's room | `waiting_calls_never_keep_out_the_commit_that_would_end_their_wait` |
 | Review: overwrites of a dead chain stopped all of a host's writes | They held all 32 senders, and in the end all the write-behind memory | After a second without progress the chain's senders are replaced, its writers wait, and the others may overdraw the memory by 32 MiB | `overwrites_that_wait_for_dead_chains_hold_up_no_other_file` |
 | A test of unsynced writes found them synced | Starting a process from the lab copied and closed the test's first 64 descriptors, which flushes a FUSE file | One thread leaves the descriptor table before any mount is up, and starts every process | `a_frozen_owner_overwrites_nothing_and_loses_only_what_another_wanted` |
+| Chaos on Linux 7.3: **a stale size from `stat`** | The kernel drops an answer that arrives during a truncate on the same host | The answer waits for the truncate. [Narrowed, not closed](separate-machines.md) | `mount/stale_size.rs` |

@@ -12,7 +12,7 @@ with every byte in the servers' memory and crossing the network. Old and new ran
 ## Designed in, not tuned in
 
 The first mount that worked was already at the ceiling (13.4-14.0 GiB/s at 1.28-1.30 CPU-s/GiB, against 11.9 at 1.29 in
-the same session), because the path was drawn to be the ceiling's: a call arrives as one FUSE request, its thread does
+the same run), because the path was drawn to be the ceiling's: a call arrives as one FUSE request, its thread does
 everything, the server never touches the bytes, and sockets use CUBIC. See [connections](connections.md) and
 [the adapter](fuse-adapter.md). What is left is two copies, both in the kernel.
 
@@ -31,8 +31,24 @@ Every client now prefers the same replica of a chunk, unless the chunk is hot (t
 home is slow or queued. A single hot chunk still spreads evenly.
 
 **What it cost, and we had not expected.** During a checkpoint the home slowed a little, readers went elsewhere, and
-elsewhere was cold and behind the checkpoint's writes. So a client now measures its detours, and leaves a home only for
-something that has lately been better. Where nothing is cached, detours are as quick as anything, and load decides as before.
+elsewhere was cold and behind the checkpoint's writes. We tried two cures.
+
+| | Outcome |
+|---|---|
+| Time the detours, and leave a home only for something that has lately been quicker (`c191c8b`) | A slow detour looks like a slow drive, and it piled reads on a home that had really turned slow |
+| **Servers say whether they had the bytes cached; a detour costs the difference in hit rates times 50 ms** | Chosen. Where nothing is cached it costs nothing, and load decides as before |
+
+The second could not be told from the first by its latencies alone. What did show was giving each device 40 ms of writes in place of
+200, since every cache miss waits behind them. On an 8-core VM, `catena bench train --gibps 2.2 --data 1G --checkpoint-every 3`:
+
+| | Read p99, ms | p99.9, ms | Checkpoint, GiB/s |
+|---|---|---|---|
+| Timed detours, 200 ms | 27, 16, 24 | 53, 34, 50 | 1.00, 1.63, 1.06 |
+| Hit rates, 200 ms | 20, 17 | 74, 67 | 1.06, 1.47 |
+| Hit rates, 40 ms | 13, 15, 14 | 39, 43, 28 | 0.99, 1.32, 0.99 |
+
+The price is that a read from a frozen server's cache is hedged after 60 ms, not 10. And the first read of new data still comes
+from the disk, because writes are direct: a benchmark that does not warm up measures the disk.
 
 ## One reader
 

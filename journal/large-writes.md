@@ -29,5 +29,5 @@ other", on loopback. A replica reserved space under its lock; reserving could ca
 system's journal; the target's one mail thread waited for the lock; so probes went unanswered, members were evicted, and
 resync added to the load on a disk that was already stuck. Reads of the chain waited for the same lock.
 
-Space is now reserved before the lock is taken, and the network thread answers probes by itself while the mail is late, for
-up to ten seconds. A slow disk is a matter for [demotion](slow-disks.md), which compares it with its peers.
+Space is now reserved before the lock is taken, and the network thread answers probes by itself unless the target has
+been stuck for ten seconds. A slow disk is a matter for [demotion](slow-disks.md), which compares it with its peers.

@@ -80,3 +80,24 @@ fn a_failed_asynchronous_write_does_not_truncate_to_it() {
     file.set_len(5).unwrap();
     assert_eq!(fs::read(&there).unwrap(), [7; 5]);
 }
+
+/// Linux 7.3 drops the answer to a `stat` during a truncate, and uses the size that it remembers.
+#[test]
+fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
+    let (lab, here, there) = lab();
+    let (near, far) = (open(&here.join("file")), open(&there.join("file")));
+    near.set_len(100).unwrap();
+    assert_eq!(near.metadata().unwrap().len(), 100);
+    far.set_len(200).unwrap();
+    let meta = lab.plan().nodes(catena_lab::Kind::Meta)[0];
+    lab.pause(meta).unwrap();
+    std::thread::scope(|scope| {
+        let settle = || std::thread::sleep(std::time::Duration::from_millis(200));
+        scope.spawn(|| near.set_len(300).unwrap());
+        settle();
+        let size = scope.spawn(|| near.metadata().unwrap().len());
+        settle();
+        lab.resume(meta).unwrap();
+        assert!(matches!(size.join().unwrap(), 200 | 300));
+    });
+}

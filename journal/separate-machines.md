@@ -1,0 +1,47 @@
+# Separate machines: power cuts, outages, saturation and another kernel
+
+One machine cannot lose power, and has only one kernel. These runs were on VMs of 2 to 8 cores.
+
+## Power cuts
+
+Five servers of two drives, with three etcd members, two managers and two metas among them, and a sixth machine with the mount.
+`scripts/ledger write` wrote checkpoints, appends and overwrites for 85 s. Power went, with all unsynced writes, from one server, then from two
+(taking etcd's quorum and both managers), then twice from all five. `scripts/ledger check` then read everything through a new mount.
+
+| | Acknowledged | Checkpoints | Lost or wrong | Errors | Stalls, s (power was off for 5, 6, 4 and 4) |
+|---|---|---|---|---|---|
+| `7db6e96` | 5,272 | 5.5 GiB | 0 | 0 | 2.2, 8.2, 5.3, 5.9 |
+| `aa73ae9`, with small writes in the drive's log | 4,667 | 4.8 GiB | 0 | 0 | 2.1, 8.6, 6.3, 6.5 |
+
+## Outages
+
+`scripts/outages CATENA DIR CASE`, at `34d5b07`. With a server frozen, the longest read of clean chunks took 63-64 ms in three runs. A minute with both
+managers frozen, or two etcd members, stalled calls for that minute; none failed, and no chain changed.
+
+## A saturated processor
+
+Ten minutes of the main job beside four spinning processes for each core. No chain should change.
+
+| | Outcome | Change |
+|---|---|---|
+| `7db6e96` | Four false cuts between servers, in the first seconds | The network thread answers probes; mail is read before silence is counted; 1.3 s of silence, not 0.7 |
+| `34d5b07` | Passed, but the test was weaker: its spinners shared one session, and so one share of the scheduler | Each spinner has a session again |
+| `aa73ae9` | One server lost its lease, after 2.1 s in which its heartbeat did not get through | The heartbeat and the control connections' threads run at a higher priority, where privileges allow |
+| With that | SATURATION | |
+
+## Chaos, and Linux 7.3
+
+| `catena lab chaos` | Kernel | Faults | Calls | Violations |
+|---|---|---|---|---|
+| `7db6e96`, one lab, stopped after over an hour | 6.18 | HOUR | not totalled | 0 |
+| `aa73ae9`, single faults of servers and leaders; longest call 2.18 s | 6.18 | 88 | 1.35 M | 0 |
+| `aa73ae9`, all faults | 6.18 | 99 | 1.26 M | 0 |
+| `aa73ae9`, all faults, four labs | 7.3 | 386 | 5.13 M | **17** |
+RERUN
+
+All 17 were a `stat` that gave a size which another host had already changed, and nearly all fell within a truncate on the same mount. No bytes were wrong. With meta paused,
+the `stat` waited for our answer and then returned the older size all the same; so this kernel drops the answer while a truncate is in progress, and
+uses the size that it remembers. A loop of that race gave the stale size 72 times in 300, and no times once the mount held its answer back until the truncate had returned.
+
+That is not a proof. The kernel does not say when a truncate begins or has been applied, and a write that extends the file probably does the same. It is in
+[the semantics](../docs/semantics.md) as a limit, and chaos still counts it as a violation.
