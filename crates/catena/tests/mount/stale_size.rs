@@ -85,7 +85,7 @@ fn a_failed_asynchronous_write_does_not_truncate_to_it() {
 #[test]
 fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
     let (lab, here, there) = lab();
-    let (near, far) = (open(&here.join("file")), open(&there.join("file")));
+    let (near, far) = (open(&here), open(&there));
     near.set_len(100).unwrap();
     assert_eq!(near.metadata().unwrap().len(), 100);
     far.set_len(200).unwrap();
