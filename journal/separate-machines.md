@@ -27,21 +27,22 @@ Ten minutes of the main job beside four spinning processes for each core. No cha
 | `7db6e96` | Four false cuts between servers, in the first seconds | The network thread answers probes; mail is read before silence is counted; 1.3 s of silence, not 0.7 |
 | `34d5b07` | Passed, but the test was weaker: its spinners shared one session, and so one share of the scheduler | Each spinner has a session again |
 | `aa73ae9` | One server lost its lease, after 2.1 s in which its heartbeat did not get through | The heartbeat and the control connections' threads run at a higher priority, where privileges allow |
-| With that | SATURATION | |
+| With that | No lease lost and no false cut. But one healthy drive was demoted as slow in the first seconds, and returned, so the test still fails | None yet: a starved server looks like a slow drive |
 
 ## Chaos, and Linux 7.3
 
 | `catena lab chaos` | Kernel | Faults | Calls | Violations |
 |---|---|---|---|---|
-| `7db6e96`, one lab, stopped after over an hour | 6.18 | HOUR | not totalled | 0 |
+| `7db6e96`, one lab, stopped after 69 minutes | 6.18 | 421 | not totalled | 0 |
 | `aa73ae9`, single faults of servers and leaders; longest call 2.18 s | 6.18 | 88 | 1.35 M | 0 |
 | `aa73ae9`, all faults | 6.18 | 99 | 1.26 M | 0 |
 | `aa73ae9`, all faults, four labs | 7.3 | 386 | 5.13 M | **17** |
-RERUN
+| With the change below, same seeds, four rounds of five | 6.18 | 82 | 0.96 M | 0 |
+| The same, four labs | 7.3 | 298 | 4.00 M | **2** |
 
-All 17 were a `stat` that gave a size which another host had already changed, and nearly all fell within a truncate on the same mount. No bytes were wrong. With meta paused,
+All 19 were a `stat` that gave an out-of-date size, and nearly all of the first 17 fell within a truncate on the same mount. No bytes were wrong. With meta paused,
 the `stat` waited for our answer and then returned the older size all the same; so this kernel drops the answer while a truncate is in progress, and
 uses the size that it remembers. A loop of that race gave the stale size 72 times in 300, and no times once the mount held its answer back until the truncate had returned.
 
-That is not a proof. The kernel does not say when a truncate begins or has been applied, and a write that extends the file probably does the same. It is in
+That narrows it, and the two that remain show that it is not closed. The kernel does not say when a truncate begins or has been applied, and a write that extends the file probably does the same. It is in
 [the semantics](../docs/semantics.md) as a limit, and chaos still counts it as a violation.
