@@ -76,20 +76,6 @@ impl Calls {
         }
     }
 
-    /// While this host truncates a file, Linux 7.3 drops our answers about its attributes, and gives `stat` the
-    /// size that it last saw. So such an answer waits until the truncate has replaced that size. The kernel does
-    /// not say when it has, so this makes a stale size rare, not impossible.
-    pub fn await_truncate(&self, node: u64) {
-        let table = self.0.lock();
-        let mut headers = table.entries.values().map(|entry| entry.header);
-        let Some(change) = headers.find(|it| it.opcode == opcode::SETATTR && it.node == node) else { return };
-        drop(table);
-        while self.0.lock().entries.contains_key(&change.unique) {
-            std::thread::sleep(FIRST_LOOK);
-        }
-        std::thread::sleep(FIRST_LOOK);
-    }
-
     /// Asks every call that is inside `Call::yielding` to give up.
     pub fn ask_to_yield(&self) {
         let table = self.0.lock();

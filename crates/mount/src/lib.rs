@@ -55,9 +55,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
     let (device, mounted) = mount_point.mount(config.read_only)?;
     let device = Arc::new(device);
-    let notifier = device.clone();
-    client.on_stale_pages(move |inode| notifier.drop_pages(inode.0));
-    let workers = Workers::start(device, Adapter::new(client.clone()), end)?;
+    let workers = Workers::start(device.clone(), Adapter::new(client.clone(), device), end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
 
     let ending = endings.recv()?;

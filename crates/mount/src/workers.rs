@@ -97,9 +97,6 @@ impl Workers {
             let found = self.calls.watch_signalled(request.arguments.take::<InterruptIn>()?.unique);
             if found { Ok(None) } else { Err(Errno::AGAIN) }
         });
-        if header.opcode == opcode::GETATTR {
-            self.calls.await_truncate(header.node);
-        }
         match answer {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(answer.bytes())),
             Ok(None) => {}

@@ -1,11 +1,12 @@
 //! The kernel remembers a size for each file, which another host can change at any time.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{IoSlice, Seek, SeekFrom, Write};
+use std::io::{IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
 
 use crate::{lab, open};
@@ -15,6 +16,11 @@ const AIO_WRITE: u16 = 1;
 
 fn open_direct(path: &Path) -> File {
     OpenOptions::new().read(true).write(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
+}
+
+/// Gives a call that will block the time to get there.
+fn settle() {
+    std::thread::sleep(std::time::Duration::from_millis(200));
 }
 
 /// One operation through `io_submit`. Returns its length, or a negated error number.
@@ -81,7 +87,7 @@ fn a_failed_asynchronous_write_does_not_truncate_to_it() {
     assert_eq!(fs::read(&there).unwrap(), [7; 5]);
 }
 
-/// Linux 7.3 drops the answer to a `stat` during a truncate, and uses the size that it remembers.
+/// During a truncate, some kernels give `stat` the size that they remember if that is smaller than our answer.
 #[test]
 fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
     let (lab, here, there) = lab();
@@ -92,7 +98,6 @@ fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
     let meta = lab.plan().nodes(catena_lab::Kind::Meta)[0];
     lab.pause(meta).unwrap();
     std::thread::scope(|scope| {
-        let settle = || std::thread::sleep(std::time::Duration::from_millis(200));
         scope.spawn(|| near.set_len(300).unwrap());
         settle();
         let size = scope.spawn(|| near.metadata().unwrap().len());
@@ -100,4 +105,40 @@ fn a_stat_during_this_hosts_truncate_does_not_give_the_size_last_seen() {
         lab.resume(meta).unwrap();
         assert!(matches!(size.join().unwrap(), 200 | 300));
     });
+}
+
+/// The call that makes the kernel prefer its own size begins only after `stat` has asked.
+#[test]
+fn a_stat_overtaken_by_this_hosts_fallocate_does_not_give_the_size_last_seen() {
+    let (lab, here, there) = lab();
+    let (near, far) = (open(&here), open(&there));
+    near.set_len(100).unwrap();
+    far.set_len(200).unwrap();
+    let meta = lab.plan().nodes(catena_lab::Kind::Meta)[0];
+    lab.pause(meta).unwrap();
+    std::thread::scope(|scope| {
+        let size = scope.spawn(|| near.metadata().unwrap().len());
+        settle();
+        scope.spawn(|| rustix::fs::fallocate(&near, FallocateFlags::empty(), 0, 300).unwrap());
+        settle();
+        lab.resume(meta).unwrap();
+        assert!(matches!(size.join().unwrap(), 200 | 300));
+    });
+}
+
+#[test]
+fn raising_it_leaves_cached_pages_right() {
+    let (_lab, here, there) = lab();
+    let (near, far) = (open(&here), open(&there));
+    let mut expected = Vec::new();
+    for (value, added) in (1..).zip([1, 100, 3995, 1, 5000]) {
+        far.write_all_at(&vec![value; added], expected.len() as u64).unwrap();
+        expected.resize(expected.len() + added, value);
+        assert_eq!(near.metadata().unwrap().len(), expected.len() as u64);
+        let (mut from, into) = std::io::pipe().unwrap();
+        assert_eq!(rustix::fs::sendfile(into, &near, Some(&mut 0), 1 << 16), Ok(expected.len()));
+        let mut cached = Vec::new();
+        from.read_to_end(&mut cached).unwrap();
+        assert_eq!(cached, expected);
+    }
 }

@@ -35,10 +35,6 @@ pub fn kind_of(mode: u32) -> Result<Kind> {
 }
 
 /// Inode numbers are never reused, so the generation stays zero.
-pub fn entry(attributes: Attributes) -> Vec<u8> {
-    entry_as(attributes.inode.0, attributes)
-}
-
 pub fn entry_as(node: u64, attributes: Attributes) -> Vec<u8> {
     encode(EntryOut { node, attr: attr(attributes), ..EntryOut::default() })
 }
@@ -85,6 +81,11 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 }
 
 impl Adapter {
+    pub(super) fn entry(&self, attributes: Attributes) -> Vec<u8> {
+        self.sizes.note_entry(&attributes);
+        entry_as(attributes.inode.0, attributes)
+    }
+
     pub(super) fn setattr(&self, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
         let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
         // After a failed asynchronous write the kernel truncates to the size that it last saw, in words that
@@ -114,6 +115,7 @@ impl Adapter {
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
         let attributes = self.client.setattr(inode, handle, changes).errno()?;
         self.unprivileged.note_change(&attributes);
+        self.sizes.note_size(header.node, attributes.size);
         Ok(alone(attributes))
     }
 

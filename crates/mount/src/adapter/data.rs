@@ -28,6 +28,9 @@ impl Adapter {
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.clear_privileges(inode, handle).inspect_err(|_| drop(self.client.release(handle)))?;
         }
+        if request.flags & libc::O_TRUNC != 0 {
+            self.sizes.note_size(inode.0, 0);
+        }
         Ok(opened(handle))
     }
 
@@ -38,10 +41,14 @@ impl Adapter {
 
     pub(super) fn read<'memory>(
         &self,
+        node: u64,
         request: TransferIn,
         call: &mut Call,
         memory: &'memory Memory,
     ) -> Result<Filled<'memory>> {
+        if request.transfer_flags & abi::READ_LOCKOWNER == 0 {
+            self.sizes.note_pages(node);
+        }
         let fill =
             |buffer: &mut [u8]| self.client.read(Handle(request.handle), request.offset, buffer).errno();
         memory.read(request.size as usize, call, fill)
@@ -57,6 +64,10 @@ impl Adapter {
     ) -> Result<Option<WriteOut>> {
         let unsent = Cell::new(Some(WriteOut { size: request.size, _pad: 0 }));
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
+        let answer = || {
+            let end = request.offset + u64::from(request.size);
+            unsent.take().inspect(|_| self.sizes.note_write(inode.0, end))
+        };
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.clear_privileges(inode, handle)?;
         }
@@ -69,14 +80,14 @@ impl Adapter {
         } else if request.flags & libc::O_DSYNC != 0 || bytes.len() < LEAST_EARLY_REPLY_BYTES {
             self.client.write(handle, request.offset, bytes).errno()?;
         } else {
-            let accepted = || unsent.take().into_iter().for_each(reply);
+            let accepted = || answer().into_iter().for_each(reply);
             self.client.write_promptly(handle, request.offset, bytes, &accepted).errno()?;
         }
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         if request.flags & libc::O_DSYNC != 0 {
             self.client.fsync(handle).errno()?;
         }
-        Ok(unsent.take())
+        Ok(answer())
     }
 
     pub(super) fn fallocate(&self, header: InHeader, request: FallocateIn) -> Result<()> {
@@ -105,17 +116,19 @@ impl Adapter {
                 handle: request.source,
                 offset: request.source_offset + copied,
                 size,
+                transfer_flags: abi::READ_LOCKOWNER,
                 ..TransferIn::default()
             };
-            let step = self.read(piece, call, memory).and_then(|Filled { ref buffer, .. }| {
-                let write =
-                    || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
-                if buffer.is_empty() {
-                    Ok(0)
-                } else {
-                    call.interrupt.guard(write).errno().map(|()| buffer.len())
-                }
-            });
+            let step =
+                self.read(header.node, piece, call, memory).and_then(|Filled { ref buffer, .. }| {
+                    let write =
+                        || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
+                    if buffer.is_empty() {
+                        Ok(0)
+                    } else {
+                        call.interrupt.guard(write).errno().map(|()| buffer.len())
+                    }
+                });
             match step {
                 Ok(length) if length > 0 => copied += length as u64,
                 Err(errno) if copied == 0 => return Err(errno),

@@ -10,7 +10,9 @@ mod locks;
 mod names;
 mod nodes;
 mod privileges;
+mod sizes;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use catena_client::{Client, Handle, InodeId};
@@ -19,14 +21,16 @@ use zerocopy::{Immutable, IntoBytes};
 
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
+use self::sizes::Sizes;
 use crate::calls::Call;
-use crate::fuse::Request;
-use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, Rename2In, WriteOut, opcode};
+use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
+use crate::fuse::{Device, Request};
 use crate::memory::{Filled, Memory};
 
 pub struct Adapter {
     client: Client,
     nodes: Nodes,
+    sizes: Arc<Sizes>,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
 }
@@ -46,10 +50,14 @@ impl Answer<'_> {
 }
 
 impl Adapter {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, device: Arc<Device>) -> Self {
+        let sizes = Arc::new(Sizes::new(device));
+        let notified = sizes.clone();
+        client.on_stale_pages(move |inode| notified.drop_pages(inode.0));
         Self {
             client,
             nodes: Nodes::default(),
+            sizes,
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
         }
@@ -65,9 +73,14 @@ impl Adapter {
     ) -> Result<Option<Answer<'memory>>> {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
+        if let Some(file) = imposes_size_on(&request)? {
+            let thread = request.header.pid;
+            let serve = || self.answer_small(request).map(|answer| reply_early(&answer));
+            return self.sizes.impose(file, thread, serve).map(|()| None);
+        }
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
-            opcode::READ => Answer::Read(self.read(arguments.take()?, call, memory)?),
+            opcode::READ => Answer::Read(self.read(node, arguments.take()?, call, memory)?),
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
                 let unsent = self.write(InodeId(header.node), arguments.take()?, arguments, &reply)?;
@@ -84,18 +97,23 @@ impl Adapter {
             }
             opcode::RENAME2 => Answer::Small(self.rename(node, arguments.take()?, arguments)?),
             opcode::FORGET => {
-                self.nodes.forget(node, arguments.take()?);
+                self.forget(node, arguments.take()?);
                 return Ok(None);
             }
             opcode::BATCH_FORGET => {
                 arguments.take::<BatchForgetIn>()?;
                 while let Ok(ForgetOne { node, lookups }) = arguments.take() {
-                    self.nodes.forget(node, lookups);
+                    self.forget(node, lookups);
                 }
                 return Ok(None);
             }
             _ => Answer::Small(self.answer_small(request)?),
         }))
+    }
+
+    fn forget(&self, node: u64, lookups: u64) {
+        self.nodes.forget(node, lookups);
+        self.sizes.forget(node, lookups);
     }
 
     /// For requests that need the inode and not the node.
@@ -108,7 +126,7 @@ impl Adapter {
             opcode::LINK => client
                 .link(InodeId(arguments.take()?), inode, arguments.name()?)
                 .errno()
-                .map(attributes::entry),
+                .map(|linked| self.entry(linked)),
             opcode::UNLINK => client.unlink(inode, arguments.name()?).errno().map(encode),
             opcode::RMDIR => client.rmdir(inode, arguments.name()?).errno().map(encode),
             opcode::OPENDIR => self.opendir(inode),
@@ -116,7 +134,10 @@ impl Adapter {
             // Every change to a directory was durable when it returned.
             opcode::FSYNCDIR => Ok(Vec::new()),
 
-            opcode::GETATTR => client.getattr(inode).errno().map(attributes::alone),
+            opcode::GETATTR => self
+                .sizes
+                .report(inode.0, header.pid, || client.getattr(inode).errno())
+                .map(attributes::alone),
             opcode::SETATTR => self.setattr(header, arguments.take()?),
             opcode::STATFS => self.statfs(),
             opcode::GETXATTR => self.getxattr(inode, arguments.take()?, arguments.name()?),
@@ -143,6 +164,17 @@ impl Adapter {
             _ => Err(Errno::NOSYS),
         }
     }
+}
+
+/// The file, if any, whose size the kernel will take from this request's answer, whatever it has heard meanwhile.
+fn imposes_size_on(request: &Request) -> Result<Option<u64>> {
+    let (node, mut arguments) = (request.header.node, request.arguments.clone());
+    Ok(match request.header.opcode {
+        opcode::SETATTR => Some(node),
+        opcode::OPEN => (arguments.take::<OpenIn>()?.flags & libc::O_TRUNC != 0).then_some(node),
+        opcode::LINK => Some(arguments.take()?),
+        _ => None,
+    })
 }
 
 fn encode(value: impl IntoBytes + Immutable) -> Vec<u8> {

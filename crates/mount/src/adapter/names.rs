@@ -4,7 +4,7 @@ use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, Ren
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::attributes::{entry, entry_as, kind_bits, kind_of};
+use super::attributes::{entry_as, kind_bits, kind_of};
 use super::data::opened;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
@@ -23,7 +23,10 @@ fn creator(header: InHeader, mode: u32) -> Creator {
 impl Adapter {
     pub(super) fn mknod(&self, header: InHeader, request: MknodIn, name: &[u8]) -> Result<Vec<u8>> {
         let (kind, creator) = (kind_of(request.mode)?, creator(header, request.mode));
-        self.client.mknod(InodeId(header.node), name, kind, request.device, creator).errno().map(entry)
+        self.client
+            .mknod(InodeId(header.node), name, kind, request.device, creator)
+            .errno()
+            .map(|made| self.entry(made))
     }
 
     pub(super) fn lookup(&self, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
@@ -44,12 +47,15 @@ impl Adapter {
     fn entry_in(&self, parent: u64, attributes: Attributes) -> Vec<u8> {
         match attributes.kind {
             Kind::Directory => entry_as(self.nodes.show(attributes.inode, parent), attributes),
-            _ => entry(attributes),
+            _ => self.entry(attributes),
         }
     }
 
     pub(super) fn symlink(&self, header: InHeader, name: &[u8], target: &[u8]) -> Result<Vec<u8>> {
-        self.client.symlink(InodeId(header.node), name, target, creator(header, 0o777)).errno().map(entry)
+        self.client
+            .symlink(InodeId(header.node), name, target, creator(header, 0o777))
+            .errno()
+            .map(|made| self.entry(made))
     }
 
     /// The kernel has just found no such name, and checks no permission on a file that it takes for new.
@@ -73,7 +79,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        Ok([entry(attributes), encode(open)].concat())
+        Ok([self.entry(attributes), encode(open)].concat())
     }
 
     fn open_existing(

@@ -80,10 +80,13 @@ pub mod set {
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_PARALLEL_DIRECT_WRITES: u32 = 1 << 6;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
+/// Set on reads for a caller's own buffer, and not on those that fill the page cache.
+pub const READ_LOCKOWNER: u32 = 1 << 1;
 pub const WRITE_CACHE: u32 = 1 << 0;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 pub const NOTIFY_INVAL_INODE: i32 = 2;
+pub const NOTIFY_STORE: i32 = 4;
 
 /// Declares structures without padding, and checks each one's size against the kernel's.
 macro_rules! structures {
@@ -109,6 +112,7 @@ structures! {
     BatchForgetIn = 8 { _count: u32, _pad: u32 }
     ForgetOne = 16 { node: u64, lookups: u64 }
     InvalInodeOut = 24 { node: u64, offset: i64, length: i64 }
+    StoreOut = 24 { node: u64, offset: u64, size: u32, _pad: u32 }
 
     Attr = 88 {
         inode: u64, size: u64, blocks: u64, atime: i64, mtime: i64, ctime: i64, atime_ns: u32, mtime_ns: u32,

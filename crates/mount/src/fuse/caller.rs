@@ -20,6 +20,22 @@ pub fn is_submitting_io(thread: u32) -> bool {
     false
 }
 
+/// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
+/// far longer than that takes. A thread that never gets the processor is given up on.
+pub fn await_progress(thread: u32) {
+    const AMPLE_NS: u64 = 500_000;
+    let run_ns = || read(thread, "schedstat").split_whitespace().next().and_then(|ns| ns.parse::<u64>().ok());
+    let Some(first_ns) = run_ns() else { return };
+    for _ in 0..2000 {
+        let is_runnable =
+            read(thread, "stat").rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('R'));
+        if !is_runnable || run_ns().is_none_or(|ns| ns > first_ns + AMPLE_NS) {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_micros(500));
+    }
+}
+
 fn read(thread: u32, file: &str) -> String {
     std::fs::read_to_string(format!("/proc/{thread}/{file}")).unwrap_or_default()
 }

@@ -1,7 +1,7 @@
 //! The connection to the kernel: one `read` for each request, one `writev` for each reply.
 
 use std::io::IoSlice;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use anyhow::{Context, ensure};
 use rustix::io::{Errno, Result};
@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 
 use super::Request;
 use super::abi::capability::*;
-use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, opcode};
+use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, StoreOut, opcode};
 
 /// The longest read or write that arrives whole, and so is atomic in each chunk.
 pub const MOST_DATA_BYTES: usize = 16 << 20;
@@ -102,6 +102,20 @@ impl Device {
         let whole_file = InvalInodeOut { node, offset: 0, length: 0 };
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
         let _ = self.send(0, abi::NOTIFY_INVAL_INODE, whole_file.as_bytes());
+    }
+
+    /// Makes the size that the kernel remembers for a file at least `size`. The one message that does so whatever else
+    /// is under way offers the file's last byte for the page cache, and the kernel takes the size before the byte. So
+    /// the byte is given an address that cannot be read, and no page changes. Like `drop_pages`, this may wait for one.
+    pub fn raise_size(&self, node: u64, size: u64) {
+        let Some(offset) = size.checked_sub(1) else { return };
+        let length = (size_of::<OutHeader>() + size_of::<StoreOut>() + 1) as u32;
+        let header = OutHeader { length, error: abi::NOTIFY_STORE, unique: 0 };
+        let message = [header.as_bytes(), StoreOut { node, offset, size: 1, _pad: 0 }.as_bytes()].concat();
+        let parts = [(message.as_ptr(), message.len()), (std::ptr::null(), 1)]
+            .map(|(start, iov_len)| libc::iovec { iov_base: start.cast_mut().cast(), iov_len });
+        // SAFETY: the kernel only reads through these pointers, and answers the null one with EFAULT.
+        unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), 2) };
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {

@@ -18,6 +18,7 @@ impl<'bytes> Request<'bytes> {
 }
 
 /// What is left of a request.
+#[derive(Clone)]
 pub struct Arguments<'bytes>(&'bytes [u8]);
 
 impl<'bytes> Arguments<'bytes> {
