@@ -27,7 +27,7 @@ pub use counters::Counters;
 pub use error::Error;
 use parking_lot::Mutex;
 pub use patience::Patience;
-pub use read::{Outcome, Piece};
+pub use read::{Outcome, Piece, sharing};
 
 use crate::liveness::Liveness;
 use crate::load::Load;

@@ -43,5 +43,12 @@ pub use file::{Handle, OpenOptions};
 pub use interrupt::Interrupt;
 pub use locks::{Lock, LockFamily};
 
+/// How an owner binds new chunks to chains. These decide without I/O, and the simulator runs them too.
+pub mod binding {
+    pub use crate::write::Hedging;
+    pub use crate::write::outbox::{Outbox, Slot, may_move};
+    pub use crate::write::race::{COPIES_AT_ONCE_MAX, Placed, Race};
+}
+
 /// The root directory of the file system.
 pub const ROOT: InodeId = VolumeId(0).root();

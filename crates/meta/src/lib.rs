@@ -30,6 +30,12 @@ use catena_wire::{Credentials, Endpoint, Listener};
 use crate::office::Office;
 pub use crate::volume::Settings;
 
+/// A volume without the process around it, for the simulator.
+pub mod decisions {
+    pub use crate::log::Reader;
+    pub use crate::volume::{GarbageCursor, Output, Ticket, Time, Volume};
+}
+
 /// Run two or more for each volume, on the same etcd cluster: one leads, and the others stand by.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {

@@ -60,6 +60,26 @@ bugs! {
     OldCopyTrusted,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
+    /// A reader takes the answer of a fetch that was already out when it arrived.
+    EarlierFetchJoined,
+    /// A fetch that was given up counts as having found the kept copy current.
+    FailedFetchVouches,
+    /// A kept copy outlives the news that its chunk is gone.
+    DeletedCopyKept,
+    /// A new chunk is bound to the first chain that was tried, whichever acknowledged it.
+    HedgeCreditedToStripe,
+    /// A commit does not name the copies that lost.
+    LoserUnreported,
+    /// The chains of a round that nobody won are not counted among the losers.
+    EarlierRoundForgotten,
+    /// A chunk is sent again while its chain is still being chosen.
+    OverwriteOvertakesRace,
+    /// A commit is cut while chunks are still on their way.
+    SizeBeforeChunks,
+    /// An owner moves a chunk that it placed itself to another chain.
+    MovedWithinEpoch,
+    /// A sweep takes the chunks that an owner has yet to commit for garbage.
+    UnpublishedSwept,
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

@@ -1,19 +1,15 @@
 //! Lets the readers of one range of a chunk share their fetches, while others may be rewriting it.
 //!
-//! One fetch of a range is out at a time, and serves every reader that was waiting when it began. It names the
-//! version that the last one brought, so that bytes cross the network once for each version.
-//!
-//! Invariant: a reader takes the answer only of a fetch that began after it arrived. The instant at which that
-//! fetch took effect therefore lies within its own call, and so it is linearizable. A kept copy is never
-//! trusted without such an answer.
+//! The rules are in [`Sharing`]. Here are the threads that wait, and the bound on memory.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_types::{Buffer, ChainId, ChunkId, Version};
+use catena_types::{Buffer, ChainId, ChunkId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::sharing::{Answer, Fetched, Sharing, Turn};
 use super::{Outcome, Piece};
 use crate::patience::TICK;
 use crate::{Error, Patience};
@@ -61,37 +57,14 @@ impl Crowds {
 
 #[derive(Default)]
 pub struct Crowd {
-    state: Mutex<State>,
+    sharing: Mutex<Sharing<Contents>>,
     fetch_ended: Condvar,
 }
 
-#[derive(Default)]
-struct State {
-    fetches_begun: u64,
-    is_fetching: bool,
-    latest: Option<Answer>,
-}
-
 #[derive(Clone)]
-struct Answer {
-    /// The number of the last fetch to find it current.
-    fetch: u64,
-    outcome: Outcome,
+struct Contents {
     bytes: Bytes,
-}
-
-impl Answer {
-    fn version(&self) -> Option<Version> {
-        match self.outcome {
-            Outcome::Filled { version, .. } => Some(version),
-            Outcome::Unchanged | Outcome::Absent => None,
-        }
-    }
-
-    fn deliver(&self, into: &mut [u8]) -> Outcome {
-        into[..self.bytes.len()].copy_from_slice(&self.bytes);
-        self.outcome
-    }
+    chunk_length: u32,
 }
 
 impl Crowd {
@@ -102,59 +75,59 @@ impl Crowd {
         patience: Patience<'_>,
         fetch: impl FnOnce(&mut Piece<'_>) -> Result<Outcome, Error>,
     ) -> Result<Outcome, Error> {
-        let mut state = self.state.lock();
-        let too_old = state.fetches_begun;
+        let mut sharing = self.sharing.lock();
+        let arrival = sharing.arrive();
         loop {
-            if let Some(answer) = state.latest.as_ref().filter(|answer| answer.fetch > too_old).cloned() {
-                drop(state);
-                return Ok(answer.deliver(piece.into));
+            match sharing.turn(arrival) {
+                Turn::Take(answer) => {
+                    drop(sharing);
+                    return Ok(deliver(answer, piece.into));
+                }
+                Turn::Fetch { known } => {
+                    drop(sharing);
+                    (piece.known, piece.is_hot) = (known, true);
+                    let outcome = fetch(piece);
+                    return self.share(piece, outcome);
+                }
+                Turn::Wait => {}
             }
-            if !state.is_fetching {
-                return self.lead(state, piece, fetch);
-            }
-            if self.fetch_ended.wait_for(&mut state, TICK).timed_out() {
-                MutexGuard::unlocked(&mut state, || patience.check(format_args!("chain {}", piece.chain)))?;
+            if self.fetch_ended.wait_for(&mut sharing, TICK).timed_out() {
+                MutexGuard::unlocked(&mut sharing, || patience.check(format_args!("chain {}", piece.chain)))?;
             }
         }
     }
 
-    fn lead(
-        &self,
-        mut state: MutexGuard<'_, State>,
-        piece: &mut Piece<'_>,
-        fetch: impl FnOnce(&mut Piece<'_>) -> Result<Outcome, Error>,
-    ) -> Result<Outcome, Error> {
-        state.fetches_begun += 1;
-        state.is_fetching = true;
-        let (number, kept) = (state.fetches_begun, state.latest.clone());
-        drop(state);
-
-        piece.known = kept.as_ref().and_then(Answer::version);
-        piece.is_hot = true;
-        let outcome = fetch(piece);
-        let answer = outcome.as_ref().ok().map(|&outcome| match (outcome, kept) {
-            (Outcome::Unchanged, Some(kept)) => Answer { fetch: number, ..kept },
-            (Outcome::Filled { bytes, .. }, _) => {
-                Answer { fetch: number, outcome, bytes: Buffer::copy_of(&piece.into[..bytes]).freeze() }
+    fn share(&self, piece: &mut Piece<'_>, outcome: Result<Outcome, Error>) -> Result<Outcome, Error> {
+        let fetched = match outcome {
+            Ok(Outcome::Filled { version, bytes, chunk_length }) => {
+                let bytes = Buffer::copy_of(&piece.into[..bytes]).freeze();
+                Fetched::New(Some((version, Contents { bytes, chunk_length })))
             }
-            _ => Answer { fetch: number, outcome, bytes: Bytes::new() },
-        });
-
-        let mut state = self.state.lock();
-        state.is_fetching = false;
-        state.latest.clone_from(&answer);
-        drop(state);
+            Ok(Outcome::Absent) => Fetched::New(None),
+            Ok(Outcome::Unchanged) => Fetched::Unchanged,
+            Err(_) => Fetched::Nothing,
+        };
+        let answer = self.sharing.lock().end_fetch(fetched);
         self.fetch_ended.notify_all();
-        outcome.map(|outcome| {
-            answer.filter(|_| outcome == Outcome::Unchanged).map_or(outcome, |it| it.deliver(piece.into))
-        })
+        match (outcome, answer) {
+            (Ok(Outcome::Unchanged), Some(answer)) => Ok(deliver(answer, piece.into)),
+            (outcome, _) => outcome,
+        }
     }
+}
+
+fn deliver(answer: Answer<Contents>, into: &mut [u8]) -> Outcome {
+    let Some((version, Contents { bytes, chunk_length })) = answer else { return Outcome::Absent };
+    into[..bytes.len()].copy_from_slice(&bytes);
+    Outcome::Filled { version, bytes: bytes.len(), chunk_length }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
     use std::time::Duration;
+
+    use catena_types::Version;
 
     use super::*;
 

@@ -10,6 +10,7 @@ mod fetch;
 mod gang;
 mod home;
 mod repair;
+pub mod sharing;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;

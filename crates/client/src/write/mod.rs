@@ -5,8 +5,10 @@
 //! any two calls.
 
 mod dirty;
+pub mod outbox;
 mod owner;
 mod placement;
+pub mod race;
 mod send;
 mod shared;
 mod stalls;
@@ -17,7 +19,7 @@ use std::sync::Arc;
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX, Patch, Payload, Place};
 use catena_wire::meta::{self, Want};
 pub(crate) use owner::Owner;
-pub(crate) use placement::Hedging;
+pub use placement::Hedging;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};

@@ -1,22 +1,22 @@
 //! A file that this client owns: its buffered writes, and the commits that publish them.
 //!
-//! - A chunk's contents are what its chain has, then what is being sent, then what is dirty. It has at most
-//!   one send in progress, and none begins while a read of it is in progress.
+//! - A chunk's contents are what its chain has, then what is being sent, then what is dirty. The
+//!   [`Outbox`] decides when each send may begin.
 //! - A commit is cut while writes are held back and everything has been sent, so its size never falls
 //!   inside a call, and never covers a byte that is not on its chain.
 //! - Once a send has failed nothing more is committed. The file goes back to its last commit, and every
 //!   handle that is open reports the failure, so a missing chunk never passes for a hole.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use catena_types::{CHUNK_BYTES, ChainId, Epoch, Layout, Moment, Refusal};
+use catena_types::{CHUNK_BYTES, Epoch, Layout, Moment, Refusal};
 use catena_wire::meta::{self, Commit, Mode, Operation, SetTime, Tenure, Timestamp};
 use parking_lot::Mutex;
 
 use super::dirty::{Dirty, Frozen, View};
+use super::outbox::{Outbox, Slot};
 use super::placement::Striping;
 use crate::budget::Credit;
 use crate::client::Core;
@@ -28,10 +28,8 @@ pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
     pub(super) sends: Arc<Sends>,
-    pub(super) slots: BTreeMap<u64, Slot>,
-    /// Since the last commit: the chunks created, the copies that lost, and when writing began.
-    pub(super) bound: Layout,
-    pub(super) discarded: Vec<(u64, ChainId)>,
+    pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
+    /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
     /// Someone is preparing or making a commit, and while it drains, writes wait.
     is_committing: bool,
@@ -46,21 +44,7 @@ pub(super) struct Sends {
     pub striping: Mutex<Striping>,
 }
 
-/// A chunk with something in progress.
-#[derive(Default)]
-pub(super) struct Slot {
-    pub dirty: Option<Dirty>,
-    /// The dirty bytes should be sent as soon as they may.
-    pub is_due: bool,
-    pub sending: Option<Arc<Frozen>>,
-    pub readers: u32,
-}
-
-impl Slot {
-    pub fn has_writes(&self) -> bool {
-        self.dirty.is_some() || self.sending.is_some()
-    }
-
+impl Slot<Dirty, Arc<Frozen>> {
     /// Oldest first.
     fn views(&self) -> impl Iterator<Item = View<'_>> {
         self.sending.iter().map(|frozen| frozen.view()).chain(self.dirty.iter().map(Dirty::view))
@@ -73,9 +57,7 @@ impl Owner {
             epoch,
             since: Moment::now(),
             sends: Arc::default(),
-            slots: BTreeMap::new(),
-            bound: Layout::default(),
-            discarded: Vec::new(),
+            outbox: Outbox::default(),
             unsynced_since: None,
             is_committing: false,
             is_draining: false,
@@ -89,7 +71,7 @@ impl Owner {
 
     fn cut(&mut self, inode: &Inode, attributes: &meta::Attributes, then: Tenure) -> Commit {
         let (inode, epoch) = (inode.id, self.epoch);
-        let (bound, mut discarded) = (std::mem::take(&mut self.bound), std::mem::take(&mut self.discarded));
+        let (bound, mut discarded) = self.outbox.cut();
         if self.has_failed {
             discarded.extend(bound.places().map(|(index, place)| (index, place.chain)));
             // A commit never lowers the size.
@@ -136,7 +118,8 @@ impl Core {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
         state.note_written(piece.start() + u64::from(piece.length));
-        let slot = state.owner.as_mut().expect("only an owner buffers").slots.entry(piece.index).or_default();
+        let slot =
+            state.owner.as_mut().expect("only an owner buffers").outbox.slots.entry(piece.index).or_default();
         let is_new_chunk = is_hole && !slot.has_writes();
         let dirty = match slot.dirty.take() {
             Some(mut dirty) => {
@@ -178,7 +161,7 @@ impl Core {
     ) -> Result<()> {
         let sending = loop {
             let Some(owner) = state.owner_at(epoch) else { return Ok(()) };
-            let slot = owner.slots.entry(piece.index).or_default();
+            let slot = owner.outbox.slots.entry(piece.index).or_default();
             if slot.views().any(|view| view.covers(&piece.in_chunk())) {
                 slot.views().for_each(|view| view.overlay(piece.offset, into));
                 return Ok(());
@@ -192,7 +175,7 @@ impl Core {
         };
         let map = [(piece, state.layout.place(piece.index))];
         let outcome = Guard::unlocked(state, || self.fetch(inode.id, &map, into));
-        if let Some(slot) = state.owner_at(epoch).and_then(|owner| owner.slots.get_mut(&piece.index)) {
+        if let Some(slot) = state.owner_at(epoch).and_then(|owner| owner.outbox.slots.get_mut(&piece.index)) {
             // The send may have ended meanwhile, after the chain was read.
             let views = sending.iter().map(|frozen| frozen.view()).chain(slot.dirty.iter().map(Dirty::view));
             views.for_each(|view| view.overlay(piece.offset, into));
@@ -216,10 +199,7 @@ impl Core {
         let epoch = owner.epoch;
         self.send_all(inode, state);
         let is_sending = |state: &State| {
-            state
-                .owner
-                .as_ref()
-                .is_some_and(|owner| owner.epoch == epoch && owner.slots.values().any(Slot::has_writes))
+            state.owner.as_ref().is_some_and(|owner| owner.epoch == epoch && !owner.outbox.is_drained())
         };
         let outcome = inode
             .wait_while(state, is_sending)
@@ -331,7 +311,7 @@ impl Core {
         let Some(owner) = state.owner_at(epoch).filter(|owner| !owner.has_failed) else { return };
         owner.has_failed = true;
         owner.sends.cancelled.store(true, Ordering::Relaxed);
-        owner.slots.values_mut().for_each(|slot| (slot.dirty, slot.is_due) = (None, false));
+        owner.outbox.drop_dirty();
         state.tenure += 1;
         note_failure(inode, state, error);
         inode.changed.notify_all();

@@ -2,7 +2,7 @@
 //!
 //! A file is dealt over a stripe of chains that looked healthy when it was drawn, which keeps its layout
 //! to one run. A chunk whose chain has since turned bad, refuses it, or falls well behind the chunks sent
-//! with it is written to a second chain too. The first to acknowledge is final, and the others are
+//! with it is written to a second chain too. The [`Race`] picks the winner, and the others are
 //! reported to meta as garbage. Nobody can see any of the copies before the owner commits its choice.
 
 use std::cell::Cell;
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::owner::Sends;
+use super::race::{COPIES_AT_ONCE_MAX, Placed, Race};
 use crate::client::Core;
 use crate::{Error, Result};
 
@@ -29,9 +30,6 @@ const DETOURS_MAX: u32 = 8;
 /// One that was drawn while few chains were healthy is drawn again after this many turns.
 const NARROW_TURNS_MAX: usize = 4;
 
-const COPIES_AT_ONCE_MAX: u32 = 3;
-/// When this many chains on different drives are full, so is the cluster.
-const CHAINS_TRIED_MAX: usize = 8;
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 
 const PEERS_KEPT: usize = 32;
@@ -74,7 +72,10 @@ impl Striping {
             }
             self.detours += 1;
         }
-        chunks.choose_chains(1, &[]).first().map(|&chain| exception(chunk, chain))
+        chunks
+            .choose_chains(1, &[])
+            .first()
+            .map(|&chain| Run::single(chunk.index, Place { generation: chunk.generation, chain }))
     }
 
     fn redraw_if_worn(&mut self, chunks: &ChunkClient) {
@@ -90,14 +91,10 @@ impl Striping {
     }
 }
 
-fn exception(chunk: ChunkId, chain: ChainId) -> Run {
-    Run::single(chunk.index, Place { generation: chunk.generation, chain })
-}
-
 /// Decides when a write lags, by comparing it with those that this client has lately finished. When all
 /// are slow together, none lags.
 #[derive(Default)]
-pub(crate) struct Hedging {
+pub struct Hedging {
     finished: VecDeque<Finished>,
     debt: f64,
 }
@@ -109,7 +106,7 @@ struct Finished {
 }
 
 impl Hedging {
-    fn note_finished(&mut self, bytes: usize, began: Moment, now: Moment) {
+    pub fn note_finished(&mut self, bytes: usize, began: Moment, now: Moment) {
         if self.finished.len() == PEERS_KEPT {
             self.finished.pop_front();
         }
@@ -118,7 +115,7 @@ impl Hedging {
     }
 
     /// A chain that `is_suspect` for other reasons too gets no benefit of the doubt.
-    fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, is_suspect: bool) -> bool {
+    pub fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, is_suspect: bool) -> bool {
         let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= PEER_AGE_MAX;
         let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
         peers.sort_unstable();
@@ -143,39 +140,21 @@ pub(super) struct NewChunk<'a> {
     pub sends: &'a Sends,
 }
 
-pub(super) struct Placed {
-    pub run: Run,
-    /// Chains that may hold a copy too.
-    pub losers: Vec<ChainId>,
-}
-
 impl Core {
     /// Stalls for as long as no chain takes writes.
     pub(super) fn place(&self, new: &NewChunk<'_>) -> Result<Placed> {
-        let mut tried = Vec::new();
+        let mut earlier = None;
         while !new.sends.cancelled.load(Ordering::Relaxed) && !self.is_stopped() {
             let first = new.sends.striping.lock().choose(&self.chunks, new.chunk, new.payload.bytes().len());
             if let Some(first) = first {
-                let chain = first.place(new.chunk.index).chain;
-                let race = Race {
-                    core: self,
-                    new,
-                    tried: Mutex::new(vec![chain]),
-                    winner: OnceLock::new(),
-                    error: OnceLock::new(),
-                };
-                std::thread::scope(|scope| race.run(scope, chain, 1));
-                tried.extend(race.tried.into_inner());
-                tried.sort_unstable();
-                tried.dedup();
-                if let Some(&winner) = race.winner.get() {
-                    tried.retain(|&chain| chain != winner);
-                    return Ok(Placed {
-                        run: if winner == chain { first } else { exception(new.chunk, winner) },
-                        losers: tried,
-                    });
+                let race = Race::begin(first, earlier.take());
+                let chain = race.first_chain();
+                let round = Round { core: self, new, race: Mutex::new(race), error: OnceLock::new() };
+                std::thread::scope(|scope| round.run(scope, chain, 1));
+                if let Some(placed) = earlier.insert(round.race.into_inner()).placed() {
+                    return Ok(placed);
                 }
-                race.error.into_inner().map_or(Ok(()), Err)?;
+                round.error.into_inner().map_or(Ok(()), Err)?;
             }
             std::thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
@@ -183,19 +162,18 @@ impl Core {
     }
 }
 
-/// The attempts to write one chunk.
-struct Race<'a> {
+/// The threads that write one chunk, in one round of its race.
+struct Round<'a> {
     core: &'a Core,
     new: &'a NewChunk<'a>,
-    tried: Mutex<Vec<ChainId>>,
-    winner: OnceLock<ChainId>,
+    race: Mutex<Race>,
     /// The first failure that waiting would not cure. It counts only if no chain takes the chunk.
     error: OnceLock<Error>,
 }
 
-impl Race<'_> {
+impl Round<'_> {
     /// Tries one chain after another, as the `rank`th of the copies in flight.
-    fn run<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, first: ChainId, rank: u32) {
+    fn run<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, first: ChainId, rank: usize) {
         let has_hedged = Cell::new(rank == COPIES_AT_ONCE_MAX);
         let mut next = Some(first);
         while let Some(chain) = next.filter(|_| !self.is_over()) {
@@ -214,7 +192,7 @@ impl Race<'_> {
                         began,
                         Moment::now(),
                     );
-                    self.winner.get_or_init(|| chain);
+                    self.race.lock().acknowledged(chain);
                 }
                 Err(error) if error.is_errno(Errno::INTR) || error.is_refusal(&Refusal::TooFewCopies) => {}
                 Err(error) => drop(self.error.set(error)),
@@ -224,7 +202,11 @@ impl Race<'_> {
     }
 
     fn is_over(&self) -> bool {
-        self.winner.get().is_some() || self.new.sends.cancelled.load(Ordering::Relaxed)
+        self.race.lock().is_won() || self.is_cancelled()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.new.sends.cancelled.load(Ordering::Relaxed)
     }
 
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
@@ -242,7 +224,7 @@ impl Race<'_> {
     }
 
     /// Returns whether another copy is now on its way.
-    fn hedge<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rank: u32) -> bool {
+    fn hedge<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rank: usize) -> bool {
         self.another_chain().is_some_and(|chain| {
             tracing::debug!(chunk = %self.new.chunk, %chain, "hedging a write that lags");
             let thread = std::thread::Builder::new().name("hedge".into());
@@ -251,11 +233,8 @@ impl Race<'_> {
     }
 
     fn another_chain(&self) -> Option<ChainId> {
-        let mut tried = self.tried.lock();
-        if self.is_over() || tried.len() >= CHAINS_TRIED_MAX {
-            return None;
-        }
-        self.core.chunks.choose_chains(1, &tried).first().copied().inspect(|&chain| tried.push(chain))
+        let choose = |tried: &[ChainId]| self.core.chunks.choose_chains(1, tried).first().copied();
+        if self.is_cancelled() { None } else { self.race.lock().another_chain(choose) }
     }
 
     fn write(&self, chain: ChainId, cancelled: &dyn Fn() -> bool) -> Result<()> {

@@ -8,9 +8,11 @@ use catena_chunk_client::Patience;
 use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place};
 
 use super::LEAST_BUDGET_BYTES;
-use super::dirty::Frozen;
+use super::dirty::{Dirty, Frozen};
+use super::outbox::may_move;
 use super::owner::Sends;
-use super::placement::{NewChunk, Placed};
+use super::placement::NewChunk;
+use super::race::Placed;
 use super::stalls::Stalls;
 use crate::client::Core;
 use crate::inode::{Inode, State};
@@ -38,38 +40,23 @@ impl Core {
     /// Starts the chunk's next send if it is due and may begin, and forgets a chunk that is at rest.
     pub(super) fn advance(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64) {
         let Some(owner) = &mut state.owner else { return };
-        let Some(slot) =
-            owner.slots.get_mut(&index).filter(|slot| slot.readers == 0 && slot.sending.is_none())
-        else {
-            return;
-        };
-        if slot.dirty.is_none() {
-            owner.slots.remove(&index);
-        } else if let Some(mut dirty) = slot.dirty.take_if(|_| slot.is_due) {
-            let place = state.layout.place(index);
+        let place = state.layout.place(index);
+        let freeze = |mut dirty: Dirty| {
             if place.is_none() {
                 dirty.join_with_zeros();
             }
-            let bytes = Arc::new(dirty.freeze());
-            (slot.sending, slot.is_due) = (Some(bytes.clone()), false);
-            let send = Send {
-                inode: inode.clone(),
-                epoch: owner.epoch,
-                index,
-                place,
-                bytes,
-                sends: owner.sends.clone(),
-            };
-            self.sending_bytes.fetch_add(send.bytes.memory_bytes(), Ordering::Relaxed);
-            self.queue(send);
-            inode.changed.notify_all();
-        }
+            Arc::new(dirty.freeze())
+        };
+        let Some(bytes) = owner.outbox.begin_send(index, freeze) else { return };
+        self.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
+        let (epoch, sends) = (owner.epoch, owner.sends.clone());
+        self.queue(Send { inode: inode.clone(), epoch, index, place, bytes, sends });
+        inode.changed.notify_all();
     }
 
     pub(super) fn send_all(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
         let Some(owner) = &mut state.owner else { return };
-        owner.slots.values_mut().for_each(|slot| slot.is_due = slot.dirty.is_some());
-        for index in Vec::from_iter(owner.slots.keys().copied()) {
+        for index in owner.outbox.make_all_due() {
             self.advance(inode, state, index);
         }
     }
@@ -107,10 +94,10 @@ impl Core {
 
     fn transfer(self: &Arc<Self>, send: Send) {
         let run = &send.bytes.runs()[0];
-        // A whole chunk need not wait for a troubled chain, but an index is bound only once in an epoch.
-        let may_move = |place: &Place| run.len() == CHUNK_BYTES as usize && place.generation != send.epoch.0;
+        // A whole chunk need not wait for a troubled chain.
+        let is_free = |place: &Place| run.len() == CHUNK_BYTES as usize && may_move(*place, send.epoch);
         let Some(place) =
-            send.place.filter(|place| !may_move(place) || self.chunks.looks_healthy(place.chain))
+            send.place.filter(|place| !is_free(place) || self.chunks.looks_healthy(place.chain))
         else {
             let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
             let payload = Payload::seal(run.start, send.bytes.bytes(run));
@@ -169,19 +156,14 @@ impl Core {
     fn finish(self: &Arc<Self>, send: &Send, outcome: Result<Option<Placed>>) {
         let Send { inode, epoch, index, .. } = send;
         self.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
-        let mut state = inode.state.lock();
-        let Some(owner) = state.owner_at(*epoch) else { return };
-        owner.slots.get_mut(index).expect("a slot outlasts its send").sending = None;
-        match outcome {
-            Ok(Some(Placed { run, losers })) => {
-                owner.discarded.extend(losers.into_iter().map(|chain| (*index, chain)));
-                owner.bound.bind(run.clone());
-                state.layout.bind(run);
-            }
-            Ok(None) => {}
-            Err(error) => self.fail_owner(inode, &mut state, *epoch, error),
+        let state = &mut *inode.state.lock();
+        let Some(owner) = state.owner.as_mut().filter(|owner| owner.epoch == *epoch) else { return };
+        let error = outcome.as_ref().err().cloned();
+        owner.outbox.end_send(*index, outcome.unwrap_or(None), &mut state.layout);
+        if let Some(error) = error {
+            self.fail_owner(inode, state, *epoch, error);
         }
-        self.advance(inode, &mut state, *index);
+        self.advance(inode, state, *index);
         inode.changed.notify_all();
     }
 }

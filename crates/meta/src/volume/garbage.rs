@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
 use catena_wire::meta::VolumeId;
 
@@ -69,7 +70,8 @@ impl Volume {
         }
         let Ok(file) = self.inode(inode) else { return true };
         let open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation)
-            && (self.is_being_written(inode) || self.is_busy(inode));
+            && (self.is_being_written(inode) || self.is_busy(inode))
+            && !Bug::UnpublishedSwept.is_on();
         generation <= self.serial && !open && file.layout.place(index) != Some(Place { generation, chain })
     }
 

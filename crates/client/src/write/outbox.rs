@@ -1,0 +1,102 @@
+//! When an owner may send each dirty chunk, and what its next commit must say, as a pure state machine. It
+//! never looks into the bytes, which are `Dirty` while they can change and `Frozen` while they are sent.
+//!
+//! Invariants:
+//! - A chunk has at most one send in progress, so an overwrite waits until the chunk's chain is chosen. None
+//!   begins while a read of the chunk is in progress.
+//! - An index is bound only once in an epoch, since a chain that lost once is on its way to being cleared.
+//! - A commit names every chunk that was placed, and every loser, since the commit before.
+
+use std::collections::BTreeMap;
+
+use catena_types::sabotage::Bug;
+use catena_types::{ChainId, Epoch, Layout, Place};
+
+use super::race::Placed;
+
+pub struct Outbox<Dirty, Frozen> {
+    pub slots: BTreeMap<u64, Slot<Dirty, Frozen>>,
+    bound: Layout,
+    discarded: Vec<(u64, ChainId)>,
+}
+
+/// A chunk with something in progress.
+pub struct Slot<Dirty, Frozen> {
+    pub dirty: Option<Dirty>,
+    /// The dirty bytes should be sent as soon as they may.
+    pub is_due: bool,
+    pub sending: Option<Frozen>,
+    pub readers: u32,
+}
+
+impl<Dirty, Frozen> Default for Outbox<Dirty, Frozen> {
+    fn default() -> Self {
+        Self { slots: BTreeMap::new(), bound: Layout::default(), discarded: Vec::new() }
+    }
+}
+
+impl<Dirty, Frozen> Default for Slot<Dirty, Frozen> {
+    fn default() -> Self {
+        Self { dirty: None, is_due: false, sending: None, readers: 0 }
+    }
+}
+
+impl<Dirty, Frozen> Slot<Dirty, Frozen> {
+    pub fn has_writes(&self) -> bool {
+        self.dirty.is_some() || self.sending.is_some()
+    }
+}
+
+impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
+    /// The bytes of the chunk's next send, if that is due and may begin. A chunk that is at rest is forgotten.
+    pub fn begin_send(&mut self, index: u64, freeze: impl FnOnce(Dirty) -> Frozen) -> Option<Frozen> {
+        let slot = self.slots.get_mut(&index).filter(|slot| slot.readers == 0)?;
+        if !slot.has_writes() {
+            self.slots.remove(&index);
+            return None;
+        }
+        let may_begin = slot.is_due && (slot.sending.is_none() || Bug::OverwriteOvertakesRace.is_on());
+        let frozen = freeze(slot.dirty.take_if(|_| may_begin)?);
+        (slot.sending, slot.is_due) = (Some(frozen.clone()), false);
+        Some(frozen)
+    }
+
+    /// `placed` says where the chunk went, if it is a new one. It enters the owner's `layout` at once.
+    pub fn end_send(&mut self, index: u64, placed: Option<Placed>, layout: &mut Layout) {
+        self.slots.entry(index).or_default().sending = None;
+        if let Some(Placed { run, losers }) = placed {
+            let losers = losers.into_iter().filter(|_| !Bug::LoserUnreported.is_on());
+            self.discarded.extend(losers.map(|chain| (index, chain)));
+            self.bound.bind(run.clone());
+            layout.bind(run);
+        }
+    }
+
+    /// Returns the chunks whose sends should now be begun.
+    pub fn make_all_due(&mut self) -> Vec<u64> {
+        self.slots.values_mut().for_each(|slot| slot.is_due = slot.dirty.is_some());
+        self.slots.keys().copied().collect()
+    }
+
+    pub fn drop_dirty(&mut self) {
+        self.slots.values_mut().for_each(|slot| (slot.dirty, slot.is_due) = (None, false));
+    }
+
+    /// Only then may a commit be cut: its size would otherwise cover bytes that are on no chain.
+    pub fn is_drained(&self) -> bool {
+        if Bug::SizeBeforeChunks.is_on() {
+            return self.slots.values().all(|slot| slot.dirty.is_none());
+        }
+        !self.slots.values().any(Slot::has_writes)
+    }
+
+    /// The chunks created since the last cut, and the copies that lost.
+    pub fn cut(&mut self) -> (Layout, Vec<(u64, ChainId)>) {
+        (std::mem::take(&mut self.bound), std::mem::take(&mut self.discarded))
+    }
+}
+
+/// Whether a send that replaces the whole of the chunk at `place` may put it on another chain.
+pub fn may_move(place: Place, epoch: Epoch) -> bool {
+    place.generation != epoch.0 || Bug::MovedWithinEpoch.is_on()
+}
