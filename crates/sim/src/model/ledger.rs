@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catena_types::{ChainId, ChunkId, Version};
+use catena_types::{ChainId, ChunkId, InodeId, Version};
 
-use super::{Copy, Drive, Place};
+use super::{Content, Copy, Drive, Place};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ledger {
@@ -22,6 +22,19 @@ impl Ledger {
     pub fn newest(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
         let lines = self.lines.iter().filter(move |(place, _)| place.0 == chain);
         lines.filter_map(|(place, line)| Some((place.1, line.last()?)))
+    }
+
+    /// What a reader would get now.
+    pub fn content(&self, place: Place) -> Option<Content> {
+        self.lines.get(&place)?.last().filter(|copy| !copy.state.deleted).map(|copy| copy.content)
+    }
+
+    /// The chunks of a file that exist, on any chain.
+    pub fn live(&self, inode: InodeId) -> impl Iterator<Item = Place> {
+        self.lines
+            .keys()
+            .copied()
+            .filter(move |&place| place.1.inode == inode && self.content(place).is_some())
     }
 
     pub(super) fn record_commit(&mut self, place: Place, copy: &Arc<Copy>) -> Result<(), String> {

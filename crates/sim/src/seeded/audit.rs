@@ -203,6 +203,9 @@ impl Cluster {
         if let Some(client) = self.clients.iter().position(|client| !client.is_done()) {
             return Some(format!("client {client} to finish"));
         }
+        if self.owner.as_ref().is_some_and(|owner| !owner.is_done(&self.world.ledger)) {
+            return Some("the owner to commit, and its losers to be collected".to_owned());
+        }
         chains
             .iter()
             .find(|chain| !self.has_settled(chain))

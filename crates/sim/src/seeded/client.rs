@@ -1,22 +1,24 @@
 //! A client that does one operation at a time, retries it until it knows the outcome, and writes down what it
-//! saw. It learns chains late, from refusals and from an occasional look at the table.
+//! saw. Its reads go through the production [`Sharing`], which some clients have in common as a mount's threads do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_chain::{Event, Ticket};
+use catena_chunk_client::sharing::{self, Arrival, Fetched, Sharing, Turn};
 use catena_types::{
-    CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, InodeId, Operation, Patch, Payload, Refusal,
-    RequestId, Version, Write,
+    CHUNK_BYTES, ChainId, ChunkId, ClientId, Epoch, InodeId, Operation, Patch, Payload, Refusal, RequestId,
+    Version, Write,
 };
 
 use super::coverage::Path;
 use super::history::{Call, History, Outcome};
-use super::world::{MANAGERS, Node, Packet, Timer, World};
+use super::routes::{Routes, client_of};
+use super::world::{MANAGERS, Packet, Timer, World};
 use crate::model::{Answer, CELL_BYTES, CELLS, Content, Reply, stamped};
 
 const TABLE_INTERVAL: Duration = Duration::from_millis(700);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(120);
+pub const LONGEST_BACKOFF: Duration = Duration::from_millis(120);
 /// A client with this many writes in doubt only reads, since each doubles the checker's work.
 const MAX_LINGERING: usize = 2;
 
@@ -28,11 +30,37 @@ pub struct File {
     pub is_lost: bool,
     newest_epoch: Epoch,
     last_stamp: u16,
+    /// By mount and chunk.
+    crowds: BTreeMap<(usize, usize), Crowd>,
+}
+
+#[derive(Default)]
+struct Crowd {
+    sharing: Sharing<Content>,
+    waiting: Vec<Ticket>,
+}
+
+impl Crowd {
+    fn end_fetch(
+        &mut self,
+        world: &mut World,
+        fetched: Fetched<Content>,
+    ) -> Option<sharing::Answer<Content>> {
+        world
+            .coverage
+            .add(Path::FetchAbandoned, matches!(fetched, Fetched::Nothing) && !self.waiting.is_empty());
+        for ticket in self.waiting.drain(..) {
+            let lag = world.lag(world.scenario.network_lag);
+            world.set_timer(client_of(ticket), lag, Timer::Wake(ticket));
+        }
+        self.sharing.end_fetch(fetched)
+    }
 }
 
 impl File {
     pub fn new(chain: ChainId) -> Self {
-        Self { chain, history: History::default(), is_lost: false, newest_epoch: Epoch(0), last_stamp: 0 }
+        let (history, crowds) = Default::default();
+        Self { chain, history, is_lost: false, newest_epoch: Epoch(0), last_stamp: 0, crowds }
     }
 }
 
@@ -48,6 +76,15 @@ struct Task {
     /// An earlier attempt may have taken effect, or may yet.
     is_in_doubt: bool,
     is_awaiting_reply: bool,
+    /// `None` for a write.
+    part: Option<Part>,
+}
+
+/// A reader's part in its crowd.
+#[derive(Clone, Copy)]
+enum Part {
+    Waiting(Arrival),
+    Fetching { known: Option<Version> },
 }
 
 /// What a client keeps for each file.
@@ -60,11 +97,9 @@ struct Handle {
 pub struct Client {
     pub longest_stall: Duration,
     index: usize,
-    chains: BTreeMap<ChainId, Chain>,
-    revision: u64,
+    mount: usize,
+    routes: Routes,
     handles: Vec<Handle>,
-    /// What it last read of each file's chunks.
-    copies: BTreeMap<(usize, usize), (Version, Content)>,
     attempts: u64,
     task: Option<Task>,
     /// Writes of one chunk that were given up in doubt. They may land until a later one of this client does.
@@ -73,22 +108,17 @@ pub struct Client {
     last_reads: Option<Vec<(usize, usize)>>,
 }
 
-pub fn client_of(ticket: Ticket) -> Node {
-    Node::Client((ticket.0 >> 32) as usize)
-}
-
 impl Client {
     pub fn start(world: &mut World, index: usize) -> Self {
-        world.boot(Node::Client(index));
+        let routes = Routes::new(index);
+        world.boot(routes.node());
         let handles = vec![Handle::default(); world.scenario.files];
-        let chains = BTreeMap::new();
         let client = Self {
             longest_stall: Duration::ZERO,
             index,
-            chains,
-            revision: 0,
+            mount: if index < world.scenario.sharers { 0 } else { index },
+            routes,
             handles,
-            copies: BTreeMap::new(),
             attempts: 0,
             task: None,
             lingering: Vec::new(),
@@ -112,9 +142,9 @@ impl Client {
         match timer {
             Timer::Wake(ticket) if ticket == self.ticket() => self.attempt(world, files),
             Timer::Tick => {
-                world.set_timer(self.node(), TABLE_INTERVAL, Timer::Tick);
+                world.set_timer(self.routes.node(), TABLE_INTERVAL, Timer::Tick);
                 let manager = world.dice.below(MANAGERS);
-                self.ask_for_table(world, manager);
+                self.routes.ask_for_table(world, manager);
             }
             _ => {}
         }
@@ -122,10 +152,7 @@ impl Client {
 
     pub fn on_packet(&mut self, world: &mut World, files: &mut [File], packet: Packet) -> Result<(), String> {
         match packet {
-            Packet::Table(table) => {
-                self.revision = self.revision.max(table.revision);
-                table.chains.into_iter().for_each(|chain| self.learn(chain));
-            }
+            Packet::Table(table) => self.routes.learn_table(table),
             Packet::Reply(ticket, reply) if ticket == self.ticket() => {
                 return self.take_reply(world, files, reply);
             }
@@ -135,31 +162,18 @@ impl Client {
         Ok(())
     }
 
-    fn ask_for_table(&self, world: &mut World, manager: usize) {
-        world.send(self.node(), Node::Manager(manager), Packet::TableSince(self.revision));
-    }
-
-    fn knows(&self, chain: ChainId) -> Option<&Chain> {
-        self.chains.get(&chain)
-    }
-
-    fn node(&self) -> Node {
-        Node::Client(self.index)
-    }
-
     fn ticket(&self) -> Ticket {
-        Ticket((self.index as u64) << 32 | self.attempts)
+        self.routes.ticket(self.attempts)
     }
 
     fn wake_within(&self, world: &mut World, longest: Duration) {
         let after = world.dice.up_to(longest);
-        world.set_timer(self.node(), after, Timer::Wake(self.ticket()));
+        world.set_timer(self.routes.node(), after, Timer::Wake(self.ticket()));
     }
 
-    fn learn(&mut self, chain: Chain) {
-        if self.knows(chain.id).is_none_or(|known| known.version < chain.version) {
-            self.chains.insert(chain.id, chain);
-        }
+    fn crowd<'a>(&self, file: &'a mut File, call: Call) -> &'a mut Crowd {
+        let (Call::Read { chunk } | Call::Write { chunk, .. }) = call;
+        file.crowds.entry((self.mount, chunk)).or_default()
     }
 
     fn attempt(&mut self, world: &mut World, files: &mut [File]) {
@@ -170,6 +184,9 @@ impl Client {
             files[task.file].is_lost || (gives_up && matches!(task.call, Call::Read { .. }))
         };
         if let Some(task @ Task { call: Call::Read { .. }, .. }) = self.task.take_if(is_dropped) {
+            if let Some(Part::Fetching { .. }) = task.part {
+                self.crowd(&mut files[task.file], task.call).end_fetch(world, Fetched::Nothing);
+            }
             files[task.file].history.end(task.entry, Outcome::Nothing);
         }
         let Some(mut task) = self.task.or_else(|| self.next_task(world, files)) else {
@@ -177,22 +194,30 @@ impl Client {
         };
         if world.scenario.has_one_fault && world.now - task.began >= world.scenario.client_patience {
             // Elsewhere clients are slow to learn, so as to be stale. Here their stalls are measured.
-            (0..MANAGERS).for_each(|manager| self.ask_for_table(world, manager));
+            (0..MANAGERS).for_each(|manager| self.routes.ask_for_table(world, manager));
         }
-        task.is_in_doubt |= task.is_awaiting_reply;
-        task.is_awaiting_reply = self.send(world, &task, files[task.file].chain).is_some();
+        let file = &mut files[task.file];
+        if let Some(Part::Waiting(arrival)) = task.part {
+            let crowd = self.crowd(file, task.call);
+            match crowd.sharing.turn(arrival) {
+                Turn::Take(answer) => {
+                    world.coverage.hit(Path::FetchShared);
+                    return self.finish(world, file, task, outcome_of(answer));
+                }
+                Turn::Wait => crowd.waiting.push(self.ticket()),
+                Turn::Fetch { known } => task.part = Some(Part::Fetching { known }),
+            }
+        }
+        if !matches!(task.part, Some(Part::Waiting(_))) {
+            task.is_in_doubt |= task.is_awaiting_reply;
+            task.is_awaiting_reply = self.send(world, &task, file.chain).is_some();
+        }
         self.task = Some(task);
-        // Impatience is a fault too: no write could finish in a calm if every attempt were cut short.
-        let patience = if world.is_stormy || world.scenario.has_one_fault {
-            world.scenario.client_patience
-        } else {
-            Duration::from_secs(1)
-        };
-        world.set_timer(self.node(), patience, Timer::Wake(self.ticket()));
+        world.set_timer(self.routes.node(), world.patience(), Timer::Wake(self.ticket()));
     }
 
     fn send(&self, world: &mut World, task: &Task, chain: ChainId) -> Option<()> {
-        let chain = self.knows(chain).filter(|chain| !chain.members.is_empty())?;
+        let chain = self.routes.chain(chain)?;
         let (ticket, chain_version, inode) = (self.ticket(), chain.version, InodeId(task.file as u64));
         let chunk_at = |index: usize| ChunkId { inode, generation: 0, index: index as u64 };
         let (to, event) = match task.call {
@@ -211,7 +236,7 @@ impl Client {
                 (chain.head()?, Event::Write { ticket, chain_version, write, payload })
             }
         };
-        world.send(self.node(), Node::server_at(to.address), Packet::Request(to.target, chain.id, event));
+        self.routes.request(world, chain.id, to, event);
         Some(())
     }
 
@@ -222,6 +247,8 @@ impl Client {
         };
         let entry = (!files[file].is_lost).then(|| files[file].history.begin(call))?;
         let (sequence, floor) = (self.attempts, self.handles[file].floor);
+        let arrive = || Part::Waiting(self.crowd(&mut files[file], call).sharing.arrive());
+        let part = matches!(call, Call::Read { .. }).then(arrive);
         Some(Task {
             file,
             call,
@@ -231,6 +258,7 @@ impl Client {
             floor,
             is_in_doubt: false,
             is_awaiting_reply: false,
+            part,
         })
     }
 
@@ -278,11 +306,23 @@ impl Client {
         let Some(mut task) = self.task.take() else { return Ok(()) };
         self.attempts += 1;
         task.is_awaiting_reply = false;
-        match self.interpret(world, &mut task, reply)? {
-            Some(outcome) => {
-                self.finish(world, &mut files[task.file], task, outcome);
-                self.wake_within(world, world.scenario.think_time);
+        let file = &mut files[task.file];
+        let outcome = match (task.part, reply) {
+            (Some(Part::Fetching { known }), Ok(Answer::Served(version, content))) => {
+                // A replica sends no bytes for the version that a reader already has.
+                let is_known = known == Some(version);
+                world.coverage.add(Path::Unchanged, is_known);
+                let fetched =
+                    if is_known { Fetched::Unchanged } else { Fetched::New(Some((version, content))) };
+                self.crowd(file, task.call).end_fetch(world, fetched).map(outcome_of)
             }
+            (Some(_), Err(Refusal::Absent)) => {
+                self.crowd(file, task.call).end_fetch(world, Fetched::New(None)).map(outcome_of)
+            }
+            (_, reply) => self.interpret(world, &mut task, reply)?,
+        };
+        match outcome {
+            Some(outcome) => self.finish(world, file, task, outcome),
             None => {
                 self.task = Some(task);
                 self.wake_within(world, LONGEST_BACKOFF);
@@ -301,17 +341,7 @@ impl Client {
         let is_in_doubt = task.is_in_doubt && matches!(task.call, Call::Write { .. });
         let handle = &mut self.handles[task.file];
         Ok(match reply {
-            Ok(Answer::Served(version, content)) => {
-                let Call::Read { chunk } = task.call else {
-                    return Err("a write was answered with bytes".into());
-                };
-                // A replica sends no bytes for the version that a reader already has.
-                let copy = self.copies.get(&(task.file, chunk)).filter(|(known, _)| *known == version);
-                world.coverage.add(Path::Unchanged, copy.is_some());
-                let content = copy.map_or(content, |(_, kept)| *kept);
-                self.copies.insert((task.file, chunk), (version, content));
-                Some(Outcome::Bytes(content))
-            }
+            Ok(Answer::Served(..)) => return Err("a write was answered with bytes".into()),
             Ok(Answer::Written(version)) => {
                 handle.floor = handle.floor.max(version);
                 Some(Outcome::Done)
@@ -332,7 +362,7 @@ impl Client {
             Err(Refusal::NoSpace | Refusal::TooFewCopies) => Some(Outcome::Nothing),
             Err(Refusal::NewerChain(chain)) => {
                 world.coverage.hit(Path::StaleClient);
-                self.learn(*chain);
+                self.routes.learn(*chain);
                 task.is_in_doubt = true;
                 None
             }
@@ -347,11 +377,13 @@ impl Client {
     fn finish(&mut self, world: &mut World, file: &mut File, task: Task, outcome: Outcome) {
         world.trace(format_args!(
             "{:?} on file {}: {:?} gave {outcome:?}",
-            self.node(),
+            self.routes.node(),
             task.file,
             task.call
         ));
         self.longest_stall = self.longest_stall.max(world.now - task.began);
+        self.task = None;
+        self.wake_within(world, world.scenario.think_time);
         let Call::Write { operation, .. } = task.call else {
             world.coverage.hit(Path::Read);
             return file.history.end(task.entry, outcome);
@@ -377,4 +409,8 @@ impl Client {
             self.lingering.drain(..).for_each(|settled| file.history.end(settled.entry, Outcome::Unknown));
         }
     }
+}
+
+fn outcome_of(answer: sharing::Answer<Content>) -> Outcome {
+    answer.map_or(Outcome::Absent, |(_, content)| Outcome::Bytes(content))
 }

@@ -7,17 +7,22 @@
 //!   version missing from a member or an heir; or a member is evicted while it would still serve; or two
 //!   managers lead at once;
 //! - what the clients saw is not linearizable (`history`);
+//! - a commit publishes a chunk that is not as its owner wrote it, or a losing copy is never collected (`owner`);
 //! - an operation stalls over 3 s, in the seeds whose storm is the failure of just one node;
 //! - after the storm, some chain is not whole, some operation does not finish, or some copies differ.
 
 mod audit;
 mod campaign;
 mod client;
+mod courier;
 mod coverage;
 mod dice;
 mod faults;
 mod history;
 mod manager;
+mod meta;
+mod owner;
+mod routes;
 mod scenario;
 mod server;
 mod world;
@@ -35,6 +40,7 @@ use self::client::{Client, File};
 pub use self::coverage::{Coverage, Path};
 use self::faults::Cure;
 use self::manager::{Manager, Store, StoreRequest};
+use self::owner::Owner;
 use self::server::Server;
 use self::world::{Happening, MANAGERS, Node, Packet, Timer, World};
 
@@ -101,6 +107,8 @@ struct Cluster {
     servers: Vec<Server>,
     /// Empty until the cluster has formed.
     clients: Vec<Client>,
+    /// Its number follows the clients'.
+    owner: Option<Owner>,
     files: Vec<File>,
     destruction: Destruction,
     /// One server can still go for good, and leave enough for every chain to be whole.
@@ -118,6 +126,7 @@ impl Cluster {
             managers: (0..MANAGERS).map(Manager::new).collect(),
             servers: (0..scenario.servers).map(|index| Server::new(&mut world, index)).collect(),
             clients: Vec::new(),
+            owner: None,
             files: Vec::new(),
             destruction: Destruction::default(),
             has_spare_server: scenario.servers > usize::from(scenario.settings.copies),
@@ -156,9 +165,10 @@ impl Cluster {
             (Node::Store, Packet::StoreRequest(boot, request)) => self.serve_store(from, boot, request),
             (Node::Store, other) => unreachable!("the store is never sent {other:?}"),
             (Node::Server(server), packet) => self.servers[server].on_packet(&mut self.world, packet),
-            (Node::Client(client), packet) => {
-                self.clients[client].on_packet(&mut self.world, &mut self.files, packet)
-            }
+            (Node::Client(client), packet) => match &mut self.owner {
+                Some(owner) if client == self.clients.len() => owner.on_packet(&mut self.world, packet),
+                _ => self.clients[client].on_packet(&mut self.world, &mut self.files, packet),
+            },
             (Node::Manager(manager), packet) => {
                 self.managers[manager].on_packet(&mut self.world, from, packet);
                 let leaders = self.managers.iter_mut().filter_map(|manager| manager.leading(&self.world));
@@ -172,7 +182,10 @@ impl Cluster {
             Node::Store => {}
             Node::Manager(manager) => self.managers[manager].tick(&mut self.world),
             Node::Server(server) => self.servers[server].on_timer(&mut self.world, timer)?,
-            Node::Client(client) => self.clients[client].on_timer(&mut self.world, &mut self.files, timer),
+            Node::Client(client) => match &mut self.owner {
+                Some(owner) if client == self.clients.len() => owner.on_timer(&mut self.world, timer)?,
+                _ => self.clients[client].on_timer(&mut self.world, &mut self.files, timer),
+            },
         }
         Ok(())
     }
@@ -214,6 +227,7 @@ impl Cluster {
         self.files =
             (0..world.scenario.files).map(|_| File::new(ChainId(world.dice.below(chains) as u32))).collect();
         self.clients = (0..world.scenario.clients).map(|index| Client::start(world, index)).collect();
+        self.owner = world.scenario.has_owner.then(|| Owner::start(world, self.clients.len(), chains));
         let storm = world.scenario.storm;
         (world.is_stormy, self.storm_end) = (true, world.now + storm);
         let (first_fault, latecomer) = (Duration::from_secs(1), world.dice.up_to(storm / 2));

@@ -20,6 +20,10 @@ pub struct Scenario {
     pub drives_per_server: usize,
 
     pub clients: usize,
+    /// So many of the first clients are threads of one mount, and share their fetches.
+    pub sharers: usize,
+    /// One more client owns a file of its own, and races its new chunks over all the chains.
+    pub has_owner: bool,
     pub files: usize,
     pub chunks_per_file: usize,
     pub read_percent: usize,
@@ -89,6 +93,8 @@ impl Scenario {
         let spares = dice.below(3);
         let has_latecomer = spares > 0 && dice.percent(20);
         let servers = usize::from(copies) + spares;
+        let is_reckless = dice.percent(10);
+        let has_owner = !is_reckless && dice.percent(15);
         let mut faults: Vec<_> = Fault::ALL.iter().copied().filter(|_| dice.percent(45)).collect();
         faults.push(dice.pick(&[Fault::Crash, Fault::Split, Fault::Pause]));
         let ms = Duration::from_millis;
@@ -98,7 +104,7 @@ impl Scenario {
                 min_copies,
                 expect_servers: Some(servers - usize::from(has_latecomer)),
                 rebuild_after: ms(dice.pick(&[0, 1000, 4000])),
-                chains_per_target: if has_latecomer { 4 } else { dice.within(1..=2) },
+                chains_per_target: if has_latecomer || has_owner { 4 } else { dice.within(1..=2) },
                 ..Settings::default()
             },
             limits: Limits {
@@ -109,6 +115,8 @@ impl Scenario {
             has_latecomer,
             drives_per_server: dice.pick(&[1, 1, 1, 2]),
             clients: dice.within(2..=4),
+            sharers: dice.pick(&[0, 0, 3, 4]),
+            has_owner,
             files: dice.within(1..=2),
             chunks_per_file: dice.pick(&[1, 1, 2, 3, MAX_CHUNKS]),
             read_percent: dice.pick(&[20, 50, 80]),
@@ -126,7 +134,7 @@ impl Scenario {
             fault_gap: ms(dice.pick(&[700, 2000, 5000])),
             storm: ms(dice.pick(&[8000, 14_000, 20_000])),
             ambush_percent: dice.pick(&[0, 10, 40]),
-            is_reckless: dice.percent(10),
+            is_reckless,
             has_one_fault: false,
         }
     }

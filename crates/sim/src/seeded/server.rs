@@ -9,8 +9,8 @@ use catena_types::heartbeat::{
 use catena_types::{Chain, ChainId, Moment, Refusal, TargetId};
 use catena_wire::manager::Response;
 
-use super::client::client_of;
 use super::coverage::Path;
+use super::routes::client_of;
 use super::world::{MANAGERS, Node, Packet, Timer, World, address_of};
 use crate::model::{Answer, Drive, Output, Target};
 

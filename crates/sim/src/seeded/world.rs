@@ -20,7 +20,7 @@ use crate::model::{Ledger, Place, Reply};
 
 pub const MANAGERS: usize = 2;
 const MAX_SERVERS: usize = 5;
-const MAX_CLIENTS: usize = 4;
+const MAX_CLIENTS: usize = 5;
 const MAX_NODES: usize = 1 + MANAGERS + MAX_SERVERS + MAX_CLIENTS;
 
 /// Clocks run this much slow or fast, in thousandths: the manager allows two to differ by a twentieth.
@@ -157,7 +157,8 @@ impl World {
     }
 
     pub fn nodes(&self) -> Vec<Node> {
-        let (servers, clients) = (0..self.scenario.servers, 0..self.scenario.clients);
+        let (servers, clients) =
+            (0..self.scenario.servers, 0..self.scenario.clients + usize::from(self.scenario.has_owner));
         let processes = (0..MANAGERS).map(Node::Manager).chain(servers.map(Node::Server));
         processes.chain(clients.map(Node::Client)).chain([Node::Store]).collect()
     }
@@ -224,6 +225,13 @@ impl World {
         }
     }
 
+    /// How long a client waits for an answer. Impatience is a fault too: no write could finish in a calm if every
+    /// attempt were cut short.
+    pub fn patience(&self) -> Duration {
+        let is_impatient = self.is_stormy || self.scenario.has_one_fault;
+        if is_impatient { self.scenario.client_patience } else { Duration::from_secs(1) }
+    }
+
     /// Usually up to `usual`; in a storm, sometimes far more.
     pub fn lag(&mut self, usual: Duration) -> Duration {
         if self.is_stormy { self.dice.lag(usual) } else { self.dice.up_to(usual) }
@@ -231,6 +239,14 @@ impl World {
 
     fn delay(&mut self, packet: &Packet) -> Duration {
         if self.is_stormy && self.dice.below(1000) < self.scenario.stragglers {
+            return self.dice.up_to(LONGEST_STRAGGLE);
+        }
+        // An owner's write is most dangerous when it lands long after it was given up.
+        if let Packet::Request(_, _, Event::Write { write, .. }) = packet
+            && self.is_stormy
+            && write.chunk.generation > 0
+            && self.dice.percent(10)
+        {
             return self.dice.up_to(LONGEST_STRAGGLE);
         }
         if let Packet::Peer(envelope, _) = packet
