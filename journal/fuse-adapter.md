@@ -53,6 +53,22 @@ have added since. The client refuses a size change through a handle whose write 
 address the write fails before any request is sent, and the truncation is the same on the wire as `ftruncate`. The mount
 asks `/proc` whether the caller is inside `io_submit`. Without that check, the test's file shrank from 8,192 bytes to 5.
 
+That left io_uring, whose workers make no system calls, and callers that `/proc` hides. In the kernel's source the two truncates set the
+same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`. The difference comes earlier: before a real truncate the kernel asks for
+`security.capability`, and before its own it does not. So the mount counts those questions for each thread. Our first count let the clean-up through, because
+`fallocate` asks too; so does `open(O_TRUNC)`, afterwards. And after `fallocate` the kernel may stop asking, which is the case that remains.
+
+`pwritev2(RWF_APPEND)` arrives as a plain write at the stale size.
+
+| | Verdict |
+|---|---|
+| Take every write at the kernel's size for an append | Wrong: ranks that write slices of one file do just that |
+| Keep the kernel's size fresh | It picks the offset without asking, and another host can append a moment later |
+| Read every writer's `/proc/TID/syscall` | Right, but every write pays, and a thread's call shows only once it sleeps |
+| **Read it only where it matters** | Chosen. An owner needs no answer for a write at the true end, or below the furthest offset that it has itself written or grown the file to |
+
+So writing a new file, in any order after sizing it, costs nothing more. Writes to shared files and a first pass over an old file pay for the look.
+
 Write-back of mapped pages is cut to the true size for the same reason, or it would undo another host's truncation.
 
 ## A race to create

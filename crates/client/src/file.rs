@@ -159,6 +159,10 @@ impl Client {
         self.core.open(self.core.inode(inode)?, Kind::File, options)
     }
 
+    pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
+        self.core.cache.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
+    }
+
     /// Makes every write to the file by this client durable, and reports any that failed.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.get(handle)?;

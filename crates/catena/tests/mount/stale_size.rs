@@ -6,10 +6,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use io_uring::{IoUring, opcode, squeue, types};
 use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
 
-use crate::{lab, open};
+use crate::{MIB, lab, lacks, open};
 
 const AIO_READ: u16 = 0;
 const AIO_WRITE: u16 = 1;
@@ -39,6 +40,14 @@ fn asynchronously(operation: u16, file: &File, buffer: *mut u8, length: u64, off
     event[2]
 }
 
+/// As `asynchronously`, through a ring.
+fn through(ring: &mut IoUring, operation: squeue::Entry) -> i32 {
+    // SAFETY: no operation in these tests names memory that exists.
+    unsafe { ring.submission().push(&operation).unwrap() };
+    ring.submit_and_wait(1).unwrap();
+    ring.completion().next().unwrap().result()
+}
+
 #[test]
 fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
     let (_lab, here, there) = lab();
@@ -54,13 +63,40 @@ fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
 }
 
 #[test]
-fn an_append_asked_of_one_call_goes_where_the_last_stat_saw_the_end() {
+fn an_append_asked_of_one_call_goes_to_the_true_end() {
     let (_lab, here, there) = lab();
-    let file = open(&here);
-    fs::write(&there, "theirs ").unwrap();
-    file.metadata().unwrap();
-    rustix::io::pwritev2(&file, &[IoSlice::new(b"ours")], 0, ReadWriteFlags::APPEND).unwrap();
-    assert_eq!(fs::read(&there).unwrap(), b"theirs ours");
+    let (near, far) = (open(&here), open(&there));
+    let append = |file, bytes: &[u8]| {
+        let vector = [IoSlice::new(&[]), IoSlice::new(bytes)];
+        assert_eq!(rustix::io::pwritev2(file, &vector, 0, ReadWriteFlags::APPEND), Ok(bytes.len()));
+    };
+    near.write_all_at(b"1", 0).unwrap();
+    for (file, record) in [(&far, b"22"), (&near, b"33"), (&near, b"44"), (&far, b"55")] {
+        append(file, record);
+    }
+    // The kernel cuts this one in two.
+    let long = Vec::from_iter((0..17 * MIB).map(|index| (index % 251) as u8));
+    append(&near, &long);
+    append(&near, b"6");
+    near.write_all_at(b"7", 1).unwrap();
+    assert!(fs::read(&there).unwrap() == [b"172334455", &long[..], b"6"].concat());
+}
+
+#[test]
+fn one_call_can_ask_not_to_append() {
+    let (_lab, here, there) = lab();
+    let appender = OpenOptions::new().append(true).create(true).open(&here).unwrap();
+    (&appender).write_all(b"ours ").unwrap();
+    let overwrite = |bytes: &[u8], offset| {
+        let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+        rustix::io::pwritev2(&appender, &[IoSlice::new(bytes)], offset, flags)
+    };
+    if lacks(overwrite(b"O", 0) != Err(rustix::io::Errno::OPNOTSUPP), "Linux 6.9") {
+        return;
+    }
+    open(&there).write_all_at(b"theirs", 5).unwrap();
+    assert_eq!(overwrite(b"T", 5), Ok(1));
+    assert_eq!(fs::read(&there).unwrap(), b"Ours Theirs");
 }
 
 #[test]
@@ -85,6 +121,36 @@ fn a_failed_asynchronous_write_does_not_truncate_to_it() {
     assert_eq!(fs::read(&there).unwrap(), [7; 8192]);
     file.set_len(5).unwrap();
     assert_eq!(fs::read(&there).unwrap(), [7; 5]);
+}
+
+#[test]
+fn nor_does_one_that_came_through_a_ring() {
+    let ring = IoUring::new(2);
+    if lacks(ring.is_ok(), "io_uring") {
+        return;
+    }
+    let (mut ring, (_lab, here, there)) = (ring.unwrap(), lab());
+    fs::write(&here, "short").unwrap();
+    let file = open_direct(&here);
+    let descriptor = types::Fd(file.as_raw_fd());
+    let bad_write = opcode::Write::new(descriptor, std::ptr::null(), 4096).offset(4096).build();
+    for has_allocated in [false, true] {
+        if has_allocated {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 5).unwrap();
+        }
+        fs::write(&there, [7; 8192]).unwrap();
+        assert_eq!(through(&mut ring, bad_write.clone()), -libc::EFAULT);
+        assert_eq!(fs::metadata(&there).unwrap().len(), 8192, "allocated: {has_allocated}");
+        if has_allocated {
+            file.set_len(5).unwrap();
+        } else if lacks(
+            through(&mut ring, opcode::Ftruncate::new(descriptor, 5).build()) != -libc::EINVAL,
+            "Linux 6.9",
+        ) {
+            return;
+        }
+        assert_eq!(fs::read(&there).unwrap(), [7; 5]);
+    }
 }
 
 /// During a truncate, some kernels give `stat` the size that they remember if that is smaller than our answer.

@@ -27,7 +27,7 @@ pub(crate) use send::{Overwrites, SENDERS};
 use self::shared::Progress;
 use crate::client::Core;
 use crate::file::OpenFile;
-use crate::inode::{Guard, Inode};
+use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes, piece_of};
 use crate::{Client, Error, Handle, Result, interrupt};
 
@@ -37,40 +37,75 @@ const STEP_BYTES_MAX: usize = 16 << 20;
 pub(crate) const LEAST_BUDGET_BYTES: usize = 2 * STEP_BYTES_MAX;
 
 #[derive(Clone, Copy)]
-enum Position {
+enum Position<'caller> {
     At(u64),
     /// What lies past the end of the file is dropped.
     Inside(u64),
     End,
+    Aimed(Aim<'caller>),
+}
+
+impl Position<'_> {
+    fn offset(self) -> Option<u64> {
+        match self {
+            Self::At(offset) | Self::Inside(offset) | Self::Aimed(Aim { offset, .. }) => Some(offset),
+            Self::End => None,
+        }
+    }
+}
+
+/// Where a kernel wants a write. It gives an append the size that it last saw for an offset, and does not
+/// always say that it is one.
+#[derive(Clone, Copy)]
+pub struct Aim<'caller> {
+    pub offset: u64,
+    /// The handle was opened to append.
+    pub usually_appends: bool,
+    /// Finds out, at some cost. Not called where the answer is known or makes no difference.
+    pub is_append: &'caller dyn Fn() -> bool,
+}
+
+impl Aim<'_> {
+    /// Whether the offset is right whatever was meant. Only an owner can know.
+    fn is_certain(&self, state: &State) -> bool {
+        state.owner.as_ref().is_some_and(|owner| {
+            self.offset == state.attributes.size || (!self.usually_appends && self.offset < owner.reached)
+        })
+    }
 }
 
 impl Client {
     /// Writes all of `bytes`, or fails.
     pub fn write(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.write_promptly(handle, offset, bytes, &|| ())
-    }
-
-    /// As [`Client::write`], for a caller that passes the outcome on. A write that is only going to be
-    /// buffered calls `accepted` before it copies the bytes: from then on it cannot fail, and every other
-    /// call sees it. The file is locked meanwhile, so `accepted` must be quick and must not call back.
-    pub fn write_promptly(
-        &self,
-        handle: Handle,
-        offset: u64,
-        bytes: &[u8],
-        accepted: &dyn Fn(),
-    ) -> Result<()> {
         self.change(handle, |file| {
             let mut range = range_of(offset, bytes.len() as u64)?;
             while !range.is_empty() {
                 let longest = range.start + STEP_BYTES_MAX as u64;
                 let end = if range.end <= longest { range.end } else { longest / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                let accepted = (end == range.end && !file.options.sync).then_some(accepted);
-                self.core.write(file, Position::At(range.start), step, accepted)?;
+                self.core.write(file, Position::At(range.start), step, None)?;
                 range.start = end;
             }
             Ok(())
+        })
+    }
+
+    /// A write or an append of at most 16 MiB. One that is only going to be buffered calls `accepted` before
+    /// it copies the bytes: from then on it cannot fail, and every other call sees it. The file is locked
+    /// meanwhile, so `accepted` must be quick and must not call back.
+    pub fn write_for_kernel(
+        &self,
+        handle: Handle,
+        aim: Aim,
+        bytes: &[u8],
+        accepted: &dyn Fn(),
+    ) -> Result<()> {
+        if bytes.len() > STEP_BYTES_MAX {
+            return Err(Errno::INVAL.into());
+        }
+        self.change(handle, |file| {
+            let accepted = (!file.options.sync).then_some(accepted);
+            self.core.write(file, Position::Aimed(aim), bytes, accepted).map(drop)
         })
     }
 
@@ -142,7 +177,7 @@ impl Core {
     fn write(
         self: &Arc<Self>,
         file: &OpenFile,
-        position: Position,
+        mut position: Position,
         bytes: &[u8],
         accepted: Option<&dyn Fn()>,
     ) -> Result<u64> {
@@ -154,16 +189,21 @@ impl Core {
         loop {
             self.lease(inode, &mut state, want)?;
             file.check_writes(&state)?;
+            if let Position::Aimed(aim) = position
+                && !aim.is_certain(&state)
+            {
+                let is_append = Guard::unlocked(&mut state, aim.is_append);
+                position = if is_append { Position::End } else { Position::At(aim.offset) };
+                continue;
+            }
             let room = |offset| state.attributes.size.saturating_sub(offset).min(bytes.len() as u64) as usize;
             let inside = if let Position::Inside(offset) = position { &bytes[..room(offset)] } else { bytes };
             let Some(owner) = &state.owner else {
-                let outcome = match position {
+                let outcome = match position.offset() {
                     // Only an owner knows for certain where the file ends.
                     _ if inside.len() < bytes.len() => Err(meta::Error::NeedsOwnership.into()),
-                    Position::At(offset) | Position::Inside(offset) => {
-                        self.write_shared(inode, &mut state, offset, bytes, &mut progress)
-                    }
-                    Position::End => self.append_shared(inode, &mut state, bytes),
+                    Some(offset) => self.write_shared(inode, &mut state, offset, bytes, &mut progress),
+                    None => self.append_shared(inode, &mut state, bytes),
                 };
                 match outcome {
                     Err(error) if error.is(meta::Error::NeedsOwnership) => want = Want::Own,
@@ -176,10 +216,7 @@ impl Core {
                 interrupt::wait(&inode.changed, &mut state)?;
                 continue;
             }
-            let offset = match position {
-                Position::At(offset) | Position::Inside(offset) => offset,
-                Position::End => state.attributes.size,
-            };
+            let offset = position.offset().unwrap_or(state.attributes.size);
             let range = range_of(offset, inside.len() as u64)?;
             let needed = indexes(&range).count() * CHUNK_BYTES as usize;
             let enough = credit.take().filter(|credit: &crate::budget::Credit| credit.bytes() >= needed);
@@ -191,6 +228,9 @@ impl Core {
             match enough.or_else(|| self.write_budget.try_take(needed)) {
                 Some(mut credit) => {
                     accepted.inspect(|accepted| accepted());
+                    if let Position::At(_) | Position::Aimed(_) = position {
+                        state.note_reached(range.end);
+                    }
                     for piece in progress.remaining(range) {
                         self.buffer(inode, &mut state, piece, &bytes[piece.in_buffer(offset)], &mut credit);
                     }

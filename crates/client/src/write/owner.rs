@@ -27,6 +27,9 @@ use crate::{Error, Result, interrupt};
 pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
+    /// The furthest offset that callers have themselves written or grown the file to. Nothing shrinks a file
+    /// while it is owned, so their kernel takes it for at least this long.
+    pub(super) reached: u64,
     pub(super) sends: Arc<Sends>,
     pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
     /// When writing began, since the last commit.
@@ -56,6 +59,7 @@ impl Owner {
         Self {
             epoch,
             since: Moment::now(),
+            reached: 0,
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
@@ -92,6 +96,12 @@ impl Drop for Owner {
 impl State {
     pub(super) fn owner_at(&mut self, epoch: Epoch) -> Option<&mut Owner> {
         self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
+    }
+
+    pub(super) fn note_reached(&mut self, end: u64) {
+        if let Some(owner) = &mut self.owner {
+            owner.reached = owner.reached.max(end);
+        }
     }
 
     /// For an owner whose change ends at the offset `end`.
@@ -294,10 +304,14 @@ impl Core {
         if !is_owner || size > catena_types::FILE_BYTES_MAX || (size < state.attributes.size && !only_grow) {
             return Ok(false);
         }
-        let faults = state.faults.clone();
+        let (faults, tenure) = (state.faults.clone(), state.tenure);
         state.note_written(size);
         self.sync(inode, state)?;
-        state.faults.check_writes_since(&faults).map(|()| true)
+        state.faults.check_writes_since(&faults)?;
+        if state.tenure == tenure {
+            state.note_reached(size);
+        }
+        Ok(true)
     }
 
     /// Drops the owner's buffered writes, and has the file given back.

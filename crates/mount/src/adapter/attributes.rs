@@ -6,8 +6,8 @@ use catena_client::{AttributeChanges, Attributes, Handle, InodeId, Kind, NewTime
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno, encode};
+use crate::fuse::Arguments;
 use crate::fuse::abi::{Attr, AttrOut, EntryOut, InHeader, SetattrIn, SetxattrIn, StatfsOut, XattrSize, set};
-use crate::fuse::{Arguments, caller};
 
 /// Programs size their buffers by this. Larger saves calls on streams, but Python reads a whole buffer
 /// for each small record.
@@ -88,10 +88,7 @@ impl Adapter {
 
     pub(super) fn setattr(&self, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
         let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
-        // After a failed asynchronous write the kernel truncates to the size that it last saw, in words that
-        // are exactly those of `ftruncate`. The client refuses that if it saw the failure; after a bad
-        // address it has seen nothing, and only the caller's system call tells the two apart.
-        if has(set::SIZE) && has(set::HANDLE) && caller::is_submitting_io(header.pid) {
+        if self.is_kernels_truncate(header, has(set::SIZE) && has(set::HANDLE)) {
             return Err(Errno::IO);
         }
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
@@ -135,12 +132,13 @@ impl Adapter {
         }))
     }
 
-    pub(super) fn getxattr(&self, inode: InodeId, room: XattrSize, name: &[u8]) -> Result<Vec<u8>> {
-        // The kernel asks for this before a write or a chown, and takes only ENODATA for "none".
+    pub(super) fn getxattr(&self, header: InHeader, room: XattrSize, name: &[u8]) -> Result<Vec<u8>> {
+        // The kernel asks for this before a truncate or a chown, and takes only ENODATA for "none".
         if name == FILE_CAPABILITIES {
+            self.note_announcement(header);
             return Err(Errno::NODATA);
         }
-        fit(self.client.getxattr(inode, supported(name)?).errno()?, room)
+        fit(self.client.getxattr(InodeId(header.node), supported(name)?).errno()?, room)
     }
 
     pub(super) fn listxattr(&self, inode: InodeId, room: XattrSize) -> Result<Vec<u8>> {

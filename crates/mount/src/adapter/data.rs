@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use catena_client::{Handle, InodeId, OpenOptions};
+use catena_client::{Aim, Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
 use super::{Adapter, ToErrno};
@@ -23,6 +23,15 @@ pub fn opened(Handle(handle): Handle) -> OpenOut {
 }
 
 impl Adapter {
+    /// Opens a file that the kernel has looked up, and so does not take for new.
+    pub(super) fn open_found(&self, header: InHeader, request: OpenIn) -> Result<OpenOut> {
+        let open = self.open(InodeId(header.node), request)?;
+        if request.flags & libc::O_TRUNC != 0 {
+            self.note_truncating_open(header);
+        }
+        Ok(open)
+    }
+
     pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
         let handle = self.client.open(inode, OpenOptions::from_flags(request.flags)).errno()?;
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
@@ -34,9 +43,11 @@ impl Adapter {
         Ok(opened(handle))
     }
 
-    pub(super) fn release(&self, handle: Handle) -> Result<()> {
+    pub(super) fn release(&self, inode: InodeId, handle: Handle) -> Result<()> {
         self.unprivileged.note_release(handle);
-        self.client.release(handle).errno()
+        let outcome = self.client.release(handle).errno();
+        self.forget_signs(inode);
+        outcome
     }
 
     pub(super) fn read<'memory>(
@@ -57,7 +68,7 @@ impl Adapter {
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
     pub(super) fn write(
         &self,
-        inode: InodeId,
+        header: InHeader,
         request: TransferIn,
         rest: &mut Arguments,
         reply: &dyn Fn(WriteOut),
@@ -66,22 +77,26 @@ impl Adapter {
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
         let answer = || {
             let end = request.offset + u64::from(request.size);
-            unsent.take().inspect(|_| self.sizes.note_write(inode.0, end))
+            unsent.take().inspect(|_| self.sizes.note_write(header.node, end))
         };
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
-            self.clear_privileges(inode, handle)?;
+            self.clear_privileges(InodeId(header.node), handle)?;
         }
         if request.transfer_flags & abi::WRITE_CACHE != 0 {
             // A mapping never extends its file, but the kernel may not know that another host has shortened it.
             self.client.write_inside(handle, request.offset, bytes).errno()?;
-        } else if request.flags & libc::O_APPEND != 0 {
-            // The kernel's offset comes from the size that it last saw.
-            self.client.append(handle, bytes).errno()?;
-        } else if request.flags & libc::O_DSYNC != 0 || bytes.len() < LEAST_EARLY_REPLY_BYTES {
-            self.client.write(handle, request.offset, bytes).errno()?;
         } else {
-            let accepted = || answer().into_iter().for_each(reply);
-            self.client.write_promptly(handle, request.offset, bytes, &accepted).errno()?;
+            let aim = Aim {
+                offset: request.offset,
+                usually_appends: request.flags & libc::O_APPEND != 0,
+                is_append: &|| self.is_append(header, request, bytes),
+            };
+            let accepted = || {
+                if request.flags & libc::O_DSYNC == 0 && bytes.len() >= LEAST_EARLY_REPLY_BYTES {
+                    answer().into_iter().for_each(reply);
+                }
+            };
+            self.client.write_for_kernel(handle, aim, bytes, &accepted).errno()?;
         }
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         if request.flags & libc::O_DSYNC != 0 {
@@ -92,6 +107,7 @@ impl Adapter {
 
     pub(super) fn fallocate(&self, header: InHeader, request: FallocateIn) -> Result<()> {
         let handle = Handle(request.handle);
+        self.note_announcements_may_stop(InodeId(header.node), header.pid);
         if header.uid != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
@@ -106,6 +122,7 @@ impl Adapter {
         call: &mut Call,
         memory: &Memory,
     ) -> Result<WriteOut> {
+        self.note_announcements_may_stop(InodeId(request.target_node), header.pid);
         if header.uid != 0 {
             self.clear_privileges(InodeId(request.target_node), Handle(request.target))?;
         }

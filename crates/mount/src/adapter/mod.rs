@@ -6,6 +6,7 @@
 
 mod attributes;
 mod data;
+mod intent;
 mod locks;
 mod names;
 mod nodes;
@@ -19,6 +20,7 @@ use catena_client::{Client, Handle, InodeId};
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::intent::Intents;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
 use self::sizes::Sizes;
@@ -31,6 +33,7 @@ pub struct Adapter {
     client: Client,
     nodes: Nodes,
     sizes: Arc<Sizes>,
+    intents: Intents,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
 }
@@ -58,6 +61,7 @@ impl Adapter {
             client,
             nodes: Nodes::default(),
             sizes,
+            intents: Intents::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
         }
@@ -83,7 +87,7 @@ impl Adapter {
             opcode::READ => Answer::Read(self.read(node, arguments.take()?, call, memory)?),
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
-                let unsent = self.write(InodeId(header.node), arguments.take()?, arguments, &reply)?;
+                let unsent = self.write(header, arguments.take()?, arguments, &reply)?;
                 return Ok(unsent.map(|written| Answer::Small(encode(written))));
             }
             opcode::COPY_FILE_RANGE => {
@@ -140,13 +144,13 @@ impl Adapter {
                 .map(attributes::alone),
             opcode::SETATTR => self.setattr(header, arguments.take()?),
             opcode::STATFS => self.statfs(),
-            opcode::GETXATTR => self.getxattr(inode, arguments.take()?, arguments.name()?),
+            opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(inode, arguments.take()?),
             opcode::SETXATTR => self.setxattr(inode, arguments),
             opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 
             opcode::CREATE => self.create(header, arguments.take()?, arguments.name()?),
-            opcode::OPEN => self.open(inode, arguments.take()?).map(encode),
+            opcode::OPEN => self.open_found(header, arguments.take()?).map(encode),
             opcode::FALLOCATE => self.fallocate(header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
@@ -154,7 +158,9 @@ impl Adapter {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;
                 client.flush(Handle(handle), lock_owner).errno().map(encode)
             }
-            opcode::RELEASE | opcode::RELEASEDIR => self.release(Handle(arguments.take()?)).map(encode),
+            opcode::RELEASE | opcode::RELEASEDIR => {
+                self.release(inode, Handle(arguments.take()?)).map(encode)
+            }
 
             opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
             opcode::SETLK => self.lock(arguments.take()?).map(encode),
