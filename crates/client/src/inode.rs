@@ -10,6 +10,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -118,13 +119,25 @@ pub(crate) struct Faults {
     failures: u32,
     /// Times that the file or a lock on it went to another host.
     losses: u32,
-    latest: Option<Error>,
+    latest: Option<Arc<Failure>>,
+}
+
+struct Failure {
+    error: Error,
+    is_reported: AtomicBool,
+}
+
+impl Failure {
+    fn report(&self) -> Result<()> {
+        self.is_reported.store(true, Relaxed);
+        Err(self.error.clone())
+    }
 }
 
 impl Faults {
     pub fn fail(&mut self, error: Error) {
         self.failures += 1;
-        self.latest = Some(error);
+        self.latest = Some(Arc::new(Failure { error, is_reported: false.into() }));
     }
 
     pub fn lose(&mut self) {
@@ -134,9 +147,14 @@ impl Faults {
 
     pub fn check_writes_since(&self, earlier: &Self) -> Result<()> {
         match &self.latest {
-            Some(error) if self.failures != earlier.failures => Err(error.clone()),
+            Some(failure) if self.failures != earlier.failures => failure.report(),
             _ => Ok(()),
         }
+    }
+
+    /// For a call that has no handle to remember what came before it.
+    pub fn check_unreported(&self) -> Result<()> {
+        self.latest.iter().filter(|failure| !failure.is_reported.load(Relaxed)).try_for_each(|it| it.report())
     }
 
     pub fn check_reads_since(&self, earlier: &Self) -> Result<()> {

@@ -226,6 +226,10 @@ impl Core {
         let faults = state.faults.clone();
         self.sync(&inode, &mut state)?;
         state.faults.check_writes_since(&faults)?;
+        if state.writable_opens > 0 {
+            // Its writer still believes in writes that were dropped before this call.
+            state.faults.check_unreported()?;
+        }
         let is_directory = state.is_directory();
         drop(state);
         Ok(self.offer(&inode, true, is_directory))

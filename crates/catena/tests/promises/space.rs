@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use catena_lab::{Options, poll};
 
@@ -37,6 +38,19 @@ fn assert_sticks(file: File) {
     assert_fails(close(file), libc::ENOSPC);
 }
 
+/// Its writer has had no error yet, so only the rename can say that the file is not what was written.
+fn assert_not_published(mount: &Path, bytes: &[u8]) {
+    for number in 0..TOO_MANY {
+        let path = mount.join(format!("temporary-{number}"));
+        let file = create(&path).unwrap();
+        file.write_all_at(bytes, 0).unwrap();
+        if poll(Duration::from_millis(500), || Ok(fs::metadata(&path)?.len() == 0)).unwrap() {
+            return assert_fails(fs::rename(&path, mount.join("1")), libc::ENOSPC);
+        }
+    }
+    panic!("full drives took every write");
+}
+
 /// Returns how many files fitted.
 fn fill(mount: &Path, noise: &[u8]) -> usize {
     let results = (0..TOO_MANY).map(|number| store(&mount.join(number.to_string()), content(noise, number)));
@@ -57,6 +71,7 @@ fn full_drives_refuse_loudly_lose_nothing_and_can_be_emptied() {
         let written = (0..4)
             .try_for_each(|part| only_closed.write_all_at(content(&noise, 0), (part * FILE_BYTES) as u64));
         assert_fails(written.and(close(only_closed)), libc::ENOSPC);
+        assert_not_published(&writer, &noise[..16 * MIB]);
 
         // An overwrite needs room too. It may find some, but it must not damage what it fails to replace.
         let overwritten = store(&writer.join("0"), content(&noise, 1)).is_ok();
