@@ -21,7 +21,8 @@ use catena_types::{Buffer, InodeId};
 use crate::record::Key;
 use crate::runs::{Run, UNIT_BYTES};
 
-const KEPT_BYTES: usize = 96 << 20;
+/// For each drive.
+pub const KEPT_BYTES: usize = 96 << 20;
 /// What is kept and evicted as one. To cut a hole in a slab takes a copy of the rest.
 const SLAB_BYTES: usize = 256 << 10;
 const WATCHED: usize = 4096;

@@ -42,6 +42,7 @@ mod window;
 
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
+pub use hot::KEPT_BYTES;
 pub use pinned::{Pinned, Plan, Span};
 pub use throttle::THROTTLE_FILE;
 

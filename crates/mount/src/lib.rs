@@ -20,11 +20,13 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use catena_client::Client;
+use catena_types::Buffer;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::adapter::Adapter;
 use crate::fuse::MountPoint;
+use crate::memory::Memory;
 use crate::workers::Workers;
 
 /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM.
@@ -36,6 +38,9 @@ pub struct Config {
     /// Refuse every change
     #[arg(long)]
     pub read_only: bool,
+    /// Memory for the reads and writes that are being served; more callers wait their turn
+    #[arg(long, value_name = "MIB", default_value_t = 320, value_parser = clap::value_parser!(u32).range(i64::from(memory::LEAST_MIB)..))]
+    pub call_memory_mib: u32,
     #[command(flatten)]
     pub client: catena_client::Config,
 }
@@ -49,13 +54,17 @@ enum Ending {
 
 pub fn run(config: Config) -> anyhow::Result<()> {
     let mount_point = MountPoint::prepare(&config.mount_point)?;
+    let call_bytes = (config.call_memory_mib as usize) << 20;
+    let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);
+    Buffer::limit_pool(call_bytes.saturating_add(client_mib.saturating_mul(1 << 20)));
     let client = Client::connect(config.client).context("cannot reach the cluster")?;
     let (end, endings) = mpsc::sync_channel(1);
     end_on_signal(end.clone())?;
 
     let (device, mounted) = mount_point.mount(config.read_only)?;
     let device = Arc::new(device);
-    let workers = Workers::start(device.clone(), Adapter::new(client.clone(), device), end)?;
+    let adapter = Adapter::new(client.clone(), device.clone());
+    let workers = Workers::start(device, adapter, Memory::new(call_bytes), end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
 
     let ending = endings.recv()?;

@@ -43,10 +43,11 @@ impl Workers {
     pub fn start(
         device: Arc<Device>,
         adapter: Adapter,
+        memory: Memory,
         end: SyncSender<Ending>,
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
-        let (memory, calls, called) = (Memory::new(), Calls::default(), Condvar::new());
+        let (calls, called) = (Calls::default(), Condvar::new());
         let workers = Arc::new(Self { device, adapter, memory, calls, crew, called, end });
         workers.spawn().map(|()| workers)
     }

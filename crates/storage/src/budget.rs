@@ -14,6 +14,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Head, middle, tail, then whoever comes after.
 const HOPS: usize = 8;
+/// The first three hops carry every write. A joiner adds a fourth, and its copies; the rest are rarely used.
+const SHARES: [usize; HOPS] = [5, 5, 5, 3, 1, 1, 1, 3];
 /// A joiner's copies come after every hop.
 pub const COPY_HOP: u8 = HOPS as u8 - 1;
 
@@ -39,9 +41,9 @@ impl Budget {
         Self { common, express: Semaphore::new(EXPRESS_WRITES * LEAST_CHARGE_BYTES as usize).into() }
     }
 
-    /// Shares a drive's memory out. The first three hops carry every write; the rest are rarely used.
+    /// Shares a drive's memory out.
     pub fn for_each_hop(bytes: usize) -> [Self; HOPS] {
-        std::array::from_fn(|hop| Self::new(if hop < 3 { bytes / 3 } else { bytes / 8 }))
+        SHARES.map(|share| Self::new(bytes / SHARES.iter().sum::<usize>() * share))
     }
 
     /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.

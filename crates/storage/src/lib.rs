@@ -30,6 +30,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use catena_types::Buffer;
 use catena_wire::{Credentials, Endpoint, Listener};
 
 use crate::server::Server;
@@ -76,6 +77,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     ensure!(
         !listen.ip().is_unspecified(),
         "--listen {listen} is not an address that other nodes can reach; give one of this machine's own"
+    );
+    Buffer::limit_pool(
+        config.drives.len() * (((config.write_memory_mib as usize) << 20) + catena_chunks::KEPT_BYTES),
     );
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?)
         .with_source_ip(config.source_ip.or(Some(listen.ip())))

@@ -1,6 +1,7 @@
 //! Page-aligned buffers for bulk data.
 //!
-//! Faulting in fresh memory costs more than copying into it, so freed buffers wait in a bounded pool.
+//! Faulting in fresh memory costs more than copying into it, so freed buffers wait in a pool. The pool gives
+//! way to those in use: together they pass its limit only if those in use do so alone.
 
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
@@ -11,30 +12,47 @@ use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 const PAGE_BYTES: usize = 4096;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
-const POOL_BYTES: usize = 256 << 20;
+const LEAST_MAPPED_BYTES: usize = 256 << 10;
+const USUAL_LIMIT_BYTES: usize = 512 << 20;
 
-static POOL: Mutex<Pool> =
-    Mutex::new(Pool { bytes: 0, by_size: [const { Vec::new() }; usize::BITS as usize] });
+static POOL: Mutex<Pool> = Mutex::new(Pool::new(USUAL_LIMIT_BYTES));
 
 struct Pool {
+    limit_bytes: usize,
+    /// Of every buffer, in use or free.
     bytes: usize,
-    /// Indexed by the logarithm of the size.
+    /// The free ones, by the logarithm of their size.
     by_size: [Vec<Memory>; usize::BITS as usize],
 }
 
 impl Pool {
-    /// Makes room at the expense of the size that holds most, so that sizes no longer in use give way.
+    const fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, bytes: 0, by_size: [const { Vec::new() }; usize::BITS as usize] }
+    }
+
+    /// Free memory of that size. Otherwise the caller makes some, and frees what has made room for it.
+    fn take(&mut self, size: usize) -> Result<Memory, Vec<Memory>> {
+        self.by_size[size.ilog2() as usize].pop().ok_or_else(|| {
+            self.bytes += size;
+            self.evict()
+        })
+    }
+
+    /// Returns what the caller is to free.
     fn admit(&mut self, memory: Memory) -> Vec<Memory> {
-        self.bytes += memory.layout.size();
         self.by_size[memory.layout.size().ilog2() as usize].push(memory);
+        self.evict()
+    }
+
+    /// Makes room at the expense of the size that holds most, so that sizes no longer in use give way.
+    fn evict(&mut self) -> Vec<Memory> {
         let mut evicted = Vec::new();
-        while self.bytes > POOL_BYTES {
-            let sizes = self.by_size.iter_mut().enumerate();
-            let (logarithm, most) =
-                sizes.max_by_key(|(logarithm, all)| all.len() << logarithm).expect("not empty");
-            evicted.extend(most.pop());
-            self.bytes -= 1 << logarithm;
+        while self.bytes > self.limit_bytes {
+            let most =
+                self.by_size.iter_mut().enumerate().max_by_key(|(logarithm, all)| all.len() << logarithm);
+            let Some(memory) = most.and_then(|(_, all)| all.pop()) else { break };
+            self.bytes -= memory.layout.size();
+            evicted.push(memory);
         }
         evicted
     }
@@ -52,12 +70,12 @@ unsafe impl Send for Memory {}
 unsafe impl Sync for Memory {}
 
 impl Memory {
-    /// Huge buffers bypass the allocator, which would keep freed ones in each of its many arenas.
+    /// Large buffers bypass the allocator, which would keep freed ones in each of its many arenas.
     fn new(size: usize) -> Self {
         let layout = Layout::from_size_align(size, PAGE_BYTES).expect("far smaller than the address space");
         // SAFETY: the size is at least a page. The mapping is new, and the advice does not change its zeros.
         let start = unsafe {
-            if size < HUGE_PAGE_BYTES {
+            if size < LEAST_MAPPED_BYTES {
                 alloc_zeroed(layout)
             } else {
                 mmap_anonymous(null_mut(), size, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE)
@@ -73,7 +91,7 @@ impl Drop for Memory {
     fn drop(&mut self) {
         // SAFETY: `new` made it in the same way, with this layout.
         unsafe {
-            if self.layout.size() < HUGE_PAGE_BYTES {
+            if self.layout.size() < LEAST_MAPPED_BYTES {
                 dealloc(self.start.as_ptr(), self.layout);
             } else {
                 let _ = munmap(self.start.as_ptr().cast(), self.layout.size());
@@ -91,10 +109,13 @@ pub struct Buffer {
 impl Buffer {
     pub fn new(length: usize) -> Self {
         let size = length.max(PAGE_BYTES).next_power_of_two();
-        let mut pool = POOL.lock();
-        let recycled = pool.by_size[size.ilog2() as usize].pop().inspect(|_| pool.bytes -= size);
-        drop(pool);
-        Self { memory: Some(recycled.unwrap_or_else(|| Memory::new(size))), length }
+        let recycled = POOL.lock().take(size);
+        Self { memory: Some(recycled.unwrap_or_else(|_evicted| Memory::new(size))), length }
+    }
+
+    /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
+    pub fn limit_pool(bytes: usize) {
+        POOL.lock().limit_bytes = bytes;
     }
 
     pub fn copy_of(bytes: &[u8]) -> Self {
@@ -144,5 +165,20 @@ impl Drop for Buffer {
         let Some(memory) = self.memory.take() else { return };
         // Freed only once the lock has been released.
         let _evicted = POOL.lock().admit(memory);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn free_buffers_give_way_to_those_in_use() {
+        let mut pool = Pool::new(4 * PAGE_BYTES);
+        assert!((0..5).all(|_| pool.take(PAGE_BYTES).is_err_and(|evicted| evicted.is_empty())));
+        let freed = [(); 5].map(|()| pool.admit(Memory::new(PAGE_BYTES)).len());
+        assert_eq!(freed, [1, 0, 0, 0, 0]);
+        assert!(pool.take(PAGE_BYTES).is_ok());
+        assert!(pool.take(2 * PAGE_BYTES).is_err_and(|evicted| evicted.len() == 2));
     }
 }

@@ -26,9 +26,9 @@ use crate::calls::Call;
 
 /// Room for 64 KiB of data, and for any request that is not a write.
 const SMALL_BYTES: usize = 68 << 10;
-const READ_BUDGET_BYTES: usize = 192 << 20;
 const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
-const WRITE_BUDGET_BYTES: usize = 128 << 20;
+/// Enough for the longest read and the longest write.
+pub const LEAST_MIB: u32 = 48;
 
 pub struct Memory {
     pub inboxes: Inboxes,
@@ -45,12 +45,13 @@ pub enum Held<'memory> {
 }
 
 impl Memory {
-    pub fn new() -> Self {
+    /// Reads get three fifths of `bytes`, and writes the rest.
+    pub fn new(bytes: usize) -> Self {
         Self {
             inboxes: Inboxes::default(),
-            reads: Budget::new(READ_BUDGET_BYTES),
+            reads: Budget::new(bytes / 5 * 3),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
-            writes: Budget::new(WRITE_BUDGET_BYTES),
+            writes: Budget::new(bytes / 5 * 2),
         }
     }
 
@@ -156,6 +157,8 @@ mod tests {
     use crate::fuse::abi::InHeader;
 
     const MOST_DATA_BYTES: usize = 16 << 20;
+    const READ_BUDGET_BYTES: usize = 192 << 20;
+    const WRITE_BUDGET_BYTES: usize = 128 << 20;
 
     fn begin(calls: &Calls, unique: usize) -> Call<'_> {
         calls.begin(InHeader { unique: unique as u64, ..InHeader::default() }).unwrap()
@@ -163,7 +166,7 @@ mod tests {
 
     #[test]
     fn writes_over_the_budget_wait_outside_memory_and_come_back_whole() {
-        let (memory, calls) = (Memory::new(), Calls::default());
+        let (memory, calls) = (Memory::new(READ_BUDGET_BYTES + WRITE_BUDGET_BYTES), Calls::default());
         let writes: Vec<Held> = (0..12)
             .map(|number| {
                 let mut inbox = memory.inboxes.take().unwrap();
@@ -181,7 +184,7 @@ mod tests {
 
     #[test]
     fn stalled_reads_make_way_and_finish_later() {
-        let (memory, calls) = (Memory::new(), Calls::default());
+        let (memory, calls) = (Memory::new(READ_BUDGET_BYTES + WRITE_BUDGET_BYTES), Calls::default());
         let (stalled, started) = (AtomicBool::new(true), AtomicUsize::new(0));
         let fill_the_budget = READ_BUDGET_BYTES / MOST_DATA_BYTES;
         let stalled_read = |unique| {
