@@ -106,5 +106,4 @@ Also open:
 - Only a read that lies within one chunk is shared, and only with reads of exactly the same range.
 
 `scripts/hot-chunks --kill` kills three servers in turn, each in the middle of a run: no read was torn or stale in any of
-the four rows. The simulator's clients now keep copies, and use them when a replica names the same version. The sharing
-of fetches is not simulated; `crowd.rs` tests its rule with a fetch that is held open.
+the four rows. [The simulator](simulator.md#files-late-binding-and-shared-fetches) runs the rules for sharing and revalidating.

@@ -29,7 +29,7 @@ Each has a regression test beside its code. No hand-written test had found any o
 
 ## Can the checks fail?
 
-21 bugs can be planted (`types::sabotage`), and `cargo test -p catena-sim` requires that each is caught. Of 2,000 seeds each,
+Bugs can be planted (`types::sabotage`), and `cargo test -p catena-sim` requires that each is caught. Of 2,000 seeds each,
 so many failed:
 
 | Bug | Seeds | Bug | Seeds | Bug | Seeds |
@@ -45,6 +45,34 @@ so many failed:
 A cargo feature alone cannot keep the switch out of a release, because features unify across the workspace. Refusing to
 compile would break `cargo build --release` and `cargo test --release` at the root. So the switch needs the feature *and* debug
 assertions, and is otherwise a `const fn` that returns false.
+
+## Files: late binding and shared fetches
+
+Both were first written inside their threads, where only real processes could test them. A loser that lands after its own
+deletion, or a fetch given up at just the wrong moment, hardly ever happens there. So the rules were pulled out as three
+pure state machines, which the client's threads and the simulator both drive: `Race` (which chain has a new chunk, and which
+lost), `Outbox` (when a send may begin, and what a commit says) and `Sharing` (which fetch a reader may use).
+
+- In half the seeds, three or four clients are threads of one mount and read through one `Sharing`. The linearizability check needed no change.
+- In 13% an *owner* appends, overwrites, commits, and gives its file up and takes it again, against meta's production `Volume`.
+  At each commit the published layout must lead, in the ledger, to exactly what was written. A sweep may find no copy that a commit
+  did not give up, and at the end nothing else of the file may be left on any chain.
+
+| Planted bug | Seeds of 2,000 | How it shows |
+|---|---|---|
+| DeletedCopyKept | 958 | Not linearizable |
+| EarlierFetchJoined | 68 | Not linearizable |
+| FailedFetchVouches | 12 | Not linearizable |
+| SizeBeforeChunks | 267 | A committed chunk is a hole |
+| UnpublishedSwept | 257 | A sweep would delete a chunk that is about to be committed |
+| LoserUnreported | 222 | A copy that no commit gave up |
+| OverwriteOvertakesRace | 211 | A commit publishes older bytes |
+| MovedWithinEpoch | 198 | A copy that no commit gave up |
+| HedgeCreditedToStripe | 156 | An overwrite finds its chunk absent |
+| EarlierRoundForgotten | 16 | A copy that no commit gave up |
+
+With no bug planted, 20,000 seeds pass: the simulator found nothing wrong in these paths. At first only 5 losers in 3,000 seeds landed after
+their deletion. Now a tenth of an owner's writes straggle for up to 6 s, and 362 in 20,000 do.
 
 ## Choices
 
@@ -72,5 +100,6 @@ assertions, and is otherwise a `const fn` that returns false.
 - **A drive rolled back by less than the lag of its recorded mark** (a second or so, more in a large fleet) looks like the real one. If no
   other member of its chain stays up, and it is the first back, it takes over and the last writes are lost. Only waiting for a second
   holder could tell, and then one survivor would no longer be enough.
-- Corruption and its repair, and the dropping of old tombstones, are not simulated. Nor are the chunk engine, the
-  server's threads or the real client: they have their own tests.
+- Corruption and its repair, and the dropping of old tombstones, are not simulated. Nor are the chunk engine or
+  anyone's threads: they have their own tests.
+- The owner never dies or fails, and its meta answers at once. Lost owners and meta's failovers are in [meta's own simulation](meta-leases.md).

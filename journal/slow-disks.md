@@ -90,7 +90,7 @@ size, and not of small reads too, gave the table's figures, which are little bel
 
 `catena lab chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation. The
 simulator slows drives and answers probes; 20,000 seeds pass, with 780 slow members evicted. It found that a drive in doubt with fewer than
-two peers left could never be cleared. It does not model files, so hedged writes are checked only on real processes.
+two peers left could never be cleared. It also [races new chunks](simulator.md#files-late-binding-and-shared-fetches) over its chains.
 
 ## Wrong guesses, and limits
 

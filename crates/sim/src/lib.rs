@@ -2,7 +2,8 @@
 //!
 //! [`seeded`] runs a whole cluster for some simulated seconds under random faults, and [`exhaustive`] tries
 //! every order of events in a very small one. Both run the very [`catena_chain::Replica`] that storage
-//! servers run; only drives, the network and clocks are models.
+//! servers run, and [`seeded`] the client's rules for binding chunks and sharing fetches too; only
+//! drives, the network and clocks are models.
 
 pub mod exhaustive;
 mod model;
