@@ -21,6 +21,7 @@ use std::sync::atomic::AtomicBool;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use config::Config;
+pub use pattern::Pattern;
 pub use progress::Observer;
 pub use report::Report;
 

@@ -81,6 +81,11 @@ pub enum Command {
         /// Such as DIR/chaos/1
         round: PathBuf,
     },
+    /// Run hundreds of servers and thousands of clients, kill a server, a rack and the manager, and show the cost
+    Fleet(catena_fleet::Config),
+    /// A process of clients for `fleet`
+    #[command(hide = true)]
+    Hosts,
     /// The process that makes the calls of a round of chaos
     #[command(hide = true)]
     Record {
@@ -143,6 +148,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Roll(place) => roll(&place.open()?),
         Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
         Command::Recheck { round } => catena_chaos::recheck(&round),
+        Command::Fleet(config) => catena_fleet::run(&config, &std::env::current_exe()?),
+        Command::Hosts => catena_fleet::serve_hosts(),
         Command::Record { round, audit } => catena_chaos::record(&round, audit),
     }
 }

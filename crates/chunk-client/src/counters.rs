@@ -14,4 +14,6 @@ pub struct Counters {
     pub writes: u64,
     pub written_bytes: u64,
     pub write_retries: u64,
+    /// Versions of chains that the manager has sent.
+    pub chains_received: u64,
 }

@@ -190,6 +190,7 @@ impl ChunkClient {
     }
 
     pub fn counters(&self) -> Counters {
-        *self.0.counters.lock()
+        let chains_received = self.0.table.view().chains_received;
+        Counters { chains_received, ..*self.0.counters.lock() }
     }
 }

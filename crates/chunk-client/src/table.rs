@@ -34,6 +34,7 @@ pub struct View {
     /// How many members the median chain has.
     pub usual_copies: usize,
     pub space: Space,
+    pub chains_received: u64,
     revision: u64,
     fetched: Option<Instant>,
     whole: bool,
@@ -49,6 +50,7 @@ impl View {
     }
 
     fn apply(&mut self, page: manager::Table) {
+        self.chains_received += page.chains.len() as u64;
         if !page.chains.is_empty() {
             page.chains.into_iter().for_each(|chain| self.learn(chain));
             let mut copies: Vec<_> = self.chains.values().map(|chain| chain.members.len()).collect();

@@ -15,6 +15,11 @@ impl Lab {
         self.kill_all(&[node])
     }
 
+    /// Kills or freezes several nodes at one moment. Unlike the other faults, it is not waited for.
+    pub fn fail_together(&self, nodes: &[Node], freeze: bool) -> Result<()> {
+        self.signal(nodes, if freeze { Signal::STOP } else { Signal::KILL })
+    }
+
     /// SIGSTOP.
     pub fn pause(&self, node: Node) -> Result<()> {
         let process = self.running(node)?;

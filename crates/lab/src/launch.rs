@@ -39,7 +39,8 @@ fn manager(lab: &Lab, plan: &Plan, node: Node) -> Command {
 
 fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let mut command = server(lab, plan, node);
-    command.args([managers(plan), format!("--name={node}"), format!("--domain=rack-{}", node.index)]);
+    let rack = node.index / plan.rack.unwrap_or(1);
+    command.args([managers(plan), format!("--name={node}"), format!("--domain=rack-{rack}")]);
     for drive in 0..plan.drives {
         command.arg("--drive").arg(lab.directory.drive(node, drive));
     }

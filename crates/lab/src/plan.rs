@@ -19,12 +19,15 @@ const MAX_MOUNTS: u16 = 1024;
 /// What to start. On a directory that holds a cluster, an option that is left out keeps its value.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
-    /// Storage servers, each in a failure domain of its own [default: 6]
+    /// Storage servers [default: 6]
     #[arg(long, value_name = "N")]
     pub servers: Option<u16>,
     /// Drives in each server [default: 2]
     #[arg(long, value_name = "N")]
     pub drives: Option<u16>,
+    /// Servers in each failure domain [default: 1]
+    #[arg(long, value_name = "N")]
+    pub rack: Option<u16>,
     /// Mounts, each a separate client, at DIR/mnt/0, DIR/mnt/1, ... [default: 2]
     #[arg(long, value_name = "N")]
     pub mounts: Option<u16>,
@@ -65,6 +68,8 @@ impl FromStr for Flag {
 pub struct Plan {
     pub servers: u16,
     pub drives: u16,
+    /// Servers in each failure domain, if more than one.
+    pub rack: Option<u16>,
     pub mounts: u16,
     pub etcd: bool,
     pub chains_only: bool,
@@ -85,6 +90,7 @@ impl Plan {
         let plan = Self {
             servers,
             drives: options.drives.unwrap_or(2),
+            rack: options.rack,
             mounts: if options.chains_only { 0 } else { 2 },
             etcd: options.etcd,
             chains_only: options.chains_only,
@@ -111,11 +117,13 @@ impl Plan {
         };
         ensure!((1..=MAX_SERVERS).contains(&plan.servers), "--servers must be from 1 to {MAX_SERVERS}");
         ensure!(plan.mounts <= MAX_MOUNTS, "--mounts must be at most {MAX_MOUNTS}");
+        ensure!(plan.rack != Some(0), "--rack must be at least 1");
         ensure!(plan.drives > 0, "--drives must be at least 1");
         ensure!(plan.drive_mibps != Some(0), "--drive-mibps must be at least 1; leave it out for no limit");
         ensure!(plan.mounts == 0 || !plan.chains_only, "a lab that runs only the chains cannot be mounted");
         let kept = plan.servers >= self.servers
             && plan.drives == self.drives
+            && options.rack.is_none_or(|rack| rack == self.rack.unwrap_or(1))
             && (self.etcd || !options.etcd)
             && (self.chains_only || !options.chains_only);
         ensure!(

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 pub(crate) fn listeners() -> Result<Vec<SocketAddr>> {
     let table = File::open("/proc/net/tcp").context("cannot read /proc/net/tcp; is /proc mounted?")?;
     let lines = BufReader::new(table).lines().skip(1).map_while(Result::ok);
-    Ok(lines.filter_map(|line| listener(&line)).collect())
+    // Listeners come first, and a million connections may follow.
+    Ok(lines.map_while(|line| listener(&line)).collect())
 }
 
 fn listener(line: &str) -> Option<SocketAddr> {

@@ -80,8 +80,13 @@ impl Service {
     }
 
     fn status(&self, planner: &mut Planner, now: Moment) -> Response {
-        let leader = self.office.address.to_string();
-        Response::Status(Box::new(Status { leader, metas: self.metas(now), ..planner.status(now) }))
+        let (leader, sent_bytes) = (self.office.address.to_string(), catena_wire::control_bytes_sent());
+        Response::Status(Box::new(Status {
+            leader,
+            sent_bytes,
+            metas: self.metas(now),
+            ..planner.status(now)
+        }))
     }
 
     fn announce(&self, meta: MetaServer) -> Option<Response> {

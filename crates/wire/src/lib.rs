@@ -23,7 +23,7 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use control::{Caller, Handler, Leader, MAX_CALLS, Service};
+pub use control::{Caller, Handler, Leader, MAX_CALLS, Service, control_bytes_sent};
 pub use credentials::{Credentials, CredentialsError, Role};
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;

@@ -135,6 +135,8 @@ pub struct Status {
     /// The address at which the leading manager listens.
     pub leader: String,
     pub term: u64,
+    /// All that it has sent since it started: leases, chain tables and the rest.
+    pub sent_bytes: u64,
     pub revision: u64,
     pub copies: u8,
     pub min_copies: u8,

@@ -5,7 +5,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
@@ -22,6 +22,13 @@ const OVERHEAD_BYTES: usize = 128;
 /// The queue holds one frame of the largest size, and this much more.
 const SPARE_QUEUE_BYTES: usize = 4 << 20;
 const WRITER_BYTES: usize = 8 << 10;
+
+static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// What this process has sent on control connections, before encryption.
+pub fn control_bytes_sent() -> u64 {
+    SENT_BYTES.load(Relaxed)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -150,6 +157,7 @@ impl Outbox {
             matches!(buffered, Poll::Ready(Ok(length)) if length == frame.0.len()),
             "the buffer had room"
         );
+        SENT_BYTES.fetch_add(frame.0.len() as u64, Relaxed);
         if !matches!(writer.poll_flush(&mut context), Poll::Ready(Ok(()))) {
             self.shortcut.needs_flush.notify_one();
         }
@@ -179,6 +187,7 @@ impl Drain {
             writer = self.shortcut.writer.lock().take().expect("only the drain takes it");
             while let Some((frame, _room)) = next {
                 writer.write_all(&frame.0).await?;
+                SENT_BYTES.fetch_add(frame.0.len() as u64, Relaxed);
                 self.shortcut.queued.fetch_sub(1, SeqCst);
                 next = self.frames.try_recv().ok();
             }

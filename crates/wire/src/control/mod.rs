@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 pub use caller::Caller;
 pub(crate) use dispatch::Dispatcher;
+pub use frame::control_bytes_sent;
 pub use leader::Leader;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

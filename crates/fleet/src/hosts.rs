@@ -1,0 +1,227 @@
+//! A process of clients. It takes one [`Order`] from each line of its input, and answers with a [`Tally`].
+//!
+//! Linux allows 32,768 threads by default, too few to give each client one more. So calls run on a pool that
+//! has a thread for each call in progress.
+
+use std::io::{BufRead, Write};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use catena_client::Config;
+use catena_wire::runtime;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::host::Host;
+
+/// How many of a process's clients are at work at once, when all have the same thing to do.
+const AT_ONCE: usize = 2;
+const SCHEDULE_STEP: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Order {
+    /// All connect at the same moment.
+    Connect {
+        credentials: PathBuf,
+        managers: Vec<SocketAddr>,
+        numbers: Range<u32>,
+    },
+    /// Each writes its own file for the first time, and the shards whose numbers fall to it.
+    Write {
+        shards: u32,
+        clients: u32,
+    },
+    /// Each opens every shard, and makes this many reads as fast as it can.
+    Meet {
+        shards: u32,
+        reads: u32,
+    },
+    /// Each reads and overwrites at these intervals, from now until the audit.
+    Work {
+        read_every: Duration,
+        write_every: Duration,
+    },
+    /// Only answer.
+    Report,
+    Audit,
+}
+
+/// What happened since the last answer.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub reads: u64,
+    pub writes: u64,
+    pub longest_read: Duration,
+    pub longest_write: Duration,
+    /// The most chains that the manager sent to any one client.
+    pub most_chains: u64,
+}
+
+impl Tally {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            reads: self.reads + other.reads,
+            writes: self.writes + other.writes,
+            longest_read: self.longest_read.max(other.longest_read),
+            longest_write: self.longest_write.max(other.longest_write),
+            most_chains: self.most_chains.max(other.most_chains),
+        }
+    }
+}
+
+/// Returns at the end of its input. Any error or wrong byte ends the process.
+pub fn serve() -> Result<()> {
+    let mut hosts = Hosts::default();
+    for line in std::io::stdin().lock().lines() {
+        hosts.obey(serde_json::from_str(&line?)?)?;
+        writeln!(std::io::stdout(), "{}", serde_json::to_string(&hosts.take_tally())?)?;
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct Hosts {
+    first: u32,
+    all: Vec<Arc<Seat>>,
+    tally: Arc<Mutex<Tally>>,
+    /// Calls are started for as long as this lives.
+    working: Option<Arc<()>>,
+}
+
+struct Seat {
+    host: Mutex<Host>,
+    client: catena_client::Client,
+    chains_reported: Mutex<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Call {
+    Read,
+    Write,
+}
+
+impl Hosts {
+    fn obey(&mut self, order: Order) -> Result<()> {
+        match order {
+            Order::Connect { credentials, managers, numbers } => {
+                self.connect(&Config::new(credentials, managers), numbers)
+            }
+            Order::Write { shards, clients } => self.each(|index, seat| {
+                let mut mine = (self.first + index as u32..shards).step_by(clients as usize);
+                mine.try_for_each(|shard| seat.host.lock().write_shard(shard))?;
+                seat.make(Call::Write, &self.tally)
+            }),
+            Order::Meet { shards, reads } => self.each(|_, seat| {
+                seat.host.lock().open_shards(shards)?;
+                (0..reads).try_for_each(|_| seat.make(Call::Read, &self.tally))
+            }),
+            Order::Work { read_every, write_every } => {
+                self.work(read_every, write_every);
+                Ok(())
+            }
+            Order::Report => Ok(()),
+            Order::Audit => self.audit(),
+        }
+    }
+
+    fn connect(&mut self, config: &Config, numbers: Range<u32>) -> Result<()> {
+        self.first = numbers.start;
+        let connect = |number| {
+            let host = Host::connect(config.clone(), number)?;
+            Ok(Arc::new(Seat { client: host.client.clone(), host: host.into(), chains_reported: 0.into() }))
+        };
+        self.all = in_parallel(numbers, connect)?;
+        Ok(())
+    }
+
+    fn each(&self, act: impl Fn(usize, &Seat) -> Result<()> + Sync) -> Result<()> {
+        let share = |first| {
+            let mut seats = self.all.iter().enumerate().skip(first).step_by(AT_ONCE);
+            seats.try_for_each(|(index, seat)| act(index, seat))
+        };
+        in_parallel(0..AT_ONCE, share).map(drop)
+    }
+
+    fn work(&mut self, read_every: Duration, write_every: Duration) {
+        let working = Arc::downgrade(self.working.insert(Arc::new(())));
+        let (seats, tally) = (self.all.clone(), self.tally.clone());
+        std::thread::spawn(move || {
+            while let Some(working) = working.upgrade() {
+                for (call, every) in [(Call::Read, read_every), (Call::Write, write_every)] {
+                    // A client makes one call at a time, so that a stall does not pile up threads.
+                    let is_due = |seat: &&Arc<Seat>| {
+                        !seat.host.is_locked()
+                            && rand::random::<f64>() < SCHEDULE_STEP.div_duration_f64(every)
+                    };
+                    for seat in seats.iter().filter(is_due) {
+                        let (seat, tally, working) = (seat.clone(), tally.clone(), working.clone());
+                        runtime().spawn_blocking(move || {
+                            seat.make(call, &tally).unwrap_or_else(|error| give_up(&error));
+                            drop(working);
+                        });
+                    }
+                }
+                drop(working);
+                std::thread::sleep(SCHEDULE_STEP);
+            }
+        });
+    }
+
+    fn audit(&mut self) -> Result<()> {
+        let working = self.working.take().map(|working| Arc::downgrade(&working)).unwrap_or_default();
+        while working.strong_count() > 0 {
+            std::thread::sleep(SCHEDULE_STEP);
+        }
+        let neighbours = self.all.iter().zip(self.all.iter().cycle().skip(1));
+        neighbours.into_iter().try_for_each(|(one, next)| one.host.lock().audit(&next.host.lock()))
+    }
+
+    fn take_tally(&self) -> Tally {
+        let chains = self.all.iter().map(|seat| {
+            let received = seat.client.counters().chains_received;
+            received - std::mem::replace(&mut *seat.chains_reported.lock(), received)
+        });
+        Tally { most_chains: chains.max().unwrap_or(0), ..std::mem::take(&mut *self.tally.lock()) }
+    }
+}
+
+impl Seat {
+    fn make(&self, call: Call, tally: &Mutex<Tally>) -> Result<()> {
+        let (mut host, began) = (self.host.lock(), Instant::now());
+        let made = match call {
+            Call::Read => host.read_sample().map(|()| Tally {
+                reads: 1,
+                longest_read: began.elapsed(),
+                ..Tally::default()
+            }),
+            Call::Write => host.overwrite().map(|()| Tally {
+                writes: 1,
+                longest_write: began.elapsed(),
+                ..Tally::default()
+            }),
+        }?;
+        let mut tally = tally.lock();
+        *tally = tally.merge(made);
+        Ok(())
+    }
+}
+
+fn give_up(error: &anyhow::Error) -> ! {
+    eprintln!("catena: {error:#}");
+    std::process::exit(1)
+}
+
+fn in_parallel<I: Send, T: Send>(
+    items: impl Iterator<Item = I>,
+    work: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let work = &work;
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.map(|item| scope.spawn(move || work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a client does not panic")).collect()
+    })
+}

@@ -1,0 +1,154 @@
+//! The phases of a run, in order.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use catena_lab::{Kind, Lab, Node, Options};
+
+use crate::Config;
+use crate::census::{Census, processor_time};
+use crate::crowd::Crowd;
+use crate::host::CHUNKS_IN_A_SHARD;
+use crate::hosts::{Order, Tally};
+use crate::report::{Phase, print_cost, say};
+use crate::watch::Watch;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_REPAIR: Duration = Duration::from_secs(300);
+/// Enough random reads for a client to have met 95% of the servers.
+const READS_TO_MEET_A_SERVER: u32 = 3;
+
+/// `binary` is `catena` itself. Fails on any error or wrong byte, a stall beyond 3 s, or a healthy server's eviction.
+pub fn run(config: &Config, binary: &Path) -> Result<()> {
+    let directory = &config.directory;
+    ensure!(!Lab::exists(directory), "{} holds a lab already; choose a new directory", directory.display());
+    ensure!(config.servers / config.rack >= 5, "three racks must outlive the faults; give at least five");
+    let options = Options {
+        servers: Some(config.servers),
+        drives: Some(config.drives),
+        rack: Some(config.rack),
+        mounts: Some(0),
+        etcd: true,
+        ..Options::default()
+    };
+    let lab = Lab::create(directory, binary, &options)?;
+    let began = Instant::now();
+    lab.up()?;
+    let outcome = Run::new(config, &lab, binary, began).and_then(Run::play);
+    outcome.and(lab.down())
+}
+
+struct Run<'a> {
+    config: &'a Config,
+    lab: &'a Lab,
+    crowd: Crowd,
+    watch: Watch,
+    dead: BTreeSet<SocketAddr>,
+    complaints: Vec<String>,
+}
+
+/// The leading manager's totals.
+struct Reading {
+    leader: Node,
+    sent_bytes: u64,
+}
+
+impl<'a> Run<'a> {
+    fn new(config: &'a Config, lab: &'a Lab, binary: &Path, began: Instant) -> Result<Self> {
+        let (ready, watch) = (began.elapsed(), Watch::new(lab)?);
+        let (servers, drives, chains) = (config.servers, config.drives, watch.chain_count());
+        say(format!("{servers} servers of {drives} drives, {chains} chains: ready in {ready:.1?}"))?;
+        let crowd = Crowd::start(lab, binary, config.clients)?;
+        Ok(Self { config, lab, crowd, watch, dead: BTreeSet::new(), complaints: Vec::new() })
+    }
+
+    fn play(mut self) -> Result<()> {
+        Phase::print_heading()?;
+        self.warm_up()?;
+        self.phase("idle", |run| run.ride_out(&[]))?;
+        let every = |in_a_minute| Duration::from_secs(60) / in_a_minute;
+        let work =
+            Order::Work { read_every: every(self.config.reads), write_every: every(self.config.writes) };
+        self.phase("steady", |run| run.crowd.order(&work).and_then(|_| run.ride_out(&[])))?;
+        let costs = self.costs()?;
+
+        let servers = self.lab.plan().nodes(Kind::Storage);
+        let (rack, others) = servers.split_at(self.config.rack.into());
+        self.phase("a server", |run| run.ride_out(&others[..1]))?;
+        self.phase("a rack", |run| run.ride_out(rack))?;
+        self.phase("the manager", |run| run.ride_out(&[run.lab.leader(Kind::Manager)?]))?;
+        self.phase("audit", |run| run.crowd.order(&Order::Audit))?;
+
+        costs.into_iter().try_for_each(|(name, census, count)| print_cost(name, census, count))?;
+        ensure!(self.config.ignore_stalls || self.complaints.is_empty(), "{}", self.complaints.join("; "));
+        say("Every byte was right.")
+    }
+
+    fn warm_up(&mut self) -> Result<()> {
+        let &Config { servers, drives, clients, .. } = self.config;
+        let shards = (u64::from(servers) * u64::from(drives)).div_ceil(CHUNKS_IN_A_SHARD) as u32;
+        let reads = u32::from(servers) * READS_TO_MEET_A_SERVER;
+        self.phase("connect", |run| run.crowd.connect(run.lab))?;
+        self.phase("first writes", |run| run.crowd.order(&Order::Write { shards, clients }))?;
+        self.phase("first reads", |run| run.crowd.order(&Order::Meet { shards, reads }))
+    }
+
+    /// Fails the victims together. Waits for the length of a phase, and until their copies have been rebuilt.
+    fn ride_out(&mut self, victims: &[Node]) -> Result<Tally> {
+        let (plan, began) = (self.lab.plan(), Instant::now());
+        self.dead.extend(victims.iter().map(|victim| plan.address(*victim)));
+        self.lab.fail_together(victims, self.config.freeze)?;
+        while began.elapsed().as_secs() < self.config.seconds || !self.watch.is_whole_without(&self.dead) {
+            ensure!(began.elapsed() < LONGEST_REPAIR, "the copies were not rebuilt in {LONGEST_REPAIR:?}");
+            std::thread::sleep(WATCH_INTERVAL);
+            self.watch.catch_up()?;
+        }
+        self.crowd.order(&Order::Report)
+    }
+
+    fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> Result<Tally>) -> Result<()> {
+        let managers = self.lab.plan().nodes(Kind::Manager);
+        let time_of = |run: &Self, manager: Node| processor_time(&run.process_ids(&[manager]));
+        let before = self.reading()?;
+        let times_before: Vec<_> = managers.iter().map(|manager| time_of(self, *manager)).collect();
+        let began = Instant::now();
+        let tally = act(self)?;
+        let (took, after) = (began.elapsed(), self.reading()?);
+
+        self.watch.catch_up()?;
+        let evicted = std::mem::take(&mut self.watch.evicted);
+        let plan = self.lab.plan();
+        let phase = Phase {
+            name,
+            took,
+            tally,
+            sent_bytes: after.sent_bytes - if after.leader == before.leader { before.sent_bytes } else { 0 },
+            manager_time: time_of(self, after.leader) - times_before[usize::from(after.leader.index)],
+            healthy_evicted: evicted.difference(&self.dead).filter_map(|at| plan.node_at(*at)).collect(),
+        };
+        self.complaints.extend(phase.complaints());
+        phase.print()
+    }
+
+    fn reading(&self) -> Result<Reading> {
+        Ok(Reading { leader: self.lab.leader(Kind::Manager)?, sent_bytes: self.lab.status()?.sent_bytes })
+    }
+
+    fn costs(&self) -> Result<[(&'static str, Census, usize); 4]> {
+        let of = |nodes: &[Node]| Census::of(&self.process_ids(nodes));
+        let servers = self.lab.plan().nodes(Kind::Storage);
+        Ok([
+            ("each client", Census::of(&self.crowd.process_ids()), self.config.clients as usize),
+            ("each server", of(&servers), servers.len()),
+            ("the manager", of(&[self.lab.leader(Kind::Manager)?]), 1),
+            ("meta", of(&[self.lab.leader(Kind::Meta)?]), 1),
+        ])
+    }
+
+    fn process_ids(&self, nodes: &[Node]) -> Vec<u32> {
+        nodes.iter().filter_map(|node| self.lab.process_id(*node)).collect()
+    }
+}
