@@ -19,3 +19,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Known limit: **`RWF_APPEND` overwrote another host's appends** | The kernel turns it into an unmarked write at the size that it last saw | A write that might be one is looked up in `/proc`. [How that stays rare](fuse-adapter.md#the-kernels-stale-size) | `an_append_asked_of_one_call_goes_to_the_true_end`, `one_call_can_ask_not_to_append` |
 | Known limit: **a bad address through io_uring truncated another host's data** | The kernel cleans up with a truncate to the size that it last saw, and only `io_submit` was recognised | A real truncate is announced by a question about capabilities | `nor_does_one_that_came_through_a_ring` |
 | Review: **a rename put a short file in place of a good one** | A rename reported writes that failed while it synced them, but not those that had failed just before, of which the writer had not yet heard either | It also fails for a loss that no call has reported, while the file is open for writing | `full_drives_refuse_loudly_lose_nothing_and_can_be_emptied` |
+| Review: a mount without root could shrink every pipe of its user | Each thread that sent a chunk kept a pipe of 1 MiB, and a user may have 64 | The threads share 24 | `pipes_are_few_however_many_threads_send_and_none_is_inherited` |

@@ -7,15 +7,25 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 
+use parking_lot::Mutex;
 use rustix::pipe::{IoSliceRaw, PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, vmsplice};
 
 /// For less than this, a copy is cheaper than the extra system call.
 pub const LEAST_BYTES: usize = 128 << 10;
 const PIPE_BYTES: usize = 1 << 20;
+/// An ordinary user may have 64 MiB of pipes. Past that, every program of that user gets tiny ones.
+const MOST_PIPES: usize = 24;
 
-thread_local! {
-    /// Empty between calls, so it can serve any lane. There is none where pipes are rationed.
-    static PIPE: std::cell::RefCell<Option<Pipe>> = Pipe::new().ok().into();
+/// A pipe is needed only during a call that never blocks, so a few serve any number of threads.
+static PIPES: Mutex<Pipes> = Mutex::new(Pipes::of(0));
+
+struct Pipes {
+    /// A forked child must not use its parent's.
+    process: u32,
+    /// All empty.
+    idle: Vec<Pipe>,
+    /// Those that could not be made, or broke, count too, so that they are not tried for ever.
+    made: usize,
 }
 
 struct Pipe {
@@ -24,15 +34,32 @@ struct Pipe {
     sink: File,
 }
 
-/// As a non-blocking `write`. Nothing, if this thread must copy instead.
+/// As a non-blocking `write`. Nothing, if the caller must copy instead.
 pub fn try_send(socket: BorrowedFd<'_>, bytes: &[u8]) -> Option<io::Result<usize>> {
-    PIPE.with_borrow_mut(|slot| {
-        let pipe = slot.take()?;
-        let lent = pipe.fill(&bytes[..bytes.len().min(PIPE_BYTES)]).ok()?;
-        let sent = splice(&pipe.outlet, None, socket, None, lent, SpliceFlags::NONBLOCK);
-        *slot = pipe.discard(lent - sent.unwrap_or(0)).ok().map(|()| pipe);
-        Some(sent.map_err(Into::into))
-    })
+    let pipe = PIPES.lock().take(std::process::id())?;
+    let lent = pipe.fill(&bytes[..bytes.len().min(PIPE_BYTES)]).ok()?;
+    let sent = splice(&pipe.outlet, None, socket, None, lent, SpliceFlags::NONBLOCK);
+    if pipe.discard(lent - sent.unwrap_or(0)).is_ok() {
+        PIPES.lock().idle.push(pipe);
+    }
+    Some(sent.map_err(Into::into))
+}
+
+impl Pipes {
+    const fn of(process: u32) -> Self {
+        Self { process, idle: Vec::new(), made: 0 }
+    }
+
+    fn take(&mut self, process: u32) -> Option<Pipe> {
+        if self.process != process {
+            *self = Self::of(process);
+        }
+        if self.idle.is_empty() && self.made < MOST_PIPES {
+            self.made += 1;
+            return Pipe::new().ok();
+        }
+        self.idle.pop()
+    }
 }
 
 impl Pipe {
@@ -52,5 +79,19 @@ impl Pipe {
             bytes -= splice(&self.outlet, None, &self.sink, None, bytes, SpliceFlags::NONBLOCK)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pipes_are_few_however_many_threads_send_and_none_is_inherited() {
+        let mut pipes = Pipes::of(1);
+        pipes.idle = (0..10 * MOST_PIPES).filter_map(|_| pipes.take(1)).collect();
+        assert!(pipes.idle.len() <= MOST_PIPES);
+        pipes.take(2);
+        assert!(pipes.idle.is_empty());
     }
 }
