@@ -40,6 +40,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups, and where we are still behind |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
+| [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
 | [Moved directories](moved-directories.md) | A rename that gave `ESTALE` with no fault at all |
 
 ## Reading

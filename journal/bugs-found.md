@@ -15,8 +15,8 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a host with a thousand waiting calls could deadlock | They filled its connection to meta, and the commit or unlock that they waited for queued behind them | Meta tries every call, and turns away only those that would wait, past half of the connection's room | `waiting_calls_never_keep_out_the_commit_that_would_end_their_wait` |
 | Review: overwrites of a dead chain stopped all of a host's writes | They held all 32 senders, and in the end all the write-behind memory | After a second without progress the chain's senders are replaced, its writers wait, and the others may overdraw the memory by 32 MiB | `overwrites_that_wait_for_dead_chains_hold_up_no_other_file` |
 | A test of unsynced writes found them synced | Starting a process from the lab copied and closed the test's first 64 descriptors, which flushes a FUSE file | One thread leaves the descriptor table before any mount is up, and starts every process | `a_frozen_owner_overwrites_nothing_and_loses_only_what_another_wanted` |
-| Chaos on Linux 7.3: **a stale size from `stat`** | The kernel drops an answer that arrives during a truncate on the same host | The answer waits for the truncate. [Narrowed, not closed](separate-machines.md) | `mount/stale_size.rs` |
 | Known limit: **`RWF_APPEND` overwrote another host's appends** | The kernel turns it into an unmarked write at the size that it last saw | A write that might be one is looked up in `/proc`. [How that stays rare](fuse-adapter.md#the-kernels-stale-size) | `an_append_asked_of_one_call_goes_to_the_true_end`, `one_call_can_ask_not_to_append` |
 | Known limit: **a bad address through io_uring truncated another host's data** | The kernel cleans up with a truncate to the size that it last saw, and only `io_submit` was recognised | A real truncate is announced by a question about capabilities | `nor_does_one_that_came_through_a_ring` |
 | Review: **a rename put a short file in place of a good one** | A rename reported writes that failed while it synced them, but not those that had failed just before, of which the writer had not yet heard either | It also fails for a loss that no call has reported, while the file is open for writing | `full_drives_refuse_loudly_lose_nothing_and_can_be_emptied` |
 | Review: a mount without root could shrink every pipe of its user | Each thread that sent a chunk kept a pipe of 1 MiB, and a user may have 64 | The threads share 24 | `pipes_are_few_however_many_threads_send_and_none_is_inherited` |
+| Chaos on Linux 7.3: **a stale size from `stat`** | During a truncate on the same host, that kernel gives the size that it remembers if ours is larger | [The mount raises the kernel's size](remembered-size.md) before it answers | `mount/stale_size.rs` |

@@ -37,12 +37,7 @@ Ten minutes of the main job beside four spinning processes for each core. No cha
 | `aa73ae9`, single faults of servers and leaders; longest call 2.18 s | 6.18 | 88 | 1.35 M | 0 |
 | `aa73ae9`, all faults | 6.18 | 99 | 1.26 M | 0 |
 | `aa73ae9`, all faults, four labs | 7.3 | 386 | 5.13 M | **17** |
-| With the change below, same seeds, four rounds of five | 6.18 | 82 | 0.96 M | 0 |
+| With `stat` held back during a truncate, same seeds, four rounds of five | 6.18 | 82 | 0.96 M | 0 |
 | The same, four labs | 7.3 | 298 | 4.00 M | **2** |
 
-All 19 were a `stat` that gave an out-of-date size, and nearly all of the first 17 fell within a truncate on the same mount. No bytes were wrong. With meta paused,
-the `stat` waited for our answer and then returned the older size all the same; so this kernel drops the answer while a truncate is in progress, and
-uses the size that it remembers. A loop of that race gave the stale size 72 times in 300, and no times once the mount held its answer back until the truncate had returned.
-
-That narrows it, and the two that remain show that it is not closed. The kernel does not say when a truncate begins or has been applied, and a write that extends the file probably does the same. It is in
-[the semantics](../docs/semantics.md) as a limit, and chaos still counts it as a violation.
+All 19 were a `stat` that gave an out-of-date size. No bytes were wrong. The cause, and its fix, are in [the size that the kernel remembers](remembered-size.md).
