@@ -20,3 +20,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: **a rename put a short file in place of a good one** | A rename reported writes that failed while it synced them, but not those that had failed just before, of which the writer had not yet heard either | It also fails for a loss that no call has reported, while the file is open for writing | `full_drives_refuse_loudly_lose_nothing_and_can_be_emptied` |
 | Review: a mount without root could shrink every pipe of its user | Each thread that sent a chunk kept a pipe of 1 MiB, and a user may have 64 | The threads share 24 | `pipes_are_few_however_many_threads_send_and_none_is_inherited` |
 | Chaos on Linux 7.3: **a stale size from `stat`** | During a truncate on the same host, that kernel gives the size that it remembers if ours is larger | [The mount raises the kernel's size](remembered-size.md) before it answers | `mount/stale_size.rs` |
+| Reading the kernel's source: **another host's `chmod` did not bind**, 300 times in 300 | A thread on this host kept writing the file. Each write makes the kernel ignore the attributes on their way to it, and it checks permissions by its own | [The file is shown as a new node](remembered-size.md#the-mode-too) | `a_chmod_binds_another_host_that_keeps_writing_the_file` |

@@ -50,3 +50,15 @@ Our first form of that test raced a loop of `fallocate` calls that did not grow 
 **What is still assumed.** An answer that makes the kernel's size smaller must take effect before we raise it. After a truncate, `chmod` or `link`
 the mount sees in `/proc` that the caller has moved on. It cannot for a caller in another process namespace, nor for `open` with `O_TRUNC`. There a stale size needs that caller to
 stall inside the kernel for the whole of another host's write, and a third thread to truncate at the instant of the `stat`.
+
+## The mode too
+
+The same source shows that permissions are checked against the kernel's copy, and that any write makes it ignore the answers in flight.
+With four processes rewriting a byte, a user opened a file that another host had just made private 300 times in 300.
+
+| Option | Verdict |
+|---|---|
+| Check permissions ourselves, in place of the kernel | It would also save a request for each directory of a path. But groups and capabilities come only from `/proc`, which is wrong under overlay file systems and io_uring |
+| Check again in `open` | Cannot undo a wrong refusal |
+| Hold writes back until an answer has been taken | We are never told that one was |
+| **Show the file as a new node**, as for [a moved directory](moved-directories.md) | Chosen: 0 in 300. Not for a mapped file, whose pages must stay one set |

@@ -1,15 +1,17 @@
 //! Users of one mount are kept apart, by attributes that are never stale.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 
-use crate::{lab, lacks, shell};
+use crate::{lab, lacks, open, shell};
 
 const NOBODY: u32 = 65534;
 
@@ -34,6 +36,40 @@ fn a_chmod_on_one_host_binds_users_of_another_at_once() {
         assert_eq!(nobody_can(r#"cat "$1""#, &here), readable, "mode {mode:o}");
         assert!(!nobody_can(r#"echo >>"$1""#, &here));
     }
+}
+
+/// Each write makes the kernel ignore the attributes that are on their way to it.
+#[test]
+fn a_chmod_binds_another_host_that_keeps_writing_the_file() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    let (file, is_done) = (open(&here), AtomicBool::new(false));
+    let readable = std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while !is_done.load(Relaxed) {
+                    file.write_all_at(b"x", 0).unwrap();
+                }
+            });
+        }
+        let readable = [0o600, 0o644, 0o600, 0o604, 0o640].map(|mode| {
+            chmod(&there, mode);
+            nobody_can(r#"cat "$1" >/dev/null"#, &here)
+        });
+        is_done.store(true, Relaxed);
+        readable
+    });
+    assert_eq!(readable, [false, true, false, true, false]);
+
+    let linked = here.with_file_name("linked");
+    fs::hard_link(&here, &linked).unwrap();
+    fs::copy(&here, here.with_file_name("copied")).unwrap();
+    fs::write(&linked, "through the new node").unwrap();
+    assert_eq!(fs::metadata(&linked).unwrap().ino(), file.metadata().unwrap().ino());
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "through the new node");
 }
 
 /// No lookup refreshes the root's attributes in the kernel, so only the recall can.

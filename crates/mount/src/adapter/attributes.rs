@@ -81,12 +81,7 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 }
 
 impl Adapter {
-    pub(super) fn entry(&self, attributes: Attributes) -> Vec<u8> {
-        self.sizes.note_entry(&attributes);
-        entry_as(attributes.inode.0, attributes)
-    }
-
-    pub(super) fn setattr(&self, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
+    pub(super) fn setattr(&self, node: u64, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
         let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
         if self.is_kernels_truncate(header, has(set::SIZE) && has(set::HANDLE)) {
             return Err(Errno::IO);
@@ -112,7 +107,7 @@ impl Adapter {
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
         let attributes = self.client.setattr(inode, handle, changes).errno()?;
         self.unprivileged.note_change(&attributes);
-        self.sizes.note_size(header.node, attributes.size);
+        self.files.note_imposed(node, &attributes);
         Ok(alone(attributes))
     }
 

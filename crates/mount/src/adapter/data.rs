@@ -24,10 +24,11 @@ pub fn opened(Handle(handle): Handle) -> OpenOut {
 
 impl Adapter {
     /// Opens a file that the kernel has looked up, and so does not take for new.
-    pub(super) fn open_found(&self, header: InHeader, request: OpenIn) -> Result<OpenOut> {
+    pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let open = self.open(InodeId(header.node), request)?;
         if request.flags & libc::O_TRUNC != 0 {
             self.note_truncating_open(header);
+            self.files.note_emptied(node);
         }
         Ok(open)
     }
@@ -36,9 +37,6 @@ impl Adapter {
         let handle = self.client.open(inode, OpenOptions::from_flags(request.flags)).errno()?;
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.clear_privileges(inode, handle).inspect_err(|_| drop(self.client.release(handle)))?;
-        }
-        if request.flags & libc::O_TRUNC != 0 {
-            self.sizes.note_size(inode.0, 0);
         }
         Ok(opened(handle))
     }
@@ -58,7 +56,7 @@ impl Adapter {
         memory: &'memory Memory,
     ) -> Result<Filled<'memory>> {
         if request.transfer_flags & abi::READ_LOCKOWNER == 0 {
-            self.sizes.note_pages(node);
+            self.files.note_pages(node);
         }
         let fill =
             |buffer: &mut [u8]| self.client.read(Handle(request.handle), request.offset, buffer).errno();
@@ -68,6 +66,7 @@ impl Adapter {
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
     pub(super) fn write(
         &self,
+        node: u64,
         header: InHeader,
         request: TransferIn,
         rest: &mut Arguments,
@@ -77,7 +76,7 @@ impl Adapter {
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
         let answer = || {
             let end = request.offset + u64::from(request.size);
-            unsent.take().inspect(|_| self.sizes.note_write(header.node, end))
+            unsent.take().inspect(|_| self.files.note_write(node, end))
         };
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
@@ -122,9 +121,10 @@ impl Adapter {
         call: &mut Call,
         memory: &Memory,
     ) -> Result<WriteOut> {
-        self.note_announcements_may_stop(InodeId(request.target_node), header.pid);
+        let target = self.nodes.inode(request.target_node);
+        self.note_announcements_may_stop(target, header.pid);
         if header.uid != 0 {
-            self.clear_privileges(InodeId(request.target_node), Handle(request.target))?;
+            self.clear_privileges(target, Handle(request.target))?;
         }
         let (wanted, mut copied) = (request.length.min(MOST_COPY_BYTES), 0);
         while copied < wanted {

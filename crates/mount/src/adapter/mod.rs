@@ -6,12 +6,12 @@
 
 mod attributes;
 mod data;
+mod files;
 mod intent;
 mod locks;
 mod names;
 mod nodes;
 mod privileges;
-mod sizes;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -20,10 +20,10 @@ use catena_client::{Client, Handle, InodeId};
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::files::Files;
 use self::intent::Intents;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
-use self::sizes::Sizes;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, Request};
@@ -32,7 +32,7 @@ use crate::memory::{Filled, Memory};
 pub struct Adapter {
     client: Client,
     nodes: Nodes,
-    sizes: Arc<Sizes>,
+    files: Arc<Files>,
     intents: Intents,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -54,13 +54,13 @@ impl Answer<'_> {
 
 impl Adapter {
     pub fn new(client: Client, device: Arc<Device>) -> Self {
-        let sizes = Arc::new(Sizes::new(device));
-        let notified = sizes.clone();
-        client.on_stale_pages(move |inode| notified.drop_pages(inode.0));
+        let files = Arc::new(Files::new(device));
+        let notified = files.clone();
+        client.on_stale_pages(move |inode| notified.drop_pages(inode));
         Self {
             client,
             nodes: Nodes::default(),
-            sizes,
+            files,
             intents: Intents::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -77,17 +77,17 @@ impl Adapter {
     ) -> Result<Option<Answer<'memory>>> {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
-        if let Some(file) = imposes_size_on(&request)? {
+        if let Some(file) = imposes_on(node, &request)? {
             let thread = request.header.pid;
-            let serve = || self.answer_small(request).map(|answer| reply_early(&answer));
-            return self.sizes.impose(file, thread, serve).map(|()| None);
+            let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));
+            return self.files.impose(file, thread, serve).map(|()| None);
         }
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
             opcode::READ => Answer::Read(self.read(node, arguments.take()?, call, memory)?),
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
-                let unsent = self.write(header, arguments.take()?, arguments, &reply)?;
+                let unsent = self.write(node, header, arguments.take()?, arguments, &reply)?;
                 return Ok(unsent.map(|written| Answer::Small(encode(written))));
             }
             opcode::COPY_FILE_RANGE => {
@@ -111,26 +111,23 @@ impl Adapter {
                 }
                 return Ok(None);
             }
-            _ => Answer::Small(self.answer_small(request)?),
+            _ => Answer::Small(self.answer_small(node, request)?),
         }))
     }
 
     fn forget(&self, node: u64, lookups: u64) {
         self.nodes.forget(node, lookups);
-        self.sizes.forget(node, lookups);
+        self.files.forget(node, lookups, &self.nodes);
     }
 
-    /// For requests that need the inode and not the node.
-    fn answer_small(&self, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
+    /// For requests whose answer is always a few bytes.
+    fn answer_small(&self, node: u64, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
         let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
         match header.opcode {
             opcode::MKNOD => self.mknod(header, arguments.take()?, arguments.name()?),
             opcode::SYMLINK => self.symlink(header, arguments.name()?, arguments.name()?),
             opcode::READLINK => client.readlink(inode).errno(),
-            opcode::LINK => client
-                .link(InodeId(arguments.take()?), inode, arguments.name()?)
-                .errno()
-                .map(|linked| self.entry(linked)),
+            opcode::LINK => self.link(header, arguments.take()?, arguments.name()?),
             opcode::UNLINK => client.unlink(inode, arguments.name()?).errno().map(encode),
             opcode::RMDIR => client.rmdir(inode, arguments.name()?).errno().map(encode),
             opcode::OPENDIR => self.opendir(inode),
@@ -138,11 +135,10 @@ impl Adapter {
             // Every change to a directory was durable when it returned.
             opcode::FSYNCDIR => Ok(Vec::new()),
 
-            opcode::GETATTR => self
-                .sizes
-                .report(inode.0, header.pid, || client.getattr(inode).errno())
-                .map(attributes::alone),
-            opcode::SETATTR => self.setattr(header, arguments.take()?),
+            opcode::GETATTR => {
+                self.files.report(node, header.pid, || client.getattr(inode).errno()).map(attributes::alone)
+            }
+            opcode::SETATTR => self.setattr(node, header, arguments.take()?),
             opcode::STATFS => self.statfs(),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(inode, arguments.take()?),
@@ -150,7 +146,7 @@ impl Adapter {
             opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 
             opcode::CREATE => self.create(header, arguments.take()?, arguments.name()?),
-            opcode::OPEN => self.open_found(header, arguments.take()?).map(encode),
+            opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
             opcode::FALLOCATE => self.fallocate(header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
@@ -172,9 +168,9 @@ impl Adapter {
     }
 }
 
-/// The file, if any, whose size the kernel will take from this request's answer, whatever it has heard meanwhile.
-fn imposes_size_on(request: &Request) -> Result<Option<u64>> {
-    let (node, mut arguments) = (request.header.node, request.arguments.clone());
+/// The node, if any, whose size the kernel will take from this request's answer, whatever it has heard meanwhile.
+fn imposes_on(node: u64, request: &Request) -> Result<Option<u64>> {
+    let mut arguments = request.arguments.clone();
     Ok(match request.header.opcode {
         opcode::SETATTR => Some(node),
         opcode::OPEN => (arguments.take::<OpenIn>()?.flags & libc::O_TRUNC != 0).then_some(node),

@@ -1,5 +1,7 @@
 //! Directories and their entries.
 
+use std::time::Instant;
+
 use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
@@ -23,14 +25,13 @@ fn creator(header: InHeader, mode: u32) -> Creator {
 impl Adapter {
     pub(super) fn mknod(&self, header: InHeader, request: MknodIn, name: &[u8]) -> Result<Vec<u8>> {
         let (kind, creator) = (kind_of(request.mode)?, creator(header, request.mode));
-        self.client
-            .mknod(InodeId(header.node), name, kind, request.device, creator)
-            .errno()
-            .map(|made| self.entry(made))
+        self.entry(header.node, || {
+            self.client.mknod(InodeId(header.node), name, kind, request.device, creator)
+        })
     }
 
     pub(super) fn lookup(&self, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.client.lookup(self.nodes.inode(parent), name).errno().map(|found| self.entry_in(parent, found))
+        self.entry(parent, || self.client.lookup(self.nodes.inode(parent), name))
     }
 
     pub(super) fn mkdir(
@@ -40,22 +41,38 @@ impl Adapter {
         request: MkdirIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        let made = self.client.mkdir(self.nodes.inode(parent), name, creator(header, request.mode));
-        made.errno().map(|made| self.entry_in(parent, made))
+        self.entry(parent, || {
+            self.client.mkdir(self.nodes.inode(parent), name, creator(header, request.mode))
+        })
     }
 
-    fn entry_in(&self, parent: u64, attributes: Attributes) -> Vec<u8> {
-        match attributes.kind {
-            Kind::Directory => entry_as(self.nodes.show(attributes.inode, parent), attributes),
-            _ => self.entry(attributes),
-        }
+    pub(super) fn link(&self, header: InHeader, node: u64, name: &[u8]) -> Result<Vec<u8>> {
+        self.entry(header.node, || self.client.link(self.nodes.inode(node), InodeId(header.node), name))
+    }
+
+    /// An answer that names what `find` gives. Only a directory's `parent` matters.
+    fn entry(
+        &self,
+        parent: u64,
+        find: impl FnOnce() -> catena_client::Result<Attributes>,
+    ) -> Result<Vec<u8>> {
+        let asked = Instant::now();
+        find().errno().map(|found| self.show(parent, found, asked))
+    }
+
+    fn show(&self, parent: u64, attributes: Attributes, asked: Instant) -> Vec<u8> {
+        let node = match attributes.kind {
+            Kind::Directory => self.nodes.show(attributes.inode, parent),
+            Kind::File => self.files.show(&attributes, asked, &self.nodes),
+            _ => attributes.inode.0,
+        };
+        entry_as(node, attributes)
     }
 
     pub(super) fn symlink(&self, header: InHeader, name: &[u8], target: &[u8]) -> Result<Vec<u8>> {
-        self.client
-            .symlink(InodeId(header.node), name, target, creator(header, 0o777))
-            .errno()
-            .map(|made| self.entry(made))
+        self.entry(header.node, || {
+            self.client.symlink(InodeId(header.node), name, target, creator(header, 0o777))
+        })
     }
 
     /// The kernel has just found no such name, and checks no permission on a file that it takes for new.
@@ -64,6 +81,7 @@ impl Adapter {
     pub(super) fn create(&self, header: InHeader, request: CreateIn, name: &[u8]) -> Result<Vec<u8>> {
         let (parent, options) = (InodeId(header.node), OpenOptions::from_flags(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
+        let asked = Instant::now();
         let (attributes, open) = loop {
             match self.client.create(parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => {
@@ -79,7 +97,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        Ok([self.entry(attributes), encode(open)].concat())
+        Ok([self.show(header.node, attributes, asked), encode(open)].concat())
     }
 
     fn open_existing(

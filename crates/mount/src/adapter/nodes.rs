@@ -1,10 +1,11 @@
-//! The kernel's names for directories.
+//! The kernel's names for inodes.
 //!
 //! A node is normally its inode's number. But the kernel lets a directory have only one parent, and when a
 //! lookup finds one under another it must move its record there, with locks that it may not wait for. It
 //! then fails the call with `ESTALE`, and always does inside a `rename`, which holds those locks itself.
 //! So a directory that another host has moved is shown to the kernel as a new node, with the same inode
 //! number. The old node goes on working for whoever still has it, until the kernel forgets it.
+//! `files` does the same to a regular file, for a reason of its own.
 
 use std::collections::HashMap;
 
@@ -25,6 +26,14 @@ struct Table {
     aliases_made: u64,
 }
 
+impl Table {
+    fn new_alias(&mut self, inode: InodeId) -> u64 {
+        self.aliases_made += 1;
+        self.aliases.insert(ALIAS_BIT | self.aliases_made, inode);
+        ALIAS_BIT | self.aliases_made
+    }
+}
+
 struct Known {
     node: u64,
     /// A node too, so that everything below a moved directory is new to the kernel as well.
@@ -40,20 +49,26 @@ impl Nodes {
 
     /// The node to put in a reply that shows `directory` in `parent`.
     pub fn show(&self, directory: InodeId, parent: u64) -> u64 {
-        let Table { directories, aliases, aliases_made } = &mut *self.0.lock();
-        let nodes = directories.entry(directory).or_default();
+        let mut table = self.0.lock();
+        let nodes = table.directories.entry(directory).or_default();
         if let Some(known) = nodes.iter_mut().rfind(|known| known.parent == parent) {
             known.lookups += 1;
             return known.node;
         }
-        let mut node = directory.0;
-        if nodes.iter().any(|known| known.node == node) {
-            *aliases_made += 1;
-            node = ALIAS_BIT | *aliases_made;
-            aliases.insert(node, directory);
-        }
-        nodes.push(Known { node, parent, lookups: 1 });
+        let is_taken = nodes.iter().any(|known| known.node == directory.0);
+        let node = if is_taken { table.new_alias(directory) } else { directory.0 };
+        table.directories.entry(directory).or_default().push(Known { node, parent, lookups: 1 });
         node
+    }
+
+    /// For a regular file, whose lookups `files` counts.
+    pub fn new_alias(&self, file: InodeId) -> u64 {
+        self.0.lock().new_alias(file)
+    }
+
+    /// Takes back a regular file's node, and returns the file.
+    pub fn retire(&self, node: u64) -> InodeId {
+        self.0.lock().aliases.remove(&node).unwrap_or(InodeId(node))
     }
 
     /// After a rename of its own, the kernel moves its record by itself.
