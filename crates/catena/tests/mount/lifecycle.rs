@@ -41,7 +41,8 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
     let [mut signalled, mut killed] =
         [(); 2].map(|()| shell(script, &here).stdout(Stdio::null()).spawn().unwrap());
     for reader in [&signalled, &killed] {
-        await_call(reader, libc::SYS_read);
+        // Of standard input: `perl` also reads its own libraries, before it has set the handler.
+        await_call(reader, &format!("{} 0x0 ", libc::SYS_read));
         kill_process(Pid::from_child(reader), Signal::USR1).unwrap();
     }
     fs::create_dir(here.with_extension("directory")).unwrap();
@@ -49,5 +50,6 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
     assert!(!exit_of(&mut killed).success());
 
     servers.iter().for_each(|&server| lab.resume(server).unwrap());
-    assert!(exit_of(&mut signalled).success());
+    let exit = exit_of(&mut signalled);
+    assert!(exit.success(), "{exit}");
 }

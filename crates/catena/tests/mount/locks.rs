@@ -65,7 +65,7 @@ fn a_signal_ends_a_wait_and_leaves_no_lock() {
         shell(r#"exec flock --timeout 0.2 --conflict-exit-code 9 "$1" true"#, &here).spawn().unwrap();
     assert_eq!(exit_of(&mut timed).code(), Some(9));
     let mut killed = shell(r#"exec flock "$1" true"#, &here).spawn().unwrap();
-    await_call(&killed, libc::SYS_flock);
+    await_call(&killed, &format!("{} ", libc::SYS_flock));
     kill_process(Pid::from_child(&killed), Signal::TERM).unwrap();
     assert!(!exit_of(&mut killed).success());
     holder.unlock().unwrap();

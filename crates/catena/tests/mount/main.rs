@@ -49,10 +49,10 @@ fn exit_of(child: &mut Child) -> ExitStatus {
     child.wait().unwrap()
 }
 
-/// Waits until the process sleeps in this system call.
-fn await_call(child: &Child, number: libc::c_long) {
+/// Waits until the process sleeps in a system call whose number and first arguments `/proc` shows like this.
+fn await_call(child: &Child, beginning: &str) {
     let call = || std::fs::read_to_string(format!("/proc/{}/syscall", child.id())).unwrap_or_default();
-    eventually(|| call().starts_with(&format!("{number} ")));
+    eventually(|| call().starts_with(beginning));
 }
 
 /// A figure from `/proc/PID/status`.
