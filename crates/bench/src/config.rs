@@ -254,7 +254,8 @@ impl FromStr for Sizes {
     }
 }
 
-fn bytes(text: &str) -> Result<u64, String> {
+/// Reads a size such as `64k` or `2TiB`.
+pub fn bytes(text: &str) -> Result<u64, String> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let unit = match unit.to_ascii_lowercase().as_str() {
         "" | "b" => Some(1),

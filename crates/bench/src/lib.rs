@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicBool;
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-pub use config::Config;
+pub use config::{Config, bytes as parse_bytes};
 pub use pattern::Pattern;
 pub use progress::Observer;
 pub use report::Report;

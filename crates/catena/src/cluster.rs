@@ -1,5 +1,6 @@
 //! How an operator's command finds its cluster: by a lab's directory, or by addresses and credentials.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use catena_lab::Lab;
 use catena_wire::manager::{Admin, Manager, Request, Response, Status};
+use catena_wire::meta::Meta;
 use catena_wire::{Credentials, Endpoint, Leader, Role};
 
 /// Long enough to sit out a leader's failover.
@@ -66,6 +68,16 @@ impl Cluster {
         }
     }
 
+    pub fn meta(&self, status: &Status, volume: u32) -> Result<Leader<Meta>> {
+        let metas = status.metas.iter().filter(|meta| meta.volume == volume);
+        let addresses: Vec<_> = metas.map(|meta| meta.address).collect();
+        ensure!(
+            !addresses.is_empty(),
+            "volume {volume} has no meta server: start `catena meta --volume {volume}`"
+        );
+        Ok(Leader::new(&self.endpoint, &addresses))
+    }
+
     /// Returns once the order is durable.
     pub fn order(&self, order: Admin) -> Result<()> {
         let response = self.ask(&Request::Admin(order))?;
@@ -83,4 +95,11 @@ impl Cluster {
             }
         }
     }
+}
+
+/// The volumes that have a meta server, in order.
+pub fn volumes(status: &Status) -> Result<Vec<u32>> {
+    let volumes: BTreeSet<_> = status.metas.iter().map(|meta| meta.volume).collect();
+    ensure!(!volumes.is_empty(), "no meta server has announced itself");
+    Ok(volumes.into_iter().collect())
 }

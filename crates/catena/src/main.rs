@@ -6,6 +6,7 @@ mod demo;
 mod drives;
 mod graft;
 mod lab;
+mod quota;
 mod status;
 mod terminal;
 
@@ -34,6 +35,8 @@ enum Command {
     Forget(drives::Selection),
     /// Make a further volume appear as a directory, when one is not enough for the files or the opens
     Graft(graft::Graft),
+    /// Show how much each volume holds, or limit the bytes and files of one
+    Quota(quota::Options),
     /// Give up on the chains whose every copy is lost, so that their files fail at once and can be deleted
     Abandon(abandon::Options),
     /// Run a storage server, which keeps chunks on this machine's drives
@@ -85,6 +88,7 @@ fn run(command: Command) -> Result<()> {
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),
         Command::Graft(graft) => graft::run(&graft),
+        Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => catena_manager::run(config),

@@ -93,7 +93,7 @@ impl Cache {
         Release { names: true, mode: true, forget: true, ..state.release(inode.id) }
     }
 
-    /// Evicts what the limit calls for, and returns the releases that meta must be sent.
+    /// Evicts what the limits call for, this client's own and each volume's, and returns the releases that meta must be sent.
     pub fn sweep(&self) -> Vec<Release> {
         let mut releases = Vec::new();
         for shard in &self.inodes {
@@ -107,18 +107,38 @@ impl Cache {
                 }
             });
             let mut excess = shard.len().saturating_sub(INODES_MAX / SHARDS);
+            let mut by_volume = excess_by_volume(shard.values());
             // The first round spares what was used since the last sweep.
             for inode in shard.values().chain(shard.values()).filter(|inode| is_idle(inode)) {
-                if excess == 0 {
+                if excess == 0 && by_volume.is_empty() {
                     break;
                 }
+                let volume = by_volume.iter().position(|(volume, _)| *volume == inode.session.volume);
                 let mut state = inode.state.lock();
-                if state.held && !state.is_in_use() && !std::mem::take(&mut state.recently_used) {
+                let is_wanted = (excess > 0 || volume.is_some()) && state.held && !state.is_in_use();
+                if is_wanted && !std::mem::take(&mut state.recently_used) {
                     releases.push(self.forget(inode, &mut state));
-                    excess -= 1;
+                    excess = excess.saturating_sub(1);
+                    volume.into_iter().for_each(|position| by_volume[position].1 -= 1);
+                    by_volume.retain(|(_, excess)| *excess > 0);
                 }
             }
         }
         releases
     }
+}
+
+/// How many of a shard's inodes each volume wants back, if any.
+fn excess_by_volume<'a>(inodes: impl Iterator<Item = &'a Arc<Inode>>) -> Vec<(VolumeId, usize)> {
+    let mut counts: Vec<(&Session, usize)> = Vec::new();
+    for inode in inodes {
+        match counts.iter_mut().find(|(session, _)| session.volume == inode.session.volume) {
+            Some((_, count)) => *count += 1,
+            None => counts.push((&inode.session, 1)),
+        }
+    }
+    let excess = |(session, count): (&Session, usize)| {
+        (session.volume, count.saturating_sub(session.holds_max().div_ceil(SHARDS)))
+    };
+    counts.into_iter().map(excess).filter(|(_, excess)| *excess > 0).collect()
 }

@@ -63,11 +63,12 @@ impl Config {
     }
 }
 
-/// Room in the cluster, after replication, and in the root volume.
+/// Room in a volume. Unless it has a quota of bytes, those are the whole cluster's, after replication.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// Those that exist.
     pub files: u64,
     pub free_files: u64,
 }
@@ -143,17 +144,20 @@ impl Client {
             .get_or_init(|| Arc::new(Pages { drop: Box::new(drop_pages), queued: Mutex::default() }));
     }
 
-    pub fn statfs(&self) -> Result<Usage> {
-        let Reply::Usage(usage) = self.core.session(VolumeId::of(ROOT))?.ask(&Request::Usage)? else {
+    /// For the volume that holds this inode.
+    pub fn statfs(&self, inode: InodeId) -> Result<Usage> {
+        let Reply::Usage(usage) = self.core.session(VolumeId::of(inode))?.ask(&Request::Usage)? else {
             return Err(Error::unexpected_reply());
         };
         let space = self.core.chunks.space();
-        Ok(Usage {
-            capacity_bytes: space.capacity_bytes,
-            free_bytes: space.free_bytes,
-            files: usage.inodes_max,
-            free_files: usage.inodes_max.saturating_sub(usage.inodes),
-        })
+        let (capacity_bytes, free_bytes) = match usage.quota.bytes {
+            None => (space.capacity_bytes, space.free_bytes),
+            Some(quota) => {
+                let free_bytes = quota.saturating_sub(usage.bytes).min(space.free_bytes);
+                (usage.bytes.saturating_add(free_bytes), free_bytes)
+            }
+        };
+        Ok(Usage { capacity_bytes, free_bytes, files: usage.files, free_files: usage.free_files() })
     }
 
     /// What has gone to and from the chains so far.

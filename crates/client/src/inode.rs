@@ -276,7 +276,7 @@ impl State {
         self.target.clone_from(&node.target);
         self.attributes = self.merged(node.attributes);
         if let Some((mode, layout)) = &node.grant {
-            self.adopt_mode(*mode, layout, &node.attributes, sent);
+            self.adopt_mode(*mode, layout, node, sent);
         }
         true
     }
@@ -297,7 +297,7 @@ impl State {
         }
     }
 
-    fn adopt_mode(&mut self, mode: Mode, layout: &Layout, attributes: &meta::Attributes, sent: Moment) {
+    fn adopt_mode(&mut self, mode: Mode, layout: &Layout, node: &Node, sent: Moment) {
         let stays_shared = self.is_shared() && matches!(mode, Mode::SharedRead | Mode::SharedWrite(_));
         // Ignoring a grant is always safe. An owner's state is newer than any node.
         if self.surrendering
@@ -317,10 +317,10 @@ impl State {
             self.shared.last_used = Moment::now();
         }
         self.mode = mode;
-        self.attributes = *attributes;
+        self.attributes = node.attributes;
         self.expires = sent + DIRECTORY_LEASE;
         if let Mode::Owned(epoch) = mode {
-            self.owner = Some(Box::new(Owner::new(epoch)));
+            self.owner = Some(Box::new(Owner::new(epoch, node.allowance)));
         }
     }
 
@@ -380,6 +380,7 @@ mod tests {
             target: None,
             names: true,
             grant: mode.map(|mode| (mode, Layout::default())),
+            allowance: meta::UNLIMITED,
         }
     }
 

@@ -81,12 +81,10 @@ impl Service {
 
     fn status(&self, planner: &mut Planner, now: Moment) -> Response {
         let (leader, sent_bytes) = (self.office.address.to_string(), catena_wire::control_bytes_sent());
-        Response::Status(Box::new(Status {
-            leader,
-            sent_bytes,
-            metas: self.metas(now),
-            ..planner.status(now)
-        }))
+        let mut status = Status { leader, sent_bytes, metas: self.metas(now), ..planner.status(now) };
+        let volumes = status.volumes().into_iter();
+        status.warnings.extend(volumes.flat_map(|(volume, usage)| usage.warnings(volume)));
+        Response::Status(Box::new(status))
     }
 
     fn announce(&self, meta: MetaServer) -> Option<Response> {

@@ -67,6 +67,10 @@ pub struct Config {
     /// Creates are refused once the volume has this many files. Each takes about 400 bytes of memory
     #[arg(long, value_name = "N", default_value_t = Settings::default().inodes_max)]
     pub max_files: u64,
+
+    /// etcd's --quota-backend-bytes, in MiB. Names and attributes may fill a fifth of it, so that it is never reached
+    #[arg(long, value_name = "MIB", default_value_t = (Settings::default().store_bytes >> 20) as u32)]
+    pub store_mib: u32,
 }
 
 /// Stands by or leads until the process is stopped.
@@ -75,7 +79,11 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let source_ip = config.source_ip.or(Some(config.listen.ip()));
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?).with_source_ip(source_ip);
     let chunks = ChunkClient::new(&endpoint, &config.managers);
-    let settings = Settings { volume: VolumeId(config.volume), inodes_max: config.max_files };
+    let settings = Settings {
+        volume: VolumeId(config.volume),
+        inodes_max: config.max_files,
+        store_bytes: u64::from(config.store_mib) << 20,
+    };
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, source_ip)?;
         let listener = Listener::bind(&endpoint, config.listen)

@@ -1,14 +1,12 @@
 //! A volume in the store: a log of [`Change`]s that cleans itself.
 //!
 //! Each group commit adds a few numbered segments, however many operations it holds. Standbys replay them
-//! as they appear, so taking over costs the same for ten files as for ten million. When the log has grown to
-//! twice the tree, the leader restates the tree a page to a commit, and then deletes all that came before.
+//! as they appear, so taking over costs the same for ten files as for ten million. When the log is half as
+//! large again as the tree, the leader restates the tree a page to a commit, and then deletes all that came before.
 //!
 //! Invariants:
 //! - Segment numbers have no gaps, and the log always holds one whole rewrite or the whole history.
 //! - A group counts only once its closing segment is stored. A group that a leader left open is dropped.
-
-use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use catena_store::{Batch, Role};
@@ -22,13 +20,13 @@ const PREFIX: &[u8] = b"log/";
 const SEGMENT_BYTES: usize = 64 << 10;
 /// What a key costs the store besides its value.
 const KEY_COST_BYTES: u64 = 256;
-/// A guess at a rewrite's size, until this leader has made one.
-const BYTES_PER_INODE: u64 = 96;
+/// The segments to ask the store for at once.
+const WINDOW_SEGMENTS: u64 = 128;
 /// Each commit carries about this much of a rewrite, and deletes at most so many segments.
 const PAGE_BYTES: usize = 48 << 10;
 const TRIM_SEGMENTS: u64 = 256;
 
-/// How far the log may grow past twice the tree.
+/// How far the log may grow past one and a half times the tree.
 pub const SLACK_BYTES: u64 = 16 << 20;
 
 /// Encoded changes that take effect together.
@@ -79,6 +77,32 @@ fn key(number: u64) -> Vec<u8> {
     [PREFIX, &number.to_be_bytes()].concat()
 }
 
+/// Consecutive segments, as the store had them at one instant.
+pub struct Page {
+    pub segments: Vec<Vec<u8>>,
+    /// Otherwise the log ended here.
+    pub more: bool,
+}
+
+/// Reads from the segment with this number, or from the first that is left.
+///
+/// It asks for a range of numbers, and not for so many keys: etcd would count all the rest for every page.
+async fn read_page(role: &Role, mut from: u64) -> Page {
+    loop {
+        let end = from.saturating_add(WINDOW_SEGMENTS);
+        let entries = role.load_range(key(from)..key(end)).await;
+        if let Some((last, _)) = entries.last() {
+            let more = *last == key(end - 1);
+            return Page { segments: entries.into_iter().map(|(_, segment)| segment).collect(), more };
+        }
+        let first = role.first_key(key(from)..key(u64::MAX)).await;
+        match first.as_ref().and_then(|key| key.last_chunk()) {
+            Some(number) => from = u64::from_be_bytes(*number),
+            None => return Page { segments: Vec::new(), more: false },
+        }
+    }
+}
+
 /// Rebuilds a tree from segments.
 #[derive(Debug, Default)]
 pub struct Reader {
@@ -90,12 +114,11 @@ pub struct Reader {
 impl Reader {
     /// Reads to the end of the log. Dropping the future loses nothing.
     pub async fn catch_up(&mut self, role: &Role) -> anyhow::Result<()> {
-        'scan: loop {
-            let mut scan = role.scan(self.unread());
-            loop {
-                let Ok(page) = scan.next_page().await else { continue 'scan };
-                let Some(page) = page else { return Ok(()) };
-                page.iter().try_for_each(|(_, segment)| self.read(segment))?;
+        loop {
+            let page = read_page(role, self.extent.next).await;
+            page.segments.iter().try_for_each(|segment| self.read(segment))?;
+            if !page.more {
+                return Ok(());
             }
         }
     }
@@ -110,7 +133,8 @@ impl Reader {
         self.revision() == 0 || role.get(&key(self.revision() - 1)).await.is_some()
     }
 
-    pub fn unread(&self) -> Range<Vec<u8>> {
+    #[cfg(test)]
+    pub fn unread(&self) -> std::ops::Range<Vec<u8>> {
         key(self.extent.next)..key(u64::MAX)
     }
 
@@ -142,8 +166,7 @@ impl Reader {
     }
 
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
-        let live_bytes = self.tree.inodes.len() as u64 * BYTES_PER_INODE;
-        let writer = Writer { extent: self.extent, live_bytes, slack_bytes, pass: None, obsolete: 0 };
+        let writer = Writer { extent: self.extent, uncounted_bytes: 0, slack_bytes, pass: None, obsolete: 0 };
         (self.tree, writer)
     }
 }
@@ -152,7 +175,8 @@ impl Reader {
 #[derive(Debug)]
 pub struct Writer {
     extent: Extent,
-    live_bytes: u64,
+    /// How much larger the last rewrite was than the tree's totals said.
+    uncounted_bytes: u64,
     slack_bytes: u64,
     pass: Option<Pass>,
     /// Segments below this are no longer needed.
@@ -214,14 +238,14 @@ impl Writer {
     }
 
     fn rewrite(&mut self, group: &mut Group, tree: &Tree) {
-        let live_bytes = self.live_bytes;
-        if self.pass.is_none() && self.extent.stored_bytes > 2 * live_bytes + self.slack_bytes {
+        let live_bytes = tree.totals.record_bytes + self.uncounted_bytes;
+        if self.pass.is_none() && self.extent.stored_bytes > live_bytes / 2 * 3 + self.slack_bytes {
             self.pass = Some(Pass { rewrite: Rewrite::default(), began: self.extent, restated_bytes: 0 });
         }
         let Some(pass) = &mut self.pass else { return };
         let before = group.bytes();
-        // At least as much as the group itself, so that the log stays bounded under any load.
-        let page_bytes = PAGE_BYTES.min(self.slack_bytes as usize).max(before);
+        // Twice as much as the group itself, so that under any load the log stays within three times the tree.
+        let page_bytes = PAGE_BYTES.min(self.slack_bytes as usize).max(2 * before);
         let mut over = false;
         while !over && group.bytes() - before < page_bytes {
             let changes = pass.rewrite.step(tree);
@@ -230,7 +254,7 @@ impl Writer {
         }
         pass.restated_bytes += (group.bytes() - before) as u64;
         if over {
-            self.live_bytes = pass.restated_bytes;
+            self.uncounted_bytes = pass.restated_bytes.saturating_sub(tree.totals.record_bytes);
             self.obsolete = pass.began.next;
             self.extent.stored_bytes -= pass.began.stored_bytes;
             self.pass = None;

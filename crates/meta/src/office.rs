@@ -19,6 +19,8 @@ use crate::volume::Settings;
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+const USAGE_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const ANNOUNCE_ATTEMPT: Duration = Duration::from_millis(300);
 
 pub struct Office {
@@ -50,6 +52,7 @@ impl Office {
         collector::start(&term, self.settings.volume)?;
         tokio::select! {
             () = term.run() => {}
+            () = self.watch_usage(&term) => {}
             error = witness.follow(founding, || term.durable_revision()) => return Err(error),
         }
         tracing::warn!(volume, "another server leads the volume now");
@@ -84,12 +87,33 @@ impl Office {
         Ok(founding.map(|founding| (leader, reader, founding)))
     }
 
+    /// Tells the volume how full its store is, and the log when a limit is near.
+    async fn watch_usage(&self, term: &Arc<Term>) {
+        let mut warning_due = Instant::now();
+        loop {
+            if let Some(bytes) = self.role.store_bytes().await {
+                term.with_volume(|volume| volume.note_store_bytes(bytes));
+            }
+            if Instant::now() >= warning_due {
+                for warning in
+                    term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())
+                {
+                    tracing::warn!("{warning}");
+                    warning_due = Instant::now() + WARNING_INTERVAL;
+                }
+            }
+            sleep(USAGE_INTERVAL).await;
+        }
+    }
+
     /// Tells the manager where this server is, and whether it leads.
     pub async fn announce(self: Arc<Self>) {
         let mut changes = self.term.subscribe();
         loop {
-            let term = changes.borrow_and_update().as_ref().map(|term| term.number());
-            let server = MetaServer { volume: self.settings.volume.0.into(), address: self.address, term };
+            let term = changes.borrow_and_update().clone();
+            let usage = term.as_ref().map(|term| term.with_volume(|volume| volume.usage()));
+            let (volume, term) = (self.settings.volume.0.into(), term.map(|term| term.number()));
+            let server = MetaServer { volume, address: self.address, term, usage };
             let request = manager::Request::AnnounceMeta(server);
             let deadline = Instant::now() + 4 * ANNOUNCE_ATTEMPT;
             if let Err(error) = self.chunks.manager().call(&request, ANNOUNCE_ATTEMPT, deadline).await {
@@ -102,7 +126,10 @@ impl Office {
 
 /// Every member of the cluster may use the file system, whatever its role.
 impl Handler<Meta> for Office {
-    async fn call(self: Arc<Self>, _peer: Peer, request: Request) -> Response {
+    async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        if matches!(request, Request::SetQuota(_)) && peer.role != catena_wire::Role::Admin {
+            return Err(Error::NeedsAdmin);
+        }
         let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
         term.request(request).await
     }

@@ -25,7 +25,6 @@ use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
-const USAGE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct Term {
     leader: Leader,
@@ -81,7 +80,6 @@ impl Term {
             () = self.leader.deposed() => {}
             _ = self.commit_for_ever() => {}
             () = self.tick_for_ever() => {}
-            () = self.watch_usage() => {}
         }
     }
 
@@ -181,17 +179,6 @@ impl Term {
         while self.leader.valid().await.is_ok() {
             self.with_volume(|volume| volume.tick(now()));
             sleep(TICK).await;
-        }
-    }
-
-    async fn watch_usage(self: &Arc<Self>) {
-        loop {
-            let usage = self.with_volume(|volume| volume.usage());
-            if usage.inodes >= usage.inodes_max / 5 * 4 {
-                let (files, limit) = (usage.inodes, usage.inodes_max);
-                tracing::warn!(files, limit, "the volume is nearly full: add a volume, or raise --max-files");
-            }
-            sleep(USAGE_CHECK_INTERVAL).await;
         }
     }
 }

@@ -143,7 +143,7 @@ impl Role {
     }
 
     pub fn scan(&self, start: Vec<u8>, end: Option<Vec<u8>>) -> Scan {
-        Scan { role: self.clone(), snapshot: None, start, end }
+        Scan { role: self.clone(), snapshot: None, start, end, page_keys: PAGE_KEYS }
     }
 
     fn definition(&self) -> TableDefinition<'_, Bytes, Bytes> {
@@ -200,11 +200,17 @@ pub struct Scan {
     snapshot: Option<Arc<ReadOnlyTable<Bytes, Bytes>>>,
     start: Vec<u8>,
     end: Option<Vec<u8>>,
+    page_keys: usize,
 }
 
 impl Scan {
+    pub fn limit_page(&mut self, keys: usize) {
+        self.page_keys = keys;
+    }
+
     pub async fn next_page(&mut self) -> Result<Vec<Entry>, Expired> {
         let (snapshot, start, end) = (self.snapshot.clone(), self.start.clone(), self.end.clone());
+        let page_keys = self.page_keys;
         let read = self.role.run(move |role, files| {
             let table = match snapshot {
                 Some(table) => table,
@@ -213,7 +219,7 @@ impl Scan {
                     table => Arc::new(table?),
                 },
             };
-            let page = read_page(&table, &start, end.as_deref())?;
+            let page = read_page(&table, &start, end.as_deref(), page_keys)?;
             Ok((Some(table), page))
         });
         let (snapshot, page) = read.await.ok_or(Expired)?;
@@ -229,11 +235,12 @@ fn read_page(
     table: &ReadOnlyTable<Bytes, Bytes>,
     start: &[u8],
     end: Option<&[u8]>,
+    keys: usize,
 ) -> anyhow::Result<Vec<Entry>> {
     if end.is_some_and(|end| end <= start) {
         return Ok(Vec::new());
     }
     let range = table.range((Bound::Included(start), end.map_or(Bound::Unbounded, Bound::Excluded)))?;
     let entries = range.map(|entry| entry.map(|(key, value)| (key.value().to_vec(), value.value().to_vec())));
-    Ok(entries.take(PAGE_KEYS).collect::<Result<_, _>>()?)
+    Ok(entries.take(keys).collect::<Result<_, _>>()?)
 }

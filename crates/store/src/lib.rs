@@ -38,7 +38,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
-pub use etcd::ETCD_FLAGS;
+pub use etcd::{ETCD_FLAGS, ETCD_QUOTA_BYTES};
 pub use leader::{Deposed, Leader};
 pub use location::Location;
 
@@ -116,11 +116,38 @@ impl Role {
         }
     }
 
-    pub async fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+    /// Like [`Self::load`], for a range that is known to be small.
+    pub async fn load_range(&self, range: Range<Vec<u8>>) -> Vec<Entry> {
         loop {
-            if let Ok(mut entries) = self.scan(key.to_vec()..key_after(key)).collect().await {
-                return entries.pop().map(|(_, value)| value);
+            if let Ok(entries) = self.scan(range.clone()).collect().await {
+                return entries;
             }
+        }
+    }
+
+    pub async fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.load_range(key.to_vec()..key_after(key)).await.pop().map(|(_, value)| value)
+    }
+
+    pub async fn first_key(&self, range: Range<Vec<u8>>) -> Option<Vec<u8>> {
+        loop {
+            let mut scan = self.scan(range.clone());
+            match &mut scan.0 {
+                Backend::Etcd(scan) => scan.limit_page(1),
+                Backend::Embedded(scan) => scan.limit_page(1),
+            }
+            if let Ok(page) = scan.next_page().await {
+                return page?.into_iter().next().map(|(key, _)| key);
+            }
+        }
+    }
+
+    /// What counts against etcd's quota and cannot be reused: every role's keys, and their history. Nothing if the
+    /// member that was asked does not answer, or the store is embedded.
+    pub async fn store_bytes(&self) -> Option<u64> {
+        match &self.0 {
+            Backend::Etcd(role) => role.store_bytes().await,
+            Backend::Embedded(_) => None,
         }
     }
 
@@ -154,7 +181,7 @@ impl Scan {
     }
 }
 
-/// The instant that a scan reads from is gone: it took over a minute while its role was being written to,
+/// The instant that a scan reads from is gone: it took over five seconds while its role was being written to,
 /// or an embedded store's disk failed under it. Start it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the store no longer has the revision that the scan began at")]

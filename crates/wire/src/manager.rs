@@ -3,6 +3,7 @@
 //! Only the leader answers. A standby says [`Response::NotLeader`], and the caller tries the next address.
 //! Every request may be repeated safely.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use catena_types::{Chain, ChainId, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::Service;
+use crate::meta::Usage;
 
 /// How often a meta server announces itself. It also does so at once when it starts to lead.
 pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -100,6 +102,8 @@ pub struct MetaServer {
     pub address: SocketAddr,
     /// The term in which it leads its volume; none for a standby.
     pub term: Option<u64>,
+    /// None for a standby.
+    pub usage: Option<Usage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -157,6 +161,11 @@ impl Status {
     /// The cluster has formed, and every chain has all its copies on servers that answer.
     pub fn is_whole(&self) -> bool {
         self.chains.total > 0 && self.chains.whole == self.chains.total
+    }
+
+    /// Each volume that has a leader, as its latest one described it.
+    pub fn volumes(&self) -> BTreeMap<u32, Usage> {
+        self.metas.iter().rev().filter_map(|meta| Some((meta.volume, meta.usage?))).collect()
     }
 }
 

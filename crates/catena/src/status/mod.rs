@@ -2,18 +2,16 @@
 
 mod render;
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use catena_types::ChainId;
-use catena_wire::Leader;
 use catena_wire::manager::Status;
-use catena_wire::meta::{Meta, Reply, Request};
+use catena_wire::meta::{Reply, Request};
 pub use render::progress;
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, Cluster, PATIENCE};
+use crate::cluster::{ATTEMPT, Address, Cluster, PATIENCE, volumes};
 use crate::terminal::say;
 
 const SEARCH: Duration = Duration::from_secs(60);
@@ -116,12 +114,9 @@ fn search(
     limit: Duration,
     mut found: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
-    let volumes: BTreeSet<_> = status.metas.iter().map(|meta| meta.volume).collect();
-    ensure!(!volumes.is_empty(), "no meta server has announced itself");
     let began = Instant::now();
-    for volume in volumes {
-        let metas = status.metas.iter().filter(|meta| meta.volume == volume).map(|meta| meta.address);
-        let leader = Leader::<Meta>::new(&cluster.endpoint, &metas.collect::<Vec<_>>());
+    for volume in volumes(status)? {
+        let leader = cluster.meta(status, volume)?;
         let prefix = if volume == 0 { String::new() } else { format!("volume {volume}: ") };
         let mut page = Some(None);
         while let Some(after) = page {

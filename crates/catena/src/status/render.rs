@@ -2,10 +2,9 @@
 
 use catena_types::TargetId;
 use catena_wire::manager::{Activity, ActivityKind, ServerStatus, Status, TargetState, TargetStatus};
-use comfy_table::{CellAlignment, Table, presets};
 
 use super::{FilesAtRisk, Health, Report};
-use crate::terminal::{bytes, plural, span};
+use crate::terminal::{bytes, plural, span, table};
 
 /// A list in the text is cut to this many lines. The JSON has them all.
 const LIST_LINES: usize = 20;
@@ -18,6 +17,7 @@ pub fn report(report: &Report, every_drive: bool) -> String {
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
         report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
+        volumes(status),
         if every_drive { drives(status) } else { servers(status) },
     ];
     sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n\n")
@@ -75,6 +75,11 @@ fn metas(status: &Status) -> String {
         format!("{} {role} volume {}", meta.address, meta.volume)
     });
     metas.reduce(|text, meta| format!("{text}; {meta}")).unwrap_or_else(|| "none has announced itself".into())
+}
+
+fn volumes(status: &Status) -> String {
+    let volumes = status.volumes();
+    if volumes.is_empty() { String::new() } else { crate::quota::render(volumes.into_iter()) }
 }
 
 fn activity(activity: &Activity) -> String {
@@ -145,7 +150,7 @@ fn servers(status: &Status) -> String {
             [server.name.clone(), server.domain.clone(), server.address.to_string(), server_state(server)];
         [names.to_vec(), figures(&server.targets)].concat()
     });
-    table(&["SERVER", "DOMAIN", "ADDRESS", "STATE"], rows)
+    table(&["SERVER", "DOMAIN", "ADDRESS", "STATE"], &FIGURES, rows)
 }
 
 fn server_state(server: &ServerStatus) -> String {
@@ -169,7 +174,7 @@ fn drives(status: &Status) -> String {
             [names.to_vec(), figures(std::slice::from_ref(target))].concat()
         })
     });
-    table(&["SERVER", "DRIVE", "TARGET", "STATE"], rows)
+    table(&["SERVER", "DRIVE", "TARGET", "STATE"], &FIGURES, rows)
 }
 
 const FIGURES: [&str; 6] = ["CHAINS", "JOINING", "STORED", "FREE", "READING", "WRITING"];
@@ -203,18 +208,6 @@ fn state(state: TargetState) -> &'static str {
         TargetState::Draining => "draining",
         TargetState::Drained => "drained",
     }
-}
-
-fn table(names: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header([names, &FIGURES].concat()).add_rows(rows);
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
-        if column.index >= names.len() {
-            column.set_cell_alignment(CellAlignment::Right);
-        }
-    }
-    table.trim_fmt()
 }
 
 fn list(title: &str, mut lines: Vec<String>) -> String {

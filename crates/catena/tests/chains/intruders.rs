@@ -190,7 +190,12 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         manager::Request::Heartbeat(restart),
         manager::Request::Admin(Admin::Drain(drives.clone())),
         manager::Request::Admin(Admin::Forget(drives)),
-        manager::Request::AnnounceMeta(MetaServer { volume: 0, address: tail.address, term: Some(99) }),
+        manager::Request::AnnounceMeta(MetaServer {
+            volume: 0,
+            address: tail.address,
+            term: Some(99),
+            usage: None,
+        }),
     ];
     for request in requests {
         let response = cluster.ask_manager(Role::Client, &request);

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::Deref;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use catena_client::{Client, Config, Creator, Handle, InodeId, OpenOptions, ROOT};
@@ -27,6 +28,19 @@ impl Cluster {
 
     pub fn with(options: Options) -> Self {
         Self(ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &Options { mounts: Some(0), ..options }).unwrap())
+    }
+
+    pub fn run(&self, command: &str, arguments: &[&str]) -> Output {
+        let mut catena = Command::new(env!("CARGO_BIN_EXE_catena"));
+        catena.arg(command).arg(self.directory().root()).args(arguments).output().unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    #[track_caller]
+    pub fn printed(&self, command: &str, arguments: &[&str]) -> String {
+        let output = self.run(command, arguments);
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
     }
 
     pub fn config(&self) -> Config {

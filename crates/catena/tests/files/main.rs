@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 mod leases;
 mod model;
+mod quotas;
 mod repair;
 mod sharing;
 mod slow;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{JoinHandle, scope, spawn};
 use std::time::Duration;
@@ -56,11 +56,6 @@ impl Cluster {
     fn evict(&self, index: u16) {
         self.kill(server(index)).unwrap();
         eventually("it has left its chains", || self.drives(index).iter().all(|drive| drive.chains == 0));
-    }
-
-    fn run(&self, command: &str, arguments: &[&str]) -> Output {
-        let mut catena = Command::new(env!("CARGO_BIN_EXE_catena"));
-        catena.arg(command).arg(self.directory().root()).args(arguments).output().unwrap()
     }
 
     fn assert_holds(&self, files: &[Vec<u8>]) {

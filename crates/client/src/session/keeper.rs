@@ -143,10 +143,11 @@ impl Keeper {
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
         let poll = Poll { client: self.client, joined, received: self.received };
-        let Reply::Notices(notices) = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
+        let Reply::Notices { notices, holds_max } = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
             return Err(meta::Error::Invalid);
         };
         self.renew(joined, sent);
+        self.session.holds_max.store(holds_max, Ordering::Relaxed);
         for notice in notices {
             self.received = self.received.max(notice.serial());
             self.core.heed(&self.session, notice);

@@ -7,7 +7,7 @@
 mod keeper;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_types::{ClientId, Moment};
@@ -32,6 +32,8 @@ pub(crate) struct Session {
     valid_until: AtomicU64,
     /// Nodes with a lower serial were granted before the last join, and grant nothing.
     floor: AtomicU64,
+    /// The most idle inodes that the leader wants this client to hold.
+    holds_max: AtomicU32,
     calls: Mutex<Calls>,
 }
 
@@ -75,6 +77,7 @@ impl Session {
             link: watch::Sender::new(Link::Searching),
             valid_until: AtomicU64::new(0),
             floor: AtomicU64::new(0),
+            holds_max: AtomicU32::new(u32::MAX),
             calls: Mutex::default(),
         }
     }
@@ -95,6 +98,10 @@ impl Session {
 
     pub fn floor(&self) -> Serial {
         Serial(self.floor.load(Ordering::Acquire))
+    }
+
+    pub fn holds_max(&self) -> usize {
+        self.holds_max.load(Ordering::Relaxed) as usize
     }
 
     /// The sequence number of the latest call.
@@ -208,7 +215,13 @@ fn changes_nothing(operation: &Operation) -> bool {
     use Operation::*;
     matches!(
         operation,
-        Lookup { .. } | Acquire { .. } | List { .. } | GetXattr { .. } | ListXattrs { .. } | TestLock { .. }
+        Lookup { .. }
+            | Acquire { .. }
+            | Allow { .. }
+            | List { .. }
+            | GetXattr { .. }
+            | ListXattrs { .. }
+            | TestLock { .. }
     )
 }
 

@@ -4,6 +4,7 @@
 //! by a commit. A [`shared`] file is written through. Meta decides which, and may change its mind between
 //! any two calls.
 
+mod allowance;
 mod dirty;
 pub mod outbox;
 mod owner;
@@ -218,6 +219,10 @@ impl Core {
             }
             let offset = position.offset().unwrap_or(state.attributes.size);
             let range = range_of(offset, inside.len() as u64)?;
+            if let Some(allocated_bytes) = state.lacking_allowance(&range) {
+                allowance::ask(inode, &mut state, allocated_bytes)?;
+                continue;
+            }
             let needed = indexes(&range).count() * CHUNK_BYTES as usize;
             let enough = credit.take().filter(|credit: &crate::budget::Credit| credit.bytes() >= needed);
             if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(&state, &range) {

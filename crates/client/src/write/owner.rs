@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use catena_types::{CHUNK_BYTES, Epoch, Layout, Moment, Refusal};
-use catena_wire::meta::{self, Commit, Mode, Operation, SetTime, Tenure, Timestamp};
+use catena_wire::meta::{self, Commit, Mode, Operation, Reply, SetTime, Tenure, Timestamp};
 use parking_lot::Mutex;
 
 use super::dirty::{Dirty, Frozen, View};
@@ -30,6 +30,8 @@ pub(crate) struct Owner {
     /// The furthest offset that callers have themselves written or grown the file to. Nothing shrinks a file
     /// while it is owned, so their kernel takes it for at least this long.
     pub(super) reached: u64,
+    /// The allocated size up to which it may grow the file without asking.
+    pub(super) allowance: u64,
     pub(super) sends: Arc<Sends>,
     pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
     /// When writing began, since the last commit.
@@ -55,11 +57,12 @@ impl Slot<Dirty, Arc<Frozen>> {
 }
 
 impl Owner {
-    pub fn new(epoch: Epoch) -> Self {
+    pub fn new(epoch: Epoch, allowance: u64) -> Self {
         Self {
             epoch,
             since: Moment::now(),
             reached: 0,
+            allowance,
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
@@ -304,6 +307,9 @@ impl Core {
         if !is_owner || size > catena_types::FILE_BYTES_MAX || (size < state.attributes.size && !only_grow) {
             return Ok(false);
         }
+        if state.lacking_allowance(&(size..size)).is_some() {
+            return Ok(false);
+        }
         let (faults, tenure) = (state.faults.clone(), state.tenure);
         state.note_written(size);
         self.sync(inode, state)?;
@@ -339,7 +345,13 @@ impl Core {
 }
 
 fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {
-    Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(Operation::Commit(commit)))).map(drop)
+    let epoch = commit.epoch;
+    let reply =
+        Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(Operation::Commit(commit))))?;
+    if let (Reply::Allowance(allowance), Some(owner)) = (reply, state.owner_at(epoch)) {
+        owner.allowance = allowance;
+    }
+    Ok(())
 }
 
 fn note_failure(inode: &Inode, state: &mut State, error: Error) {

@@ -6,15 +6,17 @@
 
 mod records;
 mod rewrite;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, InodeId, Layout};
-use catena_wire::meta::Name;
+use catena_wire::meta::{Name, Quota};
 pub use records::*;
 pub use rewrite::Rewrite;
+pub use totals::Totals;
 
 /// The bounds of a range over all clients.
 pub const FIRST_CLIENT: ClientId = ClientId(0);
@@ -41,6 +43,8 @@ pub struct Tree {
     pub sessions: BTreeMap<ClientId, Standing>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
+    pub quota: Quota,
+    pub totals: Totals,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
     pub orphans: BTreeSet<InodeId>,
     /// Each entry's [`digest`] and cookie. Names as keys would cost a cache miss at every comparison, and a
@@ -55,12 +59,17 @@ impl Tree {
             Change::Inode { inode, record } => self.set_inode(inode, record),
             Change::Layout { inode, unbound, bound } => {
                 if let Some(inode) = self.inodes.get_mut(&inode) {
+                    self.totals -= Totals::of_inode(inode);
                     inode.layout.unbind(unbound);
                     inode.layout.overlay(&bound);
+                    self.totals += Totals::of_inode(inode);
                 }
             }
             Change::Entry { directory, cookie, link } => self.set_entry(directory, cookie, link),
-            Change::Xattr { inode, name, value } => set(&mut self.xattrs, (inode, name), value),
+            Change::Xattr { inode, name, value } => {
+                let weigh = |(_, name): &(InodeId, Name), value: &Bytes| Totals::of_xattr(name, value);
+                set_counted(&mut self.xattrs, (inode, name), value, &mut self.totals, weigh);
+            }
             Change::Period { inode, period } => set(&mut self.periods, inode, period),
             Change::Writer { inode, client, present } => include(&mut self.writers, (inode, client), present),
             Change::Reservation { inode, start, reservation } => {
@@ -79,7 +88,12 @@ impl Tree {
                 self.forget_outcomes(client, settled);
                 self.outcomes.insert((client, sequence), outcome);
             }
-            Change::Garbage { number, garbage } => set(&mut self.garbage, number, garbage),
+            Change::Garbage { number, garbage } => {
+                set_counted(&mut self.garbage, number, garbage, &mut self.totals, |_, it| {
+                    Totals::of_garbage(it)
+                });
+            }
+            Change::Quota(quota) => self.quota = quota,
         }
     }
 
@@ -120,10 +134,16 @@ impl Tree {
     fn set_inode(&mut self, inode: InodeId, record: Option<Record>) {
         include(&mut self.orphans, inode, record.as_ref().is_some_and(|record| record.links == 0));
         match (self.inodes.get_mut(&inode), record) {
-            (Some(present), Some(record)) => present.record = record,
+            (Some(present), Some(record)) => {
+                self.totals -= Totals::of_inode(present);
+                present.record = record;
+                self.totals += Totals::of_inode(present);
+            }
             (_, record) => {
                 let new = record.map(|record| Box::new(Inode { record, layout: Layout::default() }));
-                set(&mut self.inodes, inode, new);
+                set_counted(&mut self.inodes, inode, new, &mut self.totals, |_, inode| {
+                    Totals::of_inode(inode)
+                });
             }
         }
     }
@@ -132,12 +152,16 @@ impl Tree {
         // A cookie never changes its name.
         match link {
             Some(link) => {
-                self.cookies.insert((digest(directory, &link.name), cookie));
-                self.entries.insert((directory, cookie), link);
+                let (digest, totals) = (digest(directory, &link.name), Totals::of_entry(&link));
+                if self.entries.insert((directory, cookie), link).is_none() {
+                    self.cookies.insert((digest, cookie));
+                    self.totals += totals;
+                }
             }
             None => {
                 if let Some(old) = self.entries.remove(&(directory, cookie)) {
                     self.cookies.remove(&(digest(directory, &old.name), cookie));
+                    self.totals -= Totals::of_entry(&old);
                 }
             }
         }
@@ -158,6 +182,22 @@ fn set<Key: Ord, Value>(table: &mut BTreeMap<Key, Value>, key: Key, value: Optio
         Some(value) => table.insert(key, value),
         None => table.remove(&key),
     };
+}
+
+fn set_counted<Key: Ord, Value>(
+    table: &mut BTreeMap<Key, Value>,
+    key: Key,
+    value: Option<Value>,
+    totals: &mut Totals,
+    weigh: impl Fn(&Key, &Value) -> Totals,
+) {
+    if let Some(old) = table.remove(&key) {
+        *totals -= weigh(&key, &old);
+    }
+    if let Some(value) = value {
+        *totals += weigh(&key, &value);
+        table.insert(key, value);
+    }
 }
 
 pub fn include<Key: Ord>(set: &mut BTreeSet<Key>, key: Key, present: bool) {

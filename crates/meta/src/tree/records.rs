@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, Epoch, InodeId, Layout};
-use catena_wire::meta::{Kind, Lock, Name, Timestamp};
+use catena_wire::meta::{Kind, Lock, Name, Quota, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// An inode but for its layout.
@@ -170,4 +170,5 @@ pub enum Change {
         number: u64,
         garbage: Option<Garbage>,
     },
+    Quota(Quota),
 }

@@ -53,7 +53,7 @@ fn whole_layout(inode: InodeId, layout: &Layout) -> Option<Change> {
 
 /// These grow with the number of clients, not of files.
 fn small_tables(tree: &Tree) -> Vec<Change> {
-    let mut changes = vec![Change::NextNumber(tree.next_number)];
+    let mut changes = vec![Change::NextNumber(tree.next_number), Change::Quota(tree.quota)];
     for (&client, standing) in &tree.sessions {
         changes.push(Change::Session { client, standing: Some(standing.clone()) });
     }

@@ -24,6 +24,7 @@ impl Volume {
             if size <= self.file(inode)?.record.size && changes.only_grow {
                 changes.size = None;
             }
+            self.check_room_to_grow(inode, &(size..size))?;
         }
         let AttributeChanges { permissions, uid, gid, size, accessed, modified, .. } = changes;
         let contents = size.is_some() || modified.is_some();
@@ -74,7 +75,7 @@ impl Volume {
         match (how, self.tree.xattrs.contains_key(&(inode, name.to_vec()))) {
             (XattrMode::Create, true) => return Err(Error::Exists.into()),
             (XattrMode::Replace, false) => return Err(Error::NoXattr.into()),
-            _ => value.map_or(Ok(()), |value| self.check_room(inode, name, value))?,
+            _ => value.map_or(Ok(()), |value| self.check_room_for_xattr(inode, name, value))?,
         }
         self.recall(inode, &[Right::Names], None)?;
         self.change(Change::Xattr { inode, name: name.to_vec(), value: value.cloned() });
@@ -83,9 +84,9 @@ impl Volume {
         Ok(())
     }
 
-    fn check_room(&self, inode: InodeId, name: &[u8], value: &Bytes) -> Result<(), Error> {
+    fn check_room_for_xattr(&self, inode: InodeId, name: &[u8], value: &Bytes) -> Attempt {
         if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(&0) {
-            return Err(Error::Invalid);
+            return Err(Error::Invalid.into());
         }
         let others = self.tree.xattrs_of(inode).filter(|(other, _)| *other != name);
         let (names, values) = others.fold((name.len() + 1, value.len()), |(names, values), (name, value)| {
@@ -94,6 +95,6 @@ impl Volume {
         let fits = value.len() <= XATTR_VALUE_BYTES_MAX
             && names <= XATTR_NAMES_BYTES_MAX
             && values <= XATTR_TOTAL_BYTES_MAX;
-        if fits { Ok(()) } else { Err(Error::NoSpace) }
+        if fits { self.check_room_for_records() } else { Err(Error::NoSpace.into()) }
     }
 }

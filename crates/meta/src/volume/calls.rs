@@ -1,7 +1,9 @@
 //! A call's way through the volume: admitted once, attempted until it ends, and answered from its outcome.
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{Call, Error, Mode, Node, Operation, Reply, Response, Serial, Want};
+use catena_wire::meta::{
+    Call, Commit, Error, Mode, Node, Operation, Reply, Response, Serial, Tenure, UNLIMITED, Want,
+};
 
 use super::grants::Asker;
 use super::journal::Gate;
@@ -66,7 +68,7 @@ impl Volume {
     }
 
     pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
-        match self.resume(&waiter) {
+        match self.resume(&waiter).map_err(|halt| self.await_room(halt, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
@@ -110,6 +112,7 @@ impl Volume {
                 let durable = self.durable_directory(node.inode).is_some();
                 if durable { Gate::default() } else { self.journal.gate_of_inode(node.inode) }
             }
+            (Operation::Allow { .. }, Ok(_)) => Gate::default(),
             _ => self.journal.gate(),
         }
     }
@@ -144,6 +147,9 @@ impl Volume {
             Operation::GetXattr { inode, name } => return Ok(self.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.list_xattrs(*inode)?),
             Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
+            Operation::Allow { inode, epoch, allocated_bytes } => {
+                return Ok(Reply::Allowance(self.allow(client, *inode, *epoch, *allocated_bytes)?));
+            }
             Operation::Append { inode, bytes } => return Err(self.append(client, *inode, bytes)),
 
             Operation::Create { parent, name, inode } => {
@@ -181,7 +187,9 @@ impl Volume {
         match (&waiter.operation, outcome) {
             (Operation::Create { parent, name, .. }, Outcome::Created(inode)) => {
                 let mut node = self.new_entry(waiter.asker(), *parent, name, inode)?;
-                node.grant = node.grant.or_else(|| self.restate_ownership(waiter.client, inode));
+                if node.grant.is_none() {
+                    self.restate_ownership(waiter.client, &mut node);
+                }
                 Ok(reply(node))
             }
             (Operation::Link { inode, parent, name }, _) => {
@@ -200,6 +208,12 @@ impl Volume {
                     return Err(Error::Recalled.into());
                 }
                 Ok(self.reserved(*inode, bytes, extends)?)
+            }
+            (&Operation::Commit(Commit { inode, then: Tenure::Keep, .. }), _) => {
+                match self.allowance(inode) {
+                    UNLIMITED => Ok(Reply::Done),
+                    allowance => Ok(Reply::Allowance(allowance)),
+                }
             }
             (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),
             _ => Ok(Reply::Done),

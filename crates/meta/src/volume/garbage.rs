@@ -92,6 +92,7 @@ impl Volume {
 
     /// An inode has lost its last link.
     pub(super) fn orphaned(&mut self, inode: InodeId) {
+        self.room.last_unlink = self.now.moment;
         for client in self.leases.holders(inode).collect::<Vec<_>>() {
             if self.is_lapsed(client) {
                 self.evict(inode, client);

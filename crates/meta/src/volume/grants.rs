@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Moment};
+use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Attributes, Kind, Mode, Node, Notice, SHARED_IDLE, Serial, Timestamp, Want};
 
 use super::journal::Gate;
@@ -77,12 +77,13 @@ impl Volume {
     }
 
     /// For the reply to a create, which made its caller the owner.
-    pub(super) fn restate_ownership(&mut self, client: ClientId, inode: InodeId) -> Option<(Mode, Layout)> {
-        let hold = *self.leases.get(inode, client)?;
-        (matches!(hold.mode, Mode::Owned(_)) && !hold.mode_recalled).then(|| {
-            self.edit_hold(inode, client, |hold| hold.mode_granted = hold.described);
-            (hold.mode, self.tree.inodes[&inode].layout.clone())
-        })
+    pub(super) fn restate_ownership(&mut self, client: ClientId, node: &mut Node) {
+        let hold = self.leases.get(node.inode, client).copied().unwrap_or_default();
+        if matches!(hold.mode, Mode::Owned(_)) && !hold.mode_recalled {
+            self.edit_hold(node.inode, client, |hold| hold.mode_granted = hold.described);
+            node.grant = Some((hold.mode, self.tree.inodes[&node.inode].layout.clone()));
+            node.allowance = self.top_up_allowance(node.inode, 0);
+        }
     }
 
     /// The durable record of a directory in which only entries are changing. Every path through a busy
@@ -284,17 +285,17 @@ impl Volume {
                 (hold.mode, hold.mode_granted, hold.until) = (mode, serial, now + DIRECTORY_LEASE_WAIT);
             }
         });
+        let allowance = if let Some(Mode::Owned(_)) = mode { self.top_up_allowance(inode, 0) } else { 0 };
         let stored = &self.tree.inodes[&inode];
         let attributes = self.attributes(inode, &stored.record);
         let grant = mode.map(|mode| (mode, stored.layout.clone()));
-        Node { inode, serial, attributes, target: stored.record.target(), names, grant }
+        Node { inode, serial, attributes, target: stored.record.target(), names, grant, allowance }
     }
 
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
         let Record { kind, permissions, uid, gid, links, device, size, accessed, modified, changed, .. } =
             *record;
-        let chunks = self.tree.inodes[&inode].layout.chunk_count();
-        let allocated_bytes = chunks.saturating_mul(CHUNK_BYTES.into()).min(size);
+        let allocated_bytes = self.tree.inodes[&inode].allocated_bytes_with(0, size);
         let has_xattrs = record.has_xattrs;
         Attributes {
             kind,

@@ -97,6 +97,10 @@ impl Leases {
         self.holds.get(&(inode, client))
     }
 
+    pub fn hold_count(&self) -> usize {
+        self.holds.len()
+    }
+
     pub fn holders(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
         self.holds.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(key, _)| key.1)
     }

@@ -22,6 +22,7 @@ mod journal;
 mod leases;
 mod locks;
 mod namespace;
+mod room;
 mod sessions;
 mod survey;
 #[cfg(test)]
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 use catena_store::Batch;
 use catena_types::{ClientId, Epoch, InodeId, Moment};
-use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp, Usage, VolumeId};
+use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
 
@@ -42,6 +43,7 @@ use self::grants::Heat;
 use self::jobs::{Gathered, Running};
 use self::journal::{Gate, Journal};
 use self::leases::Leases;
+use self::room::Room;
 use self::sessions::Session;
 use crate::log::Writer;
 use crate::tree::{Change, Inode, Record, Tree};
@@ -58,11 +60,13 @@ const FIRST_NUMBER: u64 = catena_wire::meta::FIRST_COOKIE;
 pub struct Settings {
     pub volume: VolumeId,
     pub inodes_max: u64,
+    /// The size at which the store would stop taking writes.
+    pub store_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { volume: VolumeId(0), inodes_max: 20_000_000 }
+        Self { volume: VolumeId(0), inodes_max: 15_000_000, store_bytes: catena_store::ETCD_QUOTA_BYTES }
     }
 }
 
@@ -112,6 +116,7 @@ pub struct Volume {
     began: Moment,
     ticked: Moment,
     reminded: Moment,
+    rationed: Moment,
     serial: u64,
     /// Inodes below this may be under an earlier leader's leases.
     first_own_inode: InodeId,
@@ -119,7 +124,10 @@ pub struct Volume {
     sessions: BTreeMap<ClientId, Session>,
     /// Sessions that may hold an earlier leader's leases, and have not said which.
     unreclaimed: BTreeSet<ClientId>,
+    /// What each session is told that it may hold.
+    holds_max: u32,
     leases: Leases,
+    room: Room,
     heat: BTreeMap<InodeId, Heat>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
@@ -156,10 +164,13 @@ impl Volume {
             began: now.moment,
             ticked: now.moment,
             reminded: now.moment,
+            rationed: now.moment,
             serial: term << TERM_SHIFT,
             sessions: BTreeMap::new(),
             unreclaimed: BTreeSet::new(),
+            holds_max: u32::MAX,
             leases: Leases::default(),
+            room: Room::default(),
             heat: BTreeMap::new(),
             shared: BTreeMap::new(),
             waiters: BTreeMap::new(),
@@ -192,6 +203,10 @@ impl Volume {
             Request::Survey { chains, after } => {
                 self.reply_when_durable(ticket, Ok(self.survey(chains, after)))
             }
+            Request::SetQuota(limits) => {
+                limits.into_iter().for_each(|limit| self.set_limit(limit));
+                self.reply_when_durable(ticket, Ok(Reply::Usage(self.usage())));
+            }
         }
         self.run();
     }
@@ -200,6 +215,7 @@ impl Volume {
         self.now = now;
         self.aged = self.journal.passed();
         self.tick_sessions();
+        self.ration_holds();
         self.heat.retain(|_, heat| heat.is_warm(now.moment));
         self.drift();
         self.remind_of_orphans();
@@ -237,16 +253,6 @@ impl Volume {
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
         self.journal.take_ready()
-    }
-
-    pub fn usage(&self) -> Usage {
-        Usage {
-            inodes: self.tree.inodes.len() as u64,
-            inodes_max: self.settings.inodes_max,
-            sessions: self.sessions.len() as u64,
-            garbage_chunks: self.tree.garbage.values().map(|garbage| garbage.chunks.chunk_count()).sum(),
-            stored_bytes: self.log.stored_bytes(),
-        }
     }
 
     /// Attempts the calls that were woken, then starts the jobs that they gathered.

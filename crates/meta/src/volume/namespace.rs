@@ -84,10 +84,7 @@ impl Volume {
             target if target.is_some() != (new.kind == Kind::Symlink) => return Err(Error::Invalid.into()),
             Some(target) if target.is_empty() => return Err(Error::NotFound.into()),
             Some(target) if target.len() > TARGET_BYTES_MAX => return Err(Error::NameTooLong.into()),
-            _ if self.tree.inodes.len() as u64 >= self.settings.inodes_max => {
-                return Err(Error::VolumeFull.into());
-            }
-            _ => {}
+            _ => self.check_room_for_file()?,
         }
         self.recall_for(&[parent], &[])?;
 
@@ -121,7 +118,7 @@ impl Volume {
             _ if kind == Kind::Directory => return Err(Error::NotPermitted.into()),
             0 => return Err(Error::NotFound.into()),
             LINKS_MAX => return Err(Error::TooManyLinks.into()),
-            _ => {}
+            _ => self.check_room_for_records()?,
         }
         self.recall_for(&[parent], &[inode])?;
         self.set_entry((parent, name), Some((inode, kind)));
@@ -167,6 +164,7 @@ impl Volume {
             (RenameMode::Replace, Some(other)) => {
                 self.check_replaceable(other, moved.1 == Kind::Directory)?
             }
+            (_, None) if to.1.len() > from.1.len() => self.check_room_for_records()?,
             _ => {}
         }
         let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();

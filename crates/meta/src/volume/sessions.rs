@@ -21,6 +21,9 @@ pub const EXPIRE_AFTER: Duration = Duration::from_secs(3600);
 /// A longer gap between ticks means that this process stood still. That is not held against clients.
 const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
 const SESSIONS_MAX: usize = 100_000;
+/// A new leader must hear of every hold before it lets most changes through, so this bounds a failover.
+pub const HOLDS_MAX: usize = 500_000;
+const RATIONING_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct Session {
@@ -50,11 +53,11 @@ impl Session {
     }
 
     /// The answer to the waiting poll, if it is due.
-    fn take_poll(&mut self, aged: Gate, now: Moment) -> Option<(Ticket, Reply)> {
+    fn take_poll(&mut self, aged: Gate, holds_max: u32, now: Moment) -> Option<(Ticket, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= aged).take(PAGE_ITEMS_MAX);
         let any = due.clone().next().is_some();
         let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
-        Some((ticket, Reply::Notices(due.map(|(_, notice)| *notice).collect())))
+        Some((ticket, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), holds_max }))
     }
 }
 
@@ -160,7 +163,7 @@ impl Volume {
             if stood_still {
                 session.heard = now;
             }
-            polls.extend(session.take_poll(self.aged, now));
+            polls.extend(session.take_poll(self.aged, self.holds_max, now));
             if now - session.heard >= LAPSE_AFTER {
                 silent.push((client, now - session.heard));
             }
@@ -172,6 +175,15 @@ impl Volume {
             } else if !self.is_lapsed(client) {
                 self.lapse(client);
             }
+        }
+    }
+
+    /// Sets the most that one session should hold. A lapsed one cannot give any back, and nobody waits for it.
+    pub(super) fn ration_holds(&mut self) {
+        if self.now.moment - self.rationed >= RATIONING_INTERVAL {
+            let live = self.sessions.iter().filter(|&(&client, _)| !self.is_lapsed(client));
+            self.holds_max = ration(live.map(|(_, session)| session.held.len()).collect(), HOLDS_MAX);
+            self.rationed = self.now.moment;
         }
     }
 
@@ -281,9 +293,22 @@ impl Volume {
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (aged, now) = (self.aged, self.now.moment);
-        if let Some((ticket, reply)) = self.session(client).take_poll(aged, now) {
+        let (aged, holds_max, now) = (self.aged, self.holds_max, self.now.moment);
+        if let Some((ticket, reply)) = self.session(client).take_poll(aged, holds_max, now) {
             self.reply(ticket, Ok(reply));
         }
     }
+}
+
+/// The most that one may have if the total is to be `room`, and those who have less keep what they have.
+pub fn ration(mut counts: Vec<usize>, mut room: usize) -> u32 {
+    counts.sort_unstable();
+    let mut rest = counts.len();
+    for count in counts {
+        if rest == 1 || count * rest > room {
+            return (room / rest) as u32;
+        }
+        (room, rest) = (room - count, rest - 1);
+    }
+    room as u32
 }

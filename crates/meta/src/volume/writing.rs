@@ -128,6 +128,7 @@ impl Volume {
             abandoned = true;
         }
         self.change(Change::Writer { inode, client, present: false });
+        self.room.promise(inode, 0);
         if abandoned {
             self.suspect(inode);
             self.woken.insert(inode);
@@ -158,6 +159,7 @@ impl Volume {
         {
             return Err(Error::Invalid);
         }
+        let allocated_bytes = self.tree.inodes[&inode].allocated_bytes();
         match runs {
             // The common small file need not remember a wide stripe.
             [only] if then != Tenure::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
@@ -174,6 +176,7 @@ impl Volume {
             record.modified = modified.unwrap_or(record.modified);
             record.changed = record.changed.max(modified.unwrap_or(record.changed));
         });
+        self.room.redeem(inode, self.tree.inodes[&inode].allocated_bytes().saturating_sub(allocated_bytes));
         match then {
             Tenure::Keep => {}
             Tenure::Release | Tenure::Abandon => self.take_mode(inode, client, then == Tenure::Abandon),
@@ -246,6 +249,7 @@ impl Volume {
         self.note_shared_use(inode, client);
         let extends = bytes.end > size;
         self.check_shared_writer(client, inode, epoch)?;
+        self.check_room_to_grow(inode, &bytes)?;
         if extends && bytes.start < size {
             return Err(Error::NeedsOwnership.into());
         } else if extends && (self.barred.contains(&inode) || self.is_appending(inode)) {
@@ -320,6 +324,7 @@ impl Volume {
         if self.barred.contains(&inode) || !self.has_room_for_append(inode) {
             return Err(Halt::Wait(inode));
         }
+        self.check_room_to_grow(inode, &(size..size + (self.gathered_bytes(inode) + bytes.len()) as u64))?;
         self.await_reservations(inode, 0..u64::MAX).inspect_err(|_| _ = self.barred.insert(inode))?;
         self.share(inode)?;
         let period = self.tree.periods[&inode];

@@ -111,8 +111,8 @@ impl Adapter {
         Ok(alone(attributes))
     }
 
-    pub(super) fn statfs(&self) -> Result<Vec<u8>> {
-        let usage = self.client.statfs().errno()?;
+    pub(super) fn statfs(&self, inode: InodeId) -> Result<Vec<u8>> {
+        let usage = self.client.statfs(inode).errno()?;
         let free_blocks = usage.free_bytes / u64::from(STATFS_BLOCK_BYTES);
         Ok(encode(StatfsOut {
             blocks: usage.capacity_bytes / u64::from(STATFS_BLOCK_BYTES),

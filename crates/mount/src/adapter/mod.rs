@@ -15,8 +15,10 @@ mod privileges;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant};
 
 use catena_client::{Client, Handle, InodeId};
+use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -139,7 +141,7 @@ impl Adapter {
                 self.files.report(node, header.pid, || client.getattr(inode).errno()).map(attributes::alone)
             }
             opcode::SETATTR => self.setattr(node, header, arguments.take()?),
-            opcode::STATFS => self.statfs(),
+            opcode::STATFS => self.statfs(inode),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(inode, arguments.take()?),
             opcode::SETXATTR => self.setxattr(inode, arguments),
@@ -194,8 +196,21 @@ impl<T> ToErrno<T> for catena_client::Result<T> {
             let errno = Errno::from_raw_os_error(error.errno());
             if errno == Errno::IO {
                 tracing::warn!("a call fails with EIO: {error}");
+            } else if matches!(errno, Errno::DQUOT | Errno::NOSPC) && is_time_to_complain() {
+                tracing::warn!("calls are refused: {error}");
             }
             errno
         })
     }
+}
+
+/// A program that meets a quota may well go on trying.
+fn is_time_to_complain() -> bool {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST.lock();
+    let is_time = last.is_none_or(|last| last.elapsed() >= Duration::from_secs(10));
+    if is_time {
+        *last = Some(Instant::now());
+    }
+    is_time
 }

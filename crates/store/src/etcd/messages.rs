@@ -5,6 +5,7 @@ use prost::{Message, Oneof};
 pub const TRANSACTION: &str = "/etcdserverpb.KV/Txn";
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 
 #[derive(Clone, Message)]
 pub struct Header {
@@ -156,4 +157,13 @@ impl TransactionAnswer {
 pub struct Compact {
     #[prost(int64, tag = 1)]
     pub revision: i64,
+    /// Answer only once the space is free.
+    #[prost(bool, tag = 2)]
+    pub physical: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct StatusAnswer {
+    #[prost(int64, tag = 9)]
+    pub bytes_in_use: i64,
 }

@@ -26,7 +26,9 @@ use tokio::sync::watch;
 
 pub use self::lane::Cluster;
 use self::lane::Lane;
-use self::messages::{Condition, Operation, Range, RangeAnswer, Transaction, TransactionAnswer};
+use self::messages::{
+    Condition, Operation, Range, RangeAnswer, StatusAnswer, Transaction, TransactionAnswer,
+};
 pub use self::scan::Scan;
 use crate::election::{RENEWAL_INTERVAL, Tenure, Watch};
 use crate::leader::Standing;
@@ -46,6 +48,9 @@ pub const ETCD_FLAGS: &[&str] = &[
     "--snapshot-count=10000",
     "--experimental-backend-bbolt-freelist-type=map",
 ];
+
+/// As [`ETCD_FLAGS`] sets it. A member whose database reaches this makes the whole cluster read-only.
+pub const ETCD_QUOTA_BYTES: u64 = 8 << 30;
 
 /// How long a small request waits for one member before it also asks the next.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -124,6 +129,11 @@ impl Role {
             }
             tokio::time::sleep(RENEWAL_INTERVAL).await;
         }
+    }
+
+    pub async fn store_bytes(&self) -> Option<u64> {
+        let attempt = self.lane.clone().attempt(self.lane.preferred(), messages::STATUS, (), PATIENCE / 4);
+        attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)
     }
 
     /// Reads the holder and the revision of its pulse.

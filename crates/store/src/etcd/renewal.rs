@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::lane::Lane;
@@ -16,8 +16,9 @@ use super::messages::{self, Compact, Transaction, TransactionAnswer};
 use crate::election::{RENEWAL_INTERVAL, Tenure};
 use crate::leader::Standing;
 
-/// How long a replaced value is kept at least, for scans that are under way.
-const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 60 });
+/// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
+/// gigabytes in a minute, and history counts against etcd's quota.
+const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 
 /// Renews until the leader is deposed or dropped.
 pub fn start(lane: Lane, renewal: Transaction, standing: watch::Sender<Standing>) {
@@ -78,19 +79,21 @@ fn publish(standing: &mut Standing, tenure: Tenure) {
 #[derive(Default)]
 struct Compactor {
     remembered: Option<(i64, Instant)>,
+    /// Each compaction reads every key, and etcd would queue any number of them.
+    running: Option<JoinHandle<()>>,
 }
 
 impl Compactor {
     fn saw(&mut self, lane: &Lane, revision: i64) {
-        if let Some((revision, _)) = self.remembered.take_if(|(_, since)| since.elapsed() >= HISTORY) {
+        let is_idle = self.running.as_ref().is_none_or(JoinHandle::is_finished);
+        if let Some((revision, _)) =
+            self.remembered.take_if(|(_, since)| is_idle && since.elapsed() >= HISTORY)
+        {
             // One try is enough: the next compaction covers this one.
-            let compact = Compact { revision };
-            tokio::spawn(lane.clone().attempt::<_, ()>(
-                lane.preferred(),
-                messages::COMPACT,
-                compact,
-                HISTORY,
-            ));
+            let compact = Compact { revision, physical: true };
+            let attempt =
+                lane.clone().attempt::<_, ()>(lane.preferred(), messages::COMPACT, compact, HISTORY / 4);
+            self.running = Some(tokio::spawn(async { drop(attempt.await) }));
         }
         self.remembered.get_or_insert_with(|| (revision, Instant::now()));
     }

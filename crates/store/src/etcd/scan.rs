@@ -26,6 +26,11 @@ impl Scan {
         Self { role, rest }
     }
 
+    /// For the next page only.
+    pub fn limit_page(&mut self, keys: usize) {
+        self.rest.iter_mut().for_each(|rest| rest.limit = keys as i64);
+    }
+
     pub async fn next_page(&mut self) -> Result<Vec<Entry>, Expired> {
         let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
         let answer = read_page(&self.role, rest).await?;

@@ -14,6 +14,8 @@ pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
 /// A client releases a shared lease that it has not used for this long (`SharedWrite`: not written under).
 /// That is how a file drifts back to being cached or owned.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);
+/// The allowance of an owner in a volume that has no quota.
+pub const UNLIMITED: u64 = u64::MAX;
 
 /// Orders a volume's grants and notices, also across leaders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,6 +83,8 @@ pub struct Node {
     /// `None` leaves the mode as it was. A client that is already `Owned` at this epoch keeps its own size,
     /// times and layout, which are newer.
     pub grant: Option<(Mode, Layout)>,
+    /// With a grant of `Owned`: the allocated size up to which the client may grow the file without asking.
+    pub allowance: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,6 +35,7 @@
 
 mod inode;
 mod lease;
+mod usage;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -44,6 +45,7 @@ use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout};
 pub use inode::*;
 pub use lease::*;
 use serde::{Deserialize, Serialize};
+pub use usage::*;
 
 use crate::Service;
 
@@ -87,6 +89,8 @@ pub enum Request {
         chains: Vec<ChainId>,
         after: Option<SurveyCursor>,
     },
+    /// For admins. Answered with [`Reply::Usage`] once it is durable.
+    SetQuota(Vec<Limit>),
 }
 
 pub type Response = Result<Reply, Error>;
@@ -230,8 +234,16 @@ pub enum Operation {
         name: Name,
     },
 
-    /// An owner publishes its writes.
+    /// An owner publishes its writes. If it keeps the file and the volume limits its growth, the answer is a new
+    /// [`Reply::Allowance`].
     Commit(Commit),
+    /// Comes before an owner's write that would take the file's allocated size past its [`Node::allowance`].
+    /// Answered with [`Reply::Allowance`], or [`Error::Recalled`] if the ownership has ended.
+    Allow {
+        inode: InodeId,
+        epoch: Epoch,
+        allocated_bytes: u64,
+    },
     /// Under [`Mode::SharedWrite`], comes before a write that touches a hole or ends past the known size.
     /// Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly with
     /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
@@ -307,8 +319,12 @@ pub enum Tenure {
 pub enum Reply {
     Done,
     Joined(Joined),
-    /// In the order of their serials.
-    Notices(Vec<Notice>),
+    Notices {
+        /// In the order of their serials.
+        notices: Vec<Notice>,
+        /// The client should forget idle inodes beyond this many. A new leader must hear of every hold again.
+        holds_max: u32,
+    },
     Node(Box<Node>),
     /// Continue at this volume's root. A graft never changes, so this may be cached without a lease.
     Volume(VolumeId),
@@ -327,6 +343,8 @@ pub enum Reply {
         paths: Vec<Name>,
         next: Option<SurveyCursor>,
     },
+    /// Replaces [`Node::allowance`].
+    Allowance(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -343,18 +361,6 @@ pub struct Reserved {
 pub struct SurveyCursor {
     pub directory: InodeId,
     pub cookie: u64,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub inodes: u64,
-    /// Creates are refused at this many.
-    pub inodes_max: u64,
-    pub sessions: u64,
-    /// Chunks that wait to be deleted.
-    pub garbage_chunks: u64,
-    /// The size of the volume's log in the store.
-    pub stored_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -408,7 +414,9 @@ pub enum Error {
     NoXattr,
     #[error("the drives are full, or the inode has no room for more extended attributes")]
     NoSpace,
-    #[error("the volume holds as many files as it may; delete some, or add a volume")]
+    #[error(
+        "the volume is full: delete files, or put new ones in another volume ('catena status' says more)"
+    )]
     VolumeFull,
     #[error("another holds a conflicting lock")]
     WouldBlock,
@@ -416,6 +424,16 @@ pub enum Error {
     TooManyLocks,
     #[error("a chunk of the file is lost or damaged")]
     Damaged,
+    #[error(
+        "the volume's quota of bytes is used up: delete files, or have it raised with 'catena quota --bytes'"
+    )]
+    ByteQuota,
+    #[error(
+        "the volume's quota of files is used up: delete some, or have it raised with 'catena quota --files'"
+    )]
+    FileQuota,
+    #[error("this needs the cluster's admin credentials")]
+    NeedsAdmin,
 }
 
 impl Error {
@@ -430,13 +448,14 @@ impl Error {
             Self::NotEmpty => libc::ENOTEMPTY,
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::Invalid => libc::EINVAL,
-            Self::NotPermitted => libc::EPERM,
+            Self::NotPermitted | Self::NeedsAdmin => libc::EPERM,
             Self::CrossVolume => libc::EXDEV,
             Self::VolumeRoot => libc::EBUSY,
             Self::TooManyLinks => libc::EMLINK,
             Self::FileTooLarge => libc::EFBIG,
             Self::NoXattr => libc::ENODATA,
             Self::NoSpace | Self::VolumeFull => libc::ENOSPC,
+            Self::ByteQuota | Self::FileQuota => libc::EDQUOT,
             Self::WouldBlock => libc::EAGAIN,
             Self::TooManyLocks => libc::ENOLCK,
             Self::NotLeader

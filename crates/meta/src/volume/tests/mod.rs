@@ -3,6 +3,7 @@
 mod leases;
 mod namespace;
 mod recovery;
+mod room;
 mod scale;
 mod simulation;
 mod writing;
@@ -333,7 +334,9 @@ impl Rig {
         }
         if let Some(ticket) = peer.poll {
             let Some(response) = self.replies.remove(&ticket) else { return };
-            let Ok(Reply::Notices(notices)) = response else { panic!("{client} polled: {response:?}") };
+            let Ok(Reply::Notices { notices, .. }) = response else {
+                panic!("{client} polled: {response:?}")
+            };
             for notice in notices {
                 self.peer(client).received = notice.serial();
                 self.peer(client).notices.push(notice);

@@ -349,7 +349,7 @@ impl Client {
     fn renewed(&mut self, reply: Reply, sent: Moment) {
         self.valid_until = sent + SESSION_LEASE;
         match reply {
-            Reply::Notices(notices) => notices.into_iter().for_each(|notice| self.notice(notice)),
+            Reply::Notices { notices, .. } => notices.into_iter().for_each(|notice| self.notice(notice)),
             Reply::Joined(Joined { joined, lapsed, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
                 for (inode, known) in &mut self.known {

@@ -1,0 +1,85 @@
+//! `catena quota`: what each volume holds, and what it may.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use catena_wire::meta::{Limit, Reply, Request, Usage};
+use serde::Serialize;
+
+use crate::cluster::{ATTEMPT, Address, PATIENCE, volumes};
+use crate::terminal::{bytes, say, table};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    address: Address,
+    /// The volume [default: show all, or set volume 0]
+    #[arg(long, value_name = "N")]
+    volume: Option<u32>,
+    /// Limit the bytes in its files, as du counts them: 500G, 2T, or none
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    bytes: Option<Limit>,
+    /// Limit its files, directories and symbolic links: a number, or none
+    #[arg(long, value_name = "N", value_parser = parse_files)]
+    files: Option<Limit>,
+    /// Print a JSON array, with an object for each volume
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Row {
+    volume: u32,
+    #[serde(flatten)]
+    usage: Usage,
+    warnings: Vec<String>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let cluster = options.address.connect()?;
+    let status = cluster.status()?;
+    let limits = Vec::from_iter(options.bytes.into_iter().chain(options.files));
+    let (chosen, request) = match options.volume {
+        None if limits.is_empty() => (volumes(&status)?, Request::Usage),
+        Some(volume) if limits.is_empty() => (vec![volume], Request::Usage),
+        volume => (vec![volume.unwrap_or(0)], Request::SetQuota(limits)),
+    };
+    let ask = |volume| {
+        let reply =
+            cluster.meta(&status, volume)?.call_blocking(&request, ATTEMPT, Instant::now() + PATIENCE);
+        match reply.with_context(|| format!("no meta server leads volume {volume}"))?? {
+            Reply::Usage(usage) => Ok(Row { volume, usage, warnings: usage.warnings(volume) }),
+            reply => bail!("the meta server answered {reply:?}"),
+        }
+    };
+    let rows = chosen.into_iter().map(ask).collect::<Result<Vec<_>>>()?;
+    if options.json {
+        return say(serde_json::to_string_pretty(&rows)?);
+    }
+    say(render(rows.iter().map(|row| (row.volume, row.usage))))?;
+    rows.iter().flat_map(|row| &row.warnings).try_for_each(|warning| say(format!("Warning: {warning}")))
+}
+
+pub fn render(volumes: impl Iterator<Item = (u32, Usage)>) -> String {
+    let rows = volumes.map(|(volume, usage)| {
+        vec![
+            volume.to_string(),
+            bytes(usage.bytes),
+            usage.quota.bytes.map_or("none".into(), bytes),
+            usage.files.to_string(),
+            usage.quota.files.map_or("none".into(), |files| files.to_string()),
+            usage.free_files().to_string(),
+            usage.sessions.to_string(),
+        ]
+    });
+    table(&["VOLUME"], &["BYTES", "QUOTA", "FILES", "QUOTA", "ROOM FOR", "CLIENTS"], rows)
+}
+
+fn parse_bytes(text: &str) -> Result<Limit, String> {
+    Ok(Limit::Bytes((text != "none").then(|| catena_bench::parse_bytes(text)).transpose()?))
+}
+
+fn parse_files(text: &str) -> Result<Limit> {
+    let files = (text != "none").then(|| text.parse()).transpose();
+    Ok(Limit::Files(files.context("write a whole number, or none")?))
+}

@@ -1,0 +1,81 @@
+//! Sums over a tree, kept up as it changes so that no question about a volume's size walks it.
+
+use std::ops::{AddAssign, SubAssign};
+
+use catena_types::CHUNK_BYTES;
+
+use super::{Garbage, Inode, Link};
+
+// What each kind of row takes in the log besides its names and values, rounded up.
+const INODE_BYTES: u64 = 52;
+const LAYOUT_BYTES: u64 = 24;
+const RUN_BYTES: u64 = 8;
+const CHAIN_BYTES: u64 = 3;
+const ENTRY_BYTES: u64 = 14;
+const XATTR_BYTES: u64 = 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub allocated_bytes: u64,
+    /// About the size of one [`Rewrite`](super::Rewrite).
+    pub record_bytes: u64,
+    pub garbage_chunks: u64,
+}
+
+impl Inode {
+    /// The size less its holes, to the nearest chunk.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.allocated_bytes_with(0, self.record.size)
+    }
+
+    /// What it would be with so many more chunks, at this size.
+    pub fn allocated_bytes_with(&self, more_chunks: u64, size: u64) -> u64 {
+        (self.layout.chunk_count() + more_chunks).saturating_mul(CHUNK_BYTES.into()).min(size)
+    }
+}
+
+impl Totals {
+    pub(super) fn of_inode(inode: &Inode) -> Self {
+        let name = inode.record.position().map(|(_, name)| name.len());
+        let detail = name.or_else(|| inode.record.target().map(|target| target.len())).unwrap_or(0);
+        let runs = inode.layout.runs();
+        // Runs share their stripes, and most files have only one.
+        let widest = runs.iter().map(|run| run.stripe.len() as u64).max();
+        let layout = widest
+            .map_or(0, |chains| LAYOUT_BYTES + CHAIN_BYTES * chains + RUN_BYTES * (runs.len() as u64 - 1));
+        Self { allocated_bytes: inode.allocated_bytes(), ..Self::of_row(INODE_BYTES + layout, detail) }
+    }
+
+    pub(super) fn of_entry(link: &Link) -> Self {
+        Self::of_row(ENTRY_BYTES, link.name.len())
+    }
+
+    pub(super) fn of_xattr(name: &[u8], value: &[u8]) -> Self {
+        Self::of_row(XATTR_BYTES, name.len() + value.len())
+    }
+
+    pub(super) fn of_garbage(garbage: &Garbage) -> Self {
+        Self { garbage_chunks: garbage.chunks.chunk_count(), ..Self::default() }
+    }
+
+    fn of_row(fixed_bytes: u64, other_bytes: usize) -> Self {
+        Self { record_bytes: fixed_bytes + other_bytes as u64, ..Self::default() }
+    }
+}
+
+/// Sizes come from clients, so a sum may wrap. It is right again once those files have gone.
+impl AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.allocated_bytes = self.allocated_bytes.wrapping_add(other.allocated_bytes);
+        self.record_bytes = self.record_bytes.wrapping_add(other.record_bytes);
+        self.garbage_chunks = self.garbage_chunks.wrapping_add(other.garbage_chunks);
+    }
+}
+
+impl SubAssign for Totals {
+    fn sub_assign(&mut self, other: Self) {
+        self.allocated_bytes = self.allocated_bytes.wrapping_sub(other.allocated_bytes);
+        self.record_bytes = self.record_bytes.wrapping_sub(other.record_bytes);
+        self.garbage_chunks = self.garbage_chunks.wrapping_sub(other.garbage_chunks);
+    }
+}

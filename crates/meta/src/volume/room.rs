@@ -1,0 +1,219 @@
+//! Quotas, and the limits that keep a volume within its servers' memory and its store.
+//!
+//! An owner buffers writes, so a commit that was refused would lose writes that had returned. Instead an owner has
+//! an *allowance*: the allocated size up to which it may grow its file without asking. A write beyond that asks
+//! first, and is refused before it is buffered. A commit is never refused for room.
+//!
+//! Invariants:
+//! - What is stored and what is promised stay within the quota together. Only promises of an earlier leader or
+//!   from before the quota, and writes in flight to shared files, can take a volume over it.
+//! - Nothing that frees room is refused for want of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catena_types::{ClientId, Epoch, InodeId, Moment};
+use catena_wire::meta::{Error, Limit, Mode, Quota, UNLIMITED, Usage};
+
+use super::garbage::ORPHAN_GRACE;
+use super::writing::indexes;
+use super::{Attempt, Halt, Settings, Volume};
+use crate::tree::Change;
+
+/// An owner gets an eighth more than it needs, within these bounds, so that it seldom has to ask.
+const HEADROOM_BYTES: std::ops::RangeInclusive<u64> = 256 << 10..=64 << 20;
+/// No headroom is more than this part of what is free, so that idle owners cannot hoard the last of it.
+const HEADROOM_DIVISOR: u64 = 32;
+/// How long after an unlink its room may take to come back.
+const REAPING: Duration = ORPHAN_GRACE.saturating_add(Duration::from_millis(500));
+/// A store that is only full of history has been compacted within this long.
+const COMPACTION: Duration = Duration::from_secs(30);
+
+impl Settings {
+    /// The log takes up to three times the records, and the store's history and free pages take more.
+    fn record_bytes_max(&self) -> u64 {
+        self.store_bytes / 5
+    }
+
+    /// Files that exist may still be written for a good while after creates have stopped.
+    fn record_bytes_max_for_writes(&self) -> u64 {
+        self.store_bytes / 4
+    }
+
+    fn store_bytes_max(&self) -> u64 {
+        self.store_bytes / 4 * 3
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Room {
+    /// How much each owned file may still grow.
+    promised: BTreeMap<InodeId, u64>,
+    promised_bytes: u64,
+    store_bytes: u64,
+    store_full_since: Option<Moment>,
+    pub last_unlink: Moment,
+}
+
+impl Room {
+    pub fn promise(&mut self, inode: InodeId, bytes: u64) {
+        let earlier =
+            if bytes > 0 { self.promised.insert(inode, bytes) } else { self.promised.remove(&inode) };
+        self.promised_bytes = self.promised_bytes - earlier.unwrap_or(0) + bytes;
+    }
+
+    /// The file has grown by this much.
+    pub fn redeem(&mut self, inode: InodeId, bytes: u64) {
+        self.promise(inode, self.promised_to(inode).saturating_sub(bytes));
+    }
+
+    fn promised_to(&self, inode: InodeId) -> u64 {
+        self.promised.get(&inode).copied().unwrap_or(0)
+    }
+}
+
+impl Volume {
+    pub fn usage(&self) -> Usage {
+        let totals = self.tree.totals;
+        Usage {
+            bytes: totals.allocated_bytes,
+            files: self.tree.inodes.len() as u64,
+            quota: self.tree.quota,
+            files_max: self.settings.inodes_max,
+            record_bytes: totals.record_bytes,
+            record_bytes_max: self.settings.record_bytes_max(),
+            log_bytes: self.log.stored_bytes(),
+            store_bytes: self.room.store_bytes,
+            store_bytes_max: self.settings.store_bytes_max(),
+            sessions: self.sessions.len() as u64,
+            holds: self.leases.hold_count() as u64,
+            garbage_chunks: totals.garbage_chunks,
+        }
+    }
+
+    /// Takes the store's own word for how much it holds.
+    pub fn note_store_bytes(&mut self, bytes: u64) {
+        let since = self.room.store_full_since.unwrap_or(self.now.moment);
+        self.room.store_bytes = bytes;
+        self.room.store_full_since = (bytes >= self.settings.store_bytes_max()).then_some(since);
+    }
+
+    pub(super) fn set_limit(&mut self, limit: Limit) {
+        self.change(Change::Quota(match limit {
+            Limit::Bytes(bytes) => Quota { bytes, ..self.tree.quota },
+            Limit::Files(files) => Quota { files, ..self.tree.quota },
+        }));
+    }
+
+    /// Puts off a refusal for want of room while a file that was unlinked before the call may yet give some back.
+    pub(super) fn await_room(&self, halt: Halt, asked: Moment) -> Halt {
+        let is_coming =
+            !self.tree.orphans.is_empty() && self.now.moment < self.room.last_unlink.min(asked) + REAPING;
+        match halt {
+            Halt::Fail(Error::ByteQuota | Error::FileQuota | Error::VolumeFull) if is_coming => {
+                self.wait_for_time()
+            }
+            halt => halt,
+        }
+    }
+
+    pub(super) fn check_room_for_file(&self) -> Attempt {
+        let files = self.tree.inodes.len() as u64;
+        if self.tree.quota.files.is_some_and(|quota| files >= quota) {
+            Err(Error::FileQuota.into())
+        } else if files >= self.settings.inodes_max {
+            Err(Error::VolumeFull.into())
+        } else {
+            self.check_room_for_records()
+        }
+    }
+
+    pub(super) fn check_room_for_records(&self) -> Attempt {
+        if self.tree.totals.record_bytes >= self.settings.record_bytes_max() {
+            return Err(Error::VolumeFull.into());
+        }
+        match self.room.store_full_since {
+            None => Ok(()),
+            Some(since) if self.now.moment - since < COMPACTION => Err(self.wait_for_time()),
+            Some(_) => Err(Error::VolumeFull.into()),
+        }
+    }
+
+    /// For a change that meta makes or orders itself: it gives `written` chunks, and the file at least this size.
+    pub(super) fn check_room_to_grow(
+        &self,
+        inode: InodeId,
+        written: &std::ops::Range<u64>,
+    ) -> Result<(), Error> {
+        let Some(free) = self.free_bytes() else { return Ok(()) };
+        let file = &self.tree.inodes[&inode];
+        let needed = if written.is_empty() { 0..0 } else { indexes(written) };
+        let holes = needed.end - needed.start - file.layout.slice(needed).chunk_count();
+        let growth =
+            file.allocated_bytes_with(holes, file.record.size.max(written.end)) - file.allocated_bytes();
+        if growth <= free { Ok(()) } else { Err(self.refusal_of_bytes()) }
+    }
+
+    /// Raises an owner's allowance to at least `needed`.
+    pub(super) fn allow(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        epoch: Epoch,
+        needed: u64,
+    ) -> Result<u64, Error> {
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::Owned(epoch)) {
+            return Err(Error::Recalled);
+        }
+        let promised = self.room.promised_to(inode);
+        let wanted = needed.saturating_sub(self.file(inode)?.allocated_bytes());
+        match self.free_bytes() {
+            Some(free) if wanted.saturating_sub(promised) > free => return Err(self.refusal_of_bytes()),
+            Some(_) => self.room.promise(inode, wanted.max(promised)),
+            None => {}
+        }
+        Ok(self.top_up_allowance(inode, needed))
+    }
+
+    /// Adds what headroom can be spared above an allocated size of `needed`.
+    pub(super) fn top_up_allowance(&mut self, inode: InodeId, needed: u64) -> u64 {
+        if let Some(free) = self.free_bytes() {
+            let (allocated, promised) =
+                (self.tree.inodes[&inode].allocated_bytes(), self.room.promised_to(inode));
+            let needed = needed.max(allocated);
+            let headroom = (needed / 8).clamp(*HEADROOM_BYTES.start(), *HEADROOM_BYTES.end());
+            let wanted = (needed - allocated).saturating_add(headroom.min(free / HEADROOM_DIVISOR));
+            self.room.promise(inode, wanted.max(promised));
+        }
+        self.allowance(inode)
+    }
+
+    pub(super) fn allowance(&self, inode: InodeId) -> u64 {
+        match (self.free_bytes(), self.inode(inode)) {
+            (Some(_), Ok(file)) => file.allocated_bytes().saturating_add(self.room.promised_to(inode)),
+            _ => UNLIMITED,
+        }
+    }
+
+    /// Neither stored nor promised. Nothing, if there is no limit.
+    fn free_bytes(&self) -> Option<u64> {
+        if self.has_no_room_for_layouts() {
+            return Some(0);
+        }
+        let taken = self.tree.totals.allocated_bytes.saturating_add(self.room.promised_bytes);
+        self.tree.quota.bytes.map(|quota| quota.saturating_sub(taken))
+    }
+
+    fn has_no_room_for_layouts(&self) -> bool {
+        self.tree.totals.record_bytes >= self.settings.record_bytes_max_for_writes()
+    }
+
+    fn refusal_of_bytes(&self) -> Error {
+        if self.has_no_room_for_layouts() { Error::VolumeFull } else { Error::ByteQuota }
+    }
+
+    /// Every waiting call is attempted again at each tick. No file has this number, so nothing wakes it sooner.
+    fn wait_for_time(&self) -> Halt {
+        Halt::Wait(self.settings.volume.inode(0))
+    }
+}

@@ -1,0 +1,145 @@
+//! Quotas, capacity, and the size of the log.
+
+use super::*;
+use crate::volume::sessions::ration;
+
+const MIB: u64 = 1 << 20;
+
+impl Rig {
+    fn limit(&mut self, limit: Limit) {
+        self.ask(Request::SetQuota(vec![limit])).unwrap();
+    }
+
+    fn allow(&mut self, client: ClientId, node: &Node, allocated_bytes: u64) -> Result<u64, Error> {
+        let (inode, epoch) = (node.inode, mode(node).epoch().unwrap());
+        match self.call(client, Operation::Allow { inode, epoch, allocated_bytes })? {
+            Reply::Allowance(allowance) => Ok(allowance),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn set_xattr(inode: InodeId, name: String, bytes: usize) -> Operation {
+    Operation::SetXattr { inode, name: name.into(), value: vec![7; bytes].into(), how: XattrMode::Any }
+}
+
+#[test]
+fn owners_are_never_promised_more_than_the_quota_together() {
+    let mut rig = Rig::new();
+    rig.limit(Limit::Bytes(Some(100 * MIB)));
+    let (one, other) = (rig.make_owned(A, "one"), rig.make_owned(B, "other"));
+    let first = rig.allow(A, &one, 60 * MIB).unwrap();
+    assert_eq!(rig.allow(B, &other, 41 * MIB), Err(Error::ByteQuota));
+    let second = rig.allow(B, &other, 30 * MIB).unwrap();
+    assert!(first >= 60 * MIB && second >= 30 * MIB && first + second <= 100 * MIB);
+
+    // What was promised and not used comes back with the file.
+    rig.call(A, commit(&one, 10 * MIB, Tenure::Cache)).unwrap();
+    assert_eq!(rig.allow(B, &other, 90 * MIB), Ok(90 * MIB));
+    assert_eq!(rig.allow(B, &other, 90 * MIB + 1), Err(Error::ByteQuota));
+    rig.call(B, commit(&other, 50 * MIB, Tenure::Keep)).unwrap();
+    assert_eq!(rig.allow(B, &other, 90 * MIB + 1), Err(Error::ByteQuota));
+    assert_eq!(rig.volume.usage().bytes, 60 * MIB);
+}
+
+#[test]
+fn writes_from_before_a_quota_are_kept_and_their_owner_then_learns_of_it() {
+    let mut rig = Rig::new();
+    let file = rig.make_owned(A, "file");
+    assert_eq!(file.allowance, UNLIMITED);
+    rig.limit(Limit::Bytes(Some(MIB)));
+    assert_eq!(rig.call(A, commit(&file, 9 * MIB, Tenure::Keep)), Ok(Reply::Allowance(9 * MIB)));
+    assert_eq!(rig.allow(A, &file, 9 * MIB + 1), Err(Error::ByteQuota));
+    rig.limit(Limit::Bytes(None));
+    assert_eq!(rig.allow(A, &file, 9 * MIB + 1), Ok(UNLIMITED));
+}
+
+#[test]
+fn appends_and_growth_obey_the_quota_but_holes_and_shrinking_are_free() {
+    let mut rig = Rig::new();
+    let (partial, whole) = (rig.make_written("partial", 100), rig.make_written("whole", CHUNK));
+    rig.limit(Limit::Bytes(Some(CHUNK + 105)));
+    let append = |bytes: usize| Operation::Append { inode: partial, bytes: vec![1; bytes].into() };
+    assert_eq!(rig.call(B, append(6)), Err(Error::ByteQuota));
+    assert_eq!(rig.call(B, truncate(partial, 106)), Err(Error::ByteQuota));
+    rig.call(B, truncate(whole, 1 << 40)).unwrap();
+    rig.call(B, truncate(whole, 0)).unwrap();
+    rig.send(B, append(6));
+    rig.settle();
+    assert_eq!(rig.jobs.len(), 1);
+}
+
+#[test]
+fn a_create_just_after_an_unlink_waits_for_its_room_and_a_quota_outlives_leaders() {
+    let mut rig = Rig::new();
+    rig.limit(Limit::Files(Some(2)));
+    rig.make(ROOT, "one", Kind::File);
+    assert_eq!(rig.call(A, create(ROOT, "two", new_inode(Kind::Directory))), Err(Error::FileQuota));
+    rig.call(A, unlink("one")).unwrap();
+    let ticket = rig.send(A, create(ROOT, "two", new_inode(Kind::File)));
+    assert!(matches!(rig.wait(ticket, Duration::from_millis(1200)), Some(Ok(_))));
+
+    let before = rig.volume.usage();
+    rig.fail_over();
+    assert_eq!(Usage { holds: before.holds, ..rig.volume.usage() }, before);
+}
+
+#[test]
+fn a_volume_that_fills_with_attributes_warns_then_refuses_and_its_log_stays_within_the_store() {
+    let mut rig = Rig::with(Settings { store_bytes: 4 * MIB, ..Settings::default() });
+    let files: Vec<_> = (0..10).map(|name| rig.make(ROOT, &name.to_string(), Kind::File)).collect();
+    let (mut warned_at, mut count) = (None, 0);
+    while rig.call(A, set_xattr(files[count % 10], format!("user.{count}"), 10_000)).is_ok() {
+        count += 1;
+        warned_at = warned_at.or((!rig.volume.usage().warnings(0).is_empty()).then_some(count));
+    }
+    assert!(warned_at.is_some_and(|at| at <= count * 85 / 100), "{warned_at:?} of {count}");
+    assert_eq!(rig.call(A, create(ROOT, "more", new_inode(Kind::File))), Err(Error::VolumeFull));
+    assert_eq!(rig.volume.usage().free_files(), 0);
+
+    rig.call(A, unlink("0")).unwrap();
+    rig.pass(Duration::from_secs(2));
+    for _ in 0..500 {
+        rig.call(A, set_xattr(files[1], "user.churn".into(), 60_000)).unwrap();
+        assert!(rig.store.0.values().map(Vec::len).sum::<usize>() < 3 << 20);
+    }
+}
+
+#[test]
+fn a_store_that_is_full_holds_creates_back_for_a_compaction_then_refuses_them_and_still_deletes() {
+    let mut rig = Rig::new();
+    rig.make(ROOT, "old", Kind::File);
+    let full = rig.volume.usage().store_bytes_max;
+    for (name, after, outcome) in [("kept", 0, Ok(())), ("refused", full, Err(Error::VolumeFull))] {
+        rig.volume.note_store_bytes(full);
+        let ticket = rig.send(A, create(ROOT, name, new_inode(Kind::File)));
+        assert_eq!(rig.wait(ticket, Duration::from_secs(10)), None);
+        rig.volume.note_store_bytes(after);
+        assert_eq!(
+            rig.wait(ticket, Duration::from_secs(21)).map(|response| response.map(drop)),
+            Some(outcome)
+        );
+    }
+    rig.call(A, unlink("old")).unwrap();
+}
+
+#[test]
+fn the_totals_are_near_the_size_of_a_rewrite() {
+    let mut rig = Rig::new();
+    rig.now.wall.seconds = 1_800_000_000;
+    (0..300).for_each(|number| _ = rig.make_written(&format!("shard-{number:06}.tar"), 1000));
+    let (mut rewrite, mut group) = (crate::tree::Rewrite::default(), crate::log::Group::default());
+    let steps = std::iter::from_fn(|| Some(rewrite.step(&rig.volume.tree)).filter(|step| !step.is_empty()));
+    let is_of_files = |change: &_| !matches!(change, crate::tree::Change::Outcome { .. });
+    steps.flatten().filter(is_of_files).for_each(|change| group.push(&change));
+    let counted = rig.volume.usage().record_bytes as usize;
+    assert!((group.bytes()..group.bytes() * 3 / 2).contains(&counted), "{counted} for {}", group.bytes());
+}
+
+#[test]
+fn holds_are_taken_only_from_the_sessions_that_have_most() {
+    assert_eq!(ration(vec![], 1000), 1000);
+    assert_eq!(ration(vec![10, 20, 500], 1000), 970);
+    assert_eq!(ration(vec![5000, 100, 700], 1000), 450);
+    assert_eq!(ration(vec![400; 4], 1000), 250);
+}

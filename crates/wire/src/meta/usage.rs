@@ -1,0 +1,95 @@
+//! How much a volume holds, and how much it may.
+//!
+//! A *quota* is the operator's choice, and exceeding it is `EDQUOT`. *Capacity* is what the meta servers and their
+//! store can carry, and exceeding it is `ENOSPC`.
+
+use serde::{Deserialize, Serialize};
+
+/// From this share of a limit on, the operator is warned.
+const WARNING_PERCENT: u64 = 80;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// Of file data, as `du` counts it: one copy, and no holes.
+    pub bytes: Option<u64>,
+    /// Inodes of every kind, the root among them.
+    pub files: Option<u64>,
+}
+
+/// Sets or lifts one limit of a [`Quota`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    Bytes(Option<u64>),
+    Files(Option<u64>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// What [`Quota::bytes`] limits, as last committed.
+    pub bytes: u64,
+    pub files: u64,
+    pub quota: Quota,
+    /// As many files as the meta servers have memory for.
+    pub files_max: u64,
+    /// The size of all names, attributes and layouts, each stated once.
+    pub record_bytes: u64,
+    pub record_bytes_max: u64,
+    /// The size of the volume's log.
+    pub log_bytes: u64,
+    /// All that the store holds, with its history and any other volumes. Zero for an embedded one.
+    pub store_bytes: u64,
+    pub store_bytes_max: u64,
+    pub sessions: u64,
+    /// The inodes that clients have cached or open, counted once for each client.
+    pub holds: u64,
+    /// Chunks that wait to be deleted.
+    pub garbage_chunks: u64,
+}
+
+impl Usage {
+    /// How many more files may be created.
+    pub fn free_files(&self) -> u64 {
+        let by_size = self.record_bytes_max.saturating_sub(self.record_bytes) * self.files.max(1);
+        let by_count = self.files_max.min(self.quota.files.unwrap_or(u64::MAX)).saturating_sub(self.files);
+        by_count.min(by_size / self.record_bytes.max(1))
+    }
+
+    /// A sentence for the operator about each limit that is near.
+    pub fn warnings(&self, volume: u32) -> Vec<String> {
+        let (quota, capacity) =
+            ("raise it with 'catena quota'", "put new data in another volume ('catena graft')");
+        let limits = [
+            (self.bytes, self.quota.bytes, "its quota of bytes", "writes", quota),
+            (self.files, self.quota.files, "its quota of files", "creates", quota),
+            (
+                self.files,
+                Some(self.files_max),
+                "the files that it can hold (--max-files)",
+                "creates",
+                capacity,
+            ),
+            (
+                self.record_bytes,
+                Some(self.record_bytes_max),
+                "its room for names and attributes",
+                "creates",
+                capacity,
+            ),
+            (
+                self.store_bytes,
+                Some(self.store_bytes_max),
+                "the room in its etcd cluster",
+                "creates",
+                capacity,
+            ),
+        ];
+        let warning = |(used, limit, what, calls, remedy): (u64, Option<u64>, &str, &str, &str)| {
+            let percent = (u128::from(used) * 100).checked_div(limit?.into()).unwrap_or(100);
+            let when = if percent < 100 { "will soon be" } else { "are" };
+            (percent >= WARNING_PERCENT.into()).then(|| {
+                format!("volume {volume} uses {percent}% of {what}, so {calls} {when} refused: delete files, or {remedy}")
+            })
+        };
+        limits.into_iter().filter_map(warning).collect()
+    }
+}
