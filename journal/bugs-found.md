@@ -21,3 +21,6 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a mount without root could shrink every pipe of its user | Each thread that sent a chunk kept a pipe of 1 MiB, and a user may have 64 | The threads share 24 | `pipes_are_few_however_many_threads_send_and_none_is_inherited` |
 | Chaos on Linux 7.3: **a stale size from `stat`** | During a truncate on the same host, that kernel gives the size that it remembers if ours is larger | [The mount raises the kernel's size](remembered-size.md) before it answers | `mount/stale_size.rs` |
 | Reading the kernel's source: **another host's `chmod` did not bind**, 300 times in 300 | A thread on this host kept writing the file. Each write makes the kernel ignore the attributes on their way to it, and it checks permissions by its own | [The file is shown as a new node](remembered-size.md#the-mode-too) | `a_chmod_binds_another_host_that_keeps_writing_the_file` |
+| Chaos on Linux 7.3: **a stale size from `stat`** | The kernel drops an answer that arrives during a truncate on the same host | The answer waits for the truncate. [Narrowed, not closed](separate-machines.md) | `mount/stale_size.rs` |
+| Review: **a drive restored from a very recent copy lost acknowledged writes** | Its mark was no lower than the manager's record. Back first after an outage, it took its chains over, and the true copies were made to match it | [The other holders are heard first](rolled-back-drives.md) | `a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first`, and the simulator's `RecentCopyTrusted` |
+| Simulator: a chain stayed short of a copy for ten minutes with room to spare | It waited for a former member whose failure domain a spare had taken meanwhile | It waits only for those that could join | `a_former_member_whose_failure_domain_is_taken_is_not_waited_for` |

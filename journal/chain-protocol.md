@@ -86,7 +86,6 @@ between a query's answer and its delivery.
 
 ## Known limits
 
-- An old copy of a disk is recognised by a mark that the manager saves lazily. If *every* member of a chain restarts, and
-  the first to return has a copy taken moments before its crash, it can be chosen. With any other holder back in time,
-  the higher version wins.
+- An old copy of a disk is recognised by a mark that the manager saves lazily. One taken moments before *every* member of a
+  chain went down [costs nothing unless it is the only survivor](rolled-back-drives.md).
 - A joiner that has missed more than 32 writes to a chunk, or a truncation, [fetches it whole](resync.md).

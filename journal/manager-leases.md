@@ -75,4 +75,4 @@ long that another rule covered it. It now tries a shorter pause too, and fails a
 ## Known limit
 
 Marks reach the store lazily, 128 a second: within a second on a small cluster, and 23 s on 2,880 busy drives. A new leader cannot
-recognise a disk image younger than that as old. It matters only if that drive is also the one that takes a chain over.
+recognise a disk image younger than that as old. So the drive that takes a chain over [is not taken at its word](rolled-back-drives.md).

@@ -72,7 +72,7 @@ impl Replica {
         if !self.is_head() {
             return Err(Refusal::Invalid);
         }
-        if self.chain.members.len() < usize::from(self.chain.min_copies) {
+        if self.chain.members.len() < usize::from(self.chain.min_copies) || !self.chain.witnesses.is_empty() {
             return Err(Refusal::TooFewCopies);
         }
         if self.is_frozen() {

@@ -16,6 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
 use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, Version};
 
@@ -36,6 +37,8 @@ pub(crate) struct Join {
     cursor: Option<ChunkId>,
     compared_all: bool,
     caught_up: bool,
+    /// It has kept a version that is newer than its source's.
+    is_ahead: bool,
     last_nonce: u64,
     listing: Option<Asked>,
     /// Chunks that may differ, and are yet to be fetched.
@@ -82,8 +85,8 @@ impl Join {
         Self { wanted: doubtful.collect(), ..Self::default() }
     }
 
-    pub fn is_caught_up(&self) -> bool {
-        self.caught_up
+    pub fn outcome(&self) -> Option<Note> {
+        self.caught_up.then_some(if self.is_ahead { Note::Ahead } else { Note::CaughtUp })
     }
 
     pub fn heard_from(&mut self, member: Member, is_tail: bool) {
@@ -164,6 +167,12 @@ impl Replica {
     pub(crate) fn take_keep(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
         if self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
             self.resume_held(step, chunk);
+        }
+    }
+
+    pub(crate) fn take_behind(&mut self, nonce: u64, chunk: ChunkId) {
+        if let Some(join) = &mut self.round.join {
+            join.is_ahead |= join.end_fetch(nonce, chunk);
         }
     }
 

@@ -135,6 +135,11 @@ pub enum Message {
         nonce: u64,
         chunk: ChunkId,
     },
+    /// The joiner is a witness, and what it has is newer. It should keep that, and tell the manager.
+    Behind {
+        nonce: u64,
+        chunk: ChunkId,
+    },
     /// The joiner's orphan has been committed. It should commit it too, and ask again.
     Confirm {
         nonce: u64,

@@ -146,20 +146,16 @@ impl Replica {
         }
         let leased = now < self.lease_until || Bug::NoLeaseCheck.is_on();
         let current = chain_version == self.chain.version && leased;
-        if current && self.is_member() && self.installing.is_empty() && !self.round.broken {
-            Ok(())
-        } else {
-            Err(Refusal::Unavailable)
-        }
+        let is_fit = self.installing.is_empty() && !self.round.broken && !self.chain.withholds_reads;
+        if current && self.is_member() && is_fit { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 
     /// What the next heartbeat should tell the manager.
     pub fn notes(&self) -> Vec<ReplicaNote> {
         let round = &self.round;
         let silent = self.successor().filter(|_| round.unanswered_ticks >= SILENT_AFTER_TICKS);
-        let caught_up = round.join.as_ref().is_some_and(Join::is_caught_up) && !round.broken;
         [
-            caught_up.then_some(Note::CaughtUp),
+            round.join.as_ref().filter(|_| !round.broken).and_then(Join::outcome),
             round.blocked_by_heirs.then_some(Note::BlockedByHeirs),
             round.broken.then_some(Note::Broken),
             silent.map(|member| Note::Silent(member.target)),
@@ -243,6 +239,7 @@ impl Replica {
                 self.take_page(step, nonce, chunks, is_last)
             }
             Message::Confirm { nonce, chunk } if member.is_some() => self.take_confirm(step, nonce, chunk),
+            Message::Behind { nonce, chunk } if member.is_some() => self.take_behind(nonce, chunk),
             Message::Keep { nonce, chunk } if member.is_some() => self.take_keep(step, nonce, chunk),
             Message::Copy { nonce, chunk, state, scope } if member.is_some() => {
                 self.take_copy(step, nonce, chunk, state, scope, payload)

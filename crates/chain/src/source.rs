@@ -49,6 +49,10 @@ impl Replica {
         }
         let state = step.index.state(chunk);
         let committed = state.as_ref().map(|state| state.version);
+        // Commit marks are lazy, so even an orphan may be a write that was acknowledged and that this drive lost.
+        if self.chain.witnesses.contains(&joiner.target) && have.max(orphan) > committed.max(pending) {
+            return self.send(step, joiner, Message::Behind { nonce, chunk });
+        }
         let is_ancestor = |old: &Version| state.as_ref().is_some_and(|it| it.changed_since(*old).is_some());
         if orphan.as_ref().is_some_and(is_ancestor) {
             return self.send(step, joiner, Message::Confirm { nonce, chunk });

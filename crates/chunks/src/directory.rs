@@ -5,6 +5,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -101,6 +102,14 @@ impl Directory {
         self.apply(FORMATTING_FILE, Mutation::Rename { to: &self.path.join(IDENTITY_FILE) })?;
         self.sync()?;
         Ok(target)
+    }
+
+    /// Made of what no copy can keep. A tool that overwrites files changes the identity's time, and one that skips
+    /// those that look the same replaces the log.
+    pub fn stamp(&self) -> io::Result<u64> {
+        let metadata = |name| fs::metadata(self.path.join(name)).map_err(at(&self.path));
+        let (identity, log) = (metadata(IDENTITY_FILE)?, metadata(LOG_FILE)?);
+        Ok((identity.ctime() << 30 ^ identity.ctime_nsec()) as u64 ^ log.ino())
     }
 
     /// It is only ever evidence against a manager, so one that is damaged counts as none.

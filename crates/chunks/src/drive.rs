@@ -49,6 +49,7 @@ pub struct Drive {
     window: Window,
     id: TargetId,
     mark_at_open: u64,
+    stamp: u64,
 }
 
 /// Space for one patch. Dropping it frees the space.
@@ -113,6 +114,7 @@ impl Drive {
         let engine = Arc::new(Engine::recover(directory, options, sizes.index_cache_bytes)?);
         Ok(Self {
             mark_at_open: engine.mark(),
+            stamp: engine.directory.stamp()?,
             _upkeep: Upkeep::start(engine.clone())?,
             engine,
             window: Window::default(),
@@ -141,6 +143,11 @@ impl Drive {
 
     pub fn mark_at_open(&self) -> u64 {
         self.mark_at_open
+    }
+
+    /// The same at every opening, unless the drive's files have been replaced by copies.
+    pub fn stamp(&self) -> u64 {
+        self.stamp
     }
 
     /// The capacity, and how much of it is free, in bytes.

@@ -132,6 +132,7 @@ impl Target {
             slot,
             mark: self.drive.mark(),
             mark_at_open: self.drive.mark_at_open(),
+            stamp: self.drive.stamp(),
             lineage: self.witness.latest(),
             capacity_bytes,
             free_bytes,

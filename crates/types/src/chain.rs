@@ -40,6 +40,11 @@ pub struct Chain {
     /// of them can take over should the last member be lost. To keep that true, nothing commits while
     /// there are heirs. Only a chain of at most one member has any.
     pub heirs: Vec<TargetId>,
+    /// Holders from before an outage of the whole chain, whose copies have yet to be compared with the members'.
+    /// As joiners they keep whatever they have that is newer. While there are any, the chain takes no writes.
+    pub witnesses: Vec<TargetId>,
+    /// Until the witnesses have been heard, nothing is served.
+    pub withholds_reads: bool,
     /// With fewer members than this, the chain serves reads and refuses new writes.
     pub min_copies: u8,
     /// The operator has given its data up for lost. It has no members, and never will again.
@@ -69,6 +74,8 @@ impl Chain {
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.heirs.is_empty() && self.members.len() >= usize::from(self.min_copies.max(1))
+        self.heirs.is_empty()
+            && self.witnesses.is_empty()
+            && self.members.len() >= usize::from(self.min_copies.max(1))
     }
 }

@@ -38,6 +38,8 @@ pub struct TargetReport {
     /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
     pub mark: u64,
     pub mark_at_open: u64,
+    /// Changes when the drive's files are copied, though not when the device under them is.
+    pub stamp: u64,
     /// The latest chain table that the drive has served under, in any incarnation.
     pub lineage: Option<Lineage>,
     pub capacity_bytes: u64,
@@ -115,6 +117,8 @@ pub struct ReplicaNote {
 pub enum Note {
     /// The joiner has finished its pass: a copying one may go live, and a live one may become the tail.
     CaughtUp,
+    /// A witness has finished its live pass, and has versions that the members lack. It should take over.
+    Ahead,
     /// The only member must commit something to get on, and asks that the chain's heirs be dropped.
     BlockedByHeirs,
     /// This replica cannot follow the chain: its copy does not match, or it is a joiner with no room.

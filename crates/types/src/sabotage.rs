@@ -58,6 +58,8 @@ bugs! {
     RestartUnnoticed,
     /// A drive that comes back as an old copy is relied on.
     OldCopyTrusted,
+    /// The first holder back from an outage overwrites the others, though it may be a copy too recent to recognise.
+    RecentCopyTrusted,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
     /// A reader takes the answer of a fetch that was already out when it arrived.

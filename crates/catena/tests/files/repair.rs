@@ -253,6 +253,36 @@ fn a_server_with_an_old_copy_of_its_disks_serves_nothing_until_it_has_caught_up(
 }
 
 #[test]
+fn a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first() {
+    let cluster = Cluster::up();
+    let (client, manager) = (cluster.client(), Kind::Manager.node(0));
+    let backup = |node: Node| cluster.directory().root().join(format!("backup-{node}"));
+    populate(&client, 1);
+    // The manager's store goes back too, as if it had had no time to record the drive's later marks.
+    [manager, server(0)]
+        .iter()
+        .for_each(|&node| copy_directory(&cluster.directory().data(node), &backup(node)));
+    let files = populate(&client, 2);
+
+    cluster.kill(manager).unwrap();
+    (0..3).for_each(|index| cluster.kill(server(index)).unwrap());
+    for node in [manager, server(0)] {
+        copy_directory(&backup(node), &cluster.directory().data(node));
+        cluster.start(node).unwrap();
+    }
+    eventually("it has taken over", || {
+        cluster.status().is_ok_and(|it| it.chains.read_only == it.chains.total)
+    });
+    let stalled = read_in_background(&cluster.client(), "0");
+    std::thread::sleep(WATCH);
+    cluster.start_all(&[1, 2]);
+    assert_same(&stalled.join().unwrap().unwrap(), &files[0]);
+    cluster.whole();
+    cluster.wipe_all(&[1, 2]);
+    cluster.assert_holds(&files);
+}
+
+#[test]
 fn a_short_outage_costs_only_the_bytes_that_were_missed() {
     let cluster = Cluster::up();
     let (client, mut bytes) = (cluster.client(), pattern(1, 2 * CHUNK));

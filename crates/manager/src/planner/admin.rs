@@ -47,7 +47,7 @@ impl Planner {
         holders.map(|seat| seat.target).find(|id| !self.is_down(&self.fleet.targets[id]))
     }
 
-    fn is_down(&self, target: &Target) -> bool {
+    pub(super) fn is_down(&self, target: &Target) -> bool {
         !self.fleet.is_present(target)
             || target.report.failure.is_some()
             || self.fleet.host(target.record.id).dead

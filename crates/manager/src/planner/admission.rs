@@ -178,6 +178,8 @@ impl Planner {
             incarnation,
             life: 0,
             trusted_from: 0,
+            copied_in: 0,
+            stamp: report.stamp,
             mark: report.mark,
             intent: Intent::Serve,
         };
@@ -186,6 +188,8 @@ impl Planner {
                 && !Bug::OldCopyTrusted.is_on();
             record.life = before.record.life + u32::from(!Bug::RestartUnnoticed.is_on());
             record.trusted_from = before.record.trusted_from;
+            let is_copy = report.stamp != before.record.stamp;
+            record.copied_in = if is_copy { record.life } else { before.record.copied_in };
             if is_old_copy {
                 warn!(target = %report.id, "a drive is an old copy of itself, and must join its chains afresh");
                 record.trusted_from = record.life;

@@ -102,12 +102,15 @@ impl Planner {
     }
 
     /// Whether a target may join a chain, room and failure domains aside. A chain that cannot take writes
-    /// accepts a draining, slow or suspect one.
+    /// accepts a draining, slow or suspect one. One that has witnesses waits for those.
     pub(super) fn is_welcome(&self, chain: &ChainRecord, target: &Target) -> bool {
         let server = target.record.server;
         let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
         let is_cut = |seat: &Seat| self.cuts.separate(server, self.fleet.targets[&seat.target].record.server);
         (self.is_in_good_standing(target) || !chain.has_enough_to_write())
+            && (chain.witnesses.is_empty()
+                || chain.has_witness(target.record.id)
+                || self.has_waited_for_witnesses(chain))
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
             && !chain.members.iter().any(is_cut)
     }
@@ -156,7 +159,9 @@ impl Planner {
     fn repair_spare(&self, chain: &ChainRecord) -> Option<&Target> {
         let former = chain.former.iter().map(|target| &self.fleet.targets[target]);
         let awaited = former.filter(|target| {
-            let is_hopeless = target.report.failure.is_some() || self.fleet.is_retired(target);
+            let is_hopeless = target.report.failure.is_some()
+                || self.fleet.is_retired(target)
+                || self.shares_domain(target.record.id, &chain.members);
             target.record.intent == Intent::Serve && !is_hopeless
         });
         let is_worth_waiting = chain.has_enough_to_write()

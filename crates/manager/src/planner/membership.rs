@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
-use catena_types::{Moment, TargetId};
+use catena_types::{JoinStage, Moment, TargetId};
 
 use super::Planner;
 use super::record::{ChainRecord, Intent, Seat};
@@ -53,6 +53,11 @@ impl Planner {
             !members.iter().all(|(_, condition)| matches!(condition, Condition::Sound | Condition::Quiet))
         } else if any(Condition::Dead) && self.is_recovering(chain) {
             true
+        } else if let Some((joiner, JoinStage::Live)) = chain.joiner
+            && self.fleet.is_serving(joiner)
+            && self.fleet.has_noted(joiner, chain, Note::Ahead)
+        {
+            self.take_over(chain, &members, joiner.target)
         } else if any(Condition::Sound) {
             let leavers = self.leavers(chain, &members);
             self.remove(chain, &members, &leavers)
@@ -144,7 +149,7 @@ impl Planner {
         members.iter().max_by_key(eagerness).expect("a surplus is never empty").target
     }
 
-    /// The holder that has seen the most, among those that are up. Any of them would be safe.
+    /// The holder that has seen the most, among those that are up. Any would do, as the rest are its witnesses.
     fn successor(&self, chain: &ChainRecord, members: &[(Seat, Condition)]) -> Option<TargetId> {
         let restarted = members.iter().filter(|(_, condition)| *condition == Condition::Restarted);
         let evicted = chain.former.iter().copied().filter(|_| Bug::EvictedTakesOver.is_on());
@@ -164,9 +169,10 @@ impl Planner {
     ) -> bool {
         let leases_out = members.iter().filter(|&&(seat, _)| !self.withhold(chain.id, seat)).count();
         if leases_out == 0 {
+            self.note_suspicion(chain, successor);
             chain.members = vec![self.fleet.seat(successor)];
             chain.joiner = None;
-            record_departures(chain, members);
+            record_departures(chain, members, !Bug::RecentCopyTrusted.is_on());
         }
         leases_out > 0
     }
@@ -179,7 +185,7 @@ impl Planner {
         let leases_out = leavers.iter().filter(|&&seat| !self.withhold(chain.id, seat)).count();
         if leases_out == 0 && !leavers.is_empty() {
             chain.members.retain(|seat| !leavers.contains(seat));
-            record_departures(chain, members);
+            record_departures(chain, members, !chain.witnesses.is_empty());
             if chain.members.len() >= usize::from(self.settings.copies) {
                 chain.former.clear();
             }
@@ -197,13 +203,18 @@ fn worthless(members: &[(Seat, Condition)]) -> Vec<Seat> {
 }
 
 /// Those of the earlier members that are members no more become former ones, and heirs if nothing can be
-/// committed without them.
-fn record_departures(chain: &mut ChainRecord, earlier: &[(Seat, Condition)]) {
-    let is_frozen = chain.members.len() <= 1 && !chain.has_enough_to_write();
-    for &(seat, condition) in earlier {
-        if is_frozen && !matches!(condition, Condition::Void | Condition::Broken) {
-            chain.heirs.push(seat);
+/// committed without them. If the chain `is_in_doubt`, they and the heirs become witnesses.
+fn record_departures(chain: &mut ChainRecord, earlier: &[(Seat, Condition)], is_in_doubt: bool) {
+    let intact =
+        earlier.iter().filter(|(_, condition)| !matches!(condition, Condition::Void | Condition::Broken));
+    chain.heirs.extend(intact.map(|&(seat, _)| seat));
+    for seat in chain.heirs.clone() {
+        if is_in_doubt && !chain.has_member(seat.target) && !chain.has_witness(seat.target) {
+            chain.witnesses.push(seat);
         }
+    }
+    let is_frozen = chain.members.len() <= 1 && !chain.has_enough_to_write();
+    for &(seat, _) in earlier {
         if !chain.former.contains(&seat.target) {
             chain.former.push(seat.target);
         }

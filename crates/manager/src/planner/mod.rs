@@ -15,6 +15,7 @@
 //! - Once an incarnation is on record, no earlier one holds a lease (`admission`). It gets none itself
 //!   while a chain still counts on what its predecessor held in memory.
 //! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
+//! - After an outage of a whole chain, no holder gives up a version that the others lack (`witnesses`).
 //! - No server that has seen a table which this store lacks is ever granted or told anything (`lineage`).
 
 mod admin;
@@ -32,6 +33,7 @@ mod status;
 mod table;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -331,8 +333,9 @@ impl Planner {
         }
         let outcome = self.settle_members(&mut next);
         self.settle_joiner(&mut next, outcome, emptiest);
+        self.settle_witnesses(&mut next);
 
-        if outcome.waiting || self.lacks_urgent_joiner(&next) {
+        if outcome.waiting || !next.witnesses.is_empty() || self.lacks_urgent_joiner(&next) {
             self.watched.insert(id);
         } else {
             self.watched.remove(&id);

@@ -72,6 +72,9 @@ pub struct TargetRecord {
     pub life: u32,
     /// The life in which it last turned out to be an old copy. Seats from before that are void.
     pub trusted_from: u32,
+    /// The life in which its files last turned out to be copies, which may lack the last moments' writes.
+    pub copied_in: u32,
+    pub stamp: u64,
     /// A mark that it has reported, though seldom the latest.
     pub mark: u64,
     pub intent: Intent,
@@ -110,6 +113,10 @@ pub struct ChainRecord {
     pub members: Vec<Seat>,
     pub joiner: Option<(Seat, JoinStage)>,
     pub heirs: Vec<Seat>,
+    pub witnesses: Vec<Seat>,
+    pub withholds_reads: bool,
+    /// It has witnesses, and the holder that took it over is known to be a copy of its drive.
+    pub is_suspect: bool,
     /// Who has left since the chain last had all its copies. They are the cheapest to bring back.
     pub former: Vec<TargetId>,
     /// The member that leaves once the chain has one copy too many.
@@ -125,6 +132,8 @@ impl ChainRecord {
             members: self.members.iter().map(|seat| seat.member()).collect(),
             joiner: self.joiner.map(|(seat, stage)| Joiner { member: seat.member(), stage }),
             heirs: self.heirs.iter().map(|seat| seat.target).collect(),
+            witnesses: self.witnesses.iter().map(|seat| seat.target).collect(),
+            withholds_reads: self.withholds_reads,
             min_copies: self.min_copies,
             abandoned: self.abandoned,
         }
@@ -138,6 +147,10 @@ impl ChainRecord {
         self.heirs.iter().any(|seat| seat.target == target)
     }
 
+    pub(super) fn has_witness(&self, target: TargetId) -> bool {
+        self.witnesses.iter().any(|seat| seat.target == target)
+    }
+
     pub(super) fn members_and_joiner(&self) -> impl Iterator<Item = Seat> + '_ {
         self.members.iter().copied().chain(self.joiner.map(|(seat, _)| seat))
     }
@@ -149,11 +162,11 @@ impl ChainRecord {
 
     /// Every target that the record mentions, some of them twice.
     pub(super) fn targets(&self) -> impl Iterator<Item = TargetId> + '_ {
-        let seats = self.members_and_joiner().chain(self.heirs.iter().copied());
+        let seats = self.members_and_joiner().chain(self.heirs.iter().chain(&self.witnesses).copied());
         seats.map(|seat| seat.target).chain(self.former.iter().copied())
     }
 
     pub(super) fn has_enough_to_write(&self) -> bool {
-        self.members.len() >= usize::from(self.min_copies)
+        self.members.len() >= usize::from(self.min_copies) && self.witnesses.is_empty()
     }
 }

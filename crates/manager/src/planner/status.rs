@@ -126,7 +126,7 @@ impl Planner {
                 let holders = chain.holders().filter(|&seat| !self.fleet.is_void(seat));
                 let waiting_for = holders.map(|seat| seat.target).collect();
                 unavailable.push(UnavailableChain { chain: chain.id, waiting_for });
-            } else if serving < usize::from(chain.min_copies) {
+            } else if serving < usize::from(chain.min_copies) || !chain.witnesses.is_empty() {
                 health.read_only += 1;
             } else if serving < usize::from(self.settings.copies).max(chain.members.len()) {
                 health.degraded += 1;
@@ -247,6 +247,13 @@ impl Planner {
             warnings.extend(
                 self.obstacle_to_growth().map(|reason| format!("The cluster has not formed: {reason}.")),
             );
+        }
+        let in_doubt = self.table.records().filter(|chain| !chain.witnesses.is_empty()).count();
+        if in_doubt > 0 {
+            warnings.push(format!(
+                "{in_doubt} chains lost all their members at once, and wait to compare their copies. Start the \
+                 servers that are down, or `catena forget` those that will not return."
+            ));
         }
         if self.fleet.is_in_doubt() {
             warnings.push("Many servers fell silent at once, so evictions wait a few seconds longer.".into());

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use catena_chain::Replica;
 use catena_manager::planner::{Key, Record};
 use catena_types::heartbeat::Note;
 use catena_types::{Chain, ChainId, JoinStage, TargetId};
@@ -20,6 +21,8 @@ pub struct Destruction {
     targets: BTreeMap<TargetId, Destroyed>,
     /// Chains that may have no copy left.
     endangered: BTreeSet<ChainId>,
+    /// A copy that the manager may not recognise. It may lack writes for as long as its chain has witnesses.
+    rolled_back: Option<TargetId>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,11 +67,33 @@ impl Cluster {
 
     /// The members and heirs that have not been destroyed.
     fn holders(&self, id: ChainId) -> impl Iterator<Item = TargetId> {
-        let seats = match self.store.records.get(&Key::Chain(id)) {
-            Some(Record::Chain(record)) => record.members.iter().chain(&record.heirs),
-            _ => [].iter().chain(&[]),
+        let (seats, is_in_doubt) = match self.store.records.get(&Key::Chain(id)) {
+            Some(Record::Chain(record)) => {
+                (record.members.iter().chain(&record.heirs), !record.witnesses.is_empty())
+            }
+            _ => ([].iter().chain(&[]), false),
         };
-        seats.filter(|seat| !self.destruction.has_emptied(seat.target, seat.life)).map(|seat| seat.target)
+        let excused = self.destruction.rolled_back.filter(|_| is_in_doubt);
+        let intact = seats.filter(|seat| !self.destruction.has_emptied(seat.target, seat.life));
+        intact.map(|seat| seat.target).filter(move |&target| Some(target) != excused)
+    }
+
+    fn is_lost(&self, chain: &Chain) -> bool {
+        let has_hope = self.destruction.rolled_back.is_some() && !chain.witnesses.is_empty();
+        self.holders(chain.id).next().is_none() && !has_hope
+    }
+
+    pub(super) fn may_roll_back(&mut self, target: TargetId) -> bool {
+        let is_allowed = self.destruction.rolled_back.is_none() && self.may_destroy(&[target]);
+        self.destruction.rolled_back = self.destruction.rolled_back.or(is_allowed.then_some(target));
+        is_allowed
+    }
+
+    /// The one thing that is not promised: reads from a recent copy of a drive, while all its witnesses are down.
+    pub(super) fn may_read_stale(&self, target: TargetId, chain: ChainId) -> bool {
+        let known = self.target(target).and_then(|target| target.replicas.get(&chain)).map(Replica::chain);
+        self.destruction.rolled_back == Some(target)
+            && known.is_some_and(|chain| !chain.witnesses.is_empty() && !chain.withholds_reads)
     }
 
     /// Notes that `targets` are destroyed, unless that could cost a chain its last copy in a run that is not
@@ -143,8 +168,7 @@ impl Cluster {
                 self.world.trace(format_args!("CHAIN {after:?}"));
                 self.check_durability(after.id)?;
                 self.check_leases(&after)?;
-                if self.holders(after.id).next().is_none() && !self.destruction.endangered.contains(&after.id)
-                {
+                if self.is_lost(&after) && !self.destruction.endangered.contains(&after.id) {
                     return Err(format!("the manager gave up every good copy: {after:?}"));
                 }
                 let holds_file = self.files.iter().any(|file| file.chain == after.id);
@@ -191,8 +215,7 @@ impl Cluster {
 
     /// Returns what the cluster is still waiting for, if anything. Call it only once the storm is over.
     pub(super) fn obstacle_to_recovery(&mut self) -> Option<String> {
-        let (lost, chains): (Vec<_>, Vec<_>) =
-            self.chains().partition(|chain| self.holders(chain.id).next().is_none());
+        let (lost, chains): (Vec<_>, Vec<_>) = self.chains().partition(|chain| self.is_lost(chain));
         for file in self.files.iter_mut().filter(|file| lost.iter().any(|chain| chain.id == file.chain)) {
             self.world.coverage.add(Path::ChainLost, !std::mem::replace(&mut file.is_lost, true));
         }

@@ -78,6 +78,8 @@ paths! {
     DriveFailed "drives failed",
     Wipe "drives wiped",
     OldCopy "drives replaced by old copies",
+    RecentCopy "drives replaced in a power loss by copies of a moment before",
+    WitnessAhead "versions that a witness kept, as the chain lacked them",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

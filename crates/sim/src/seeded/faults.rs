@@ -10,6 +10,8 @@ use super::manager::Manager;
 use super::server::{Bay, name_of};
 use super::world::{Happening, MANAGERS, Node};
 
+const RECENTLY: Duration = Duration::from_millis(600);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Crash,
@@ -31,6 +33,8 @@ pub enum Fault {
     Wipe,
     /// Puts back a copy of a drive that was taken at an earlier fault.
     OldCopy,
+    /// Copies a drive, and a moment later cuts the power and puts the copy back. Only for scenarios made for it.
+    RecentCopy,
     /// A server is destroyed and never replaced.
     Retire,
     Drain,
@@ -62,6 +66,7 @@ pub enum Cure {
     Reboot(usize),
     MakeRoom(usize),
     SpeedUp(usize),
+    RollBack { server: usize, bay: usize },
     Everything,
 }
 
@@ -99,6 +104,12 @@ impl Cluster {
             Fault::FailedDrive => self.fail_drive(server, bay, span),
             Fault::Wipe => self.wipe(server, bay, span),
             Fault::OldCopy => self.restore_old_copy(server, bay, span),
+            Fault::RecentCopy => {
+                let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
+                *backup = Some(target.drive.clone());
+                let after = self.world.dice.up_to(RECENTLY);
+                self.world.schedule(after, Happening::Cure(Cure::RollBack { server, bay }));
+            }
             Fault::Retire => self.retire(server),
             Fault::Drain => self.drain(server),
         }
@@ -121,6 +132,7 @@ impl Cluster {
                 self.servers[server].bays.iter_mut().for_each(|bay| bay.target.drive.is_full = false);
             }
             Cure::SpeedUp(server) => self.servers[server].bays.iter_mut().for_each(|bay| bay.is_slow = false),
+            Cure::RollBack { server, bay } => self.restore_recent_copy(server, bay),
             Cure::Everything => {
                 self.world.calm();
                 (0..MANAGERS).for_each(|manager| self.cure(Cure::Start(Node::Manager(manager))));
@@ -231,8 +243,7 @@ impl Cluster {
         }
     }
 
-    /// Only a copy from before the mark that the manager has on record: a later one it cannot tell from the
-    /// real drive, and that is safe only as long as the chain's other members stay up.
+    /// Only a copy from before the mark that the manager has on record, which it must therefore recognise.
     fn restore_old_copy(&mut self, server: usize, bay: usize, span: Duration) {
         let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
         let (id, backup_mark) = (target.drive.id, backup.as_ref().map_or(u64::MAX, |backup| backup.mark));
@@ -254,6 +265,28 @@ impl Cluster {
             if self.world.dice.percent(50) {
                 self.lose_power();
             }
+        }
+    }
+
+    /// The copy returns first. It must hold no write that has since been dropped, as that would come back.
+    fn restore_recent_copy(&mut self, server: usize, bay: usize) {
+        let Bay { target, backup, .. } = &self.servers[server].bays[bay];
+        let Some(mut copy) = backup.clone() else { return };
+        copy.crash(|| false);
+        let revives = copy.holdings().iter().any(|holding| {
+            copy.all_staged(holding.chain).any(|(chunk, staged)| {
+                let (place, version) = ((holding.chain, chunk), staged.state.version);
+                !self.world.ledger.is_committed(place, version) && target.drive.find(place, version).is_none()
+            })
+        });
+        let is_unrecognisable = (self.recorded_mark(copy.id)..target.drive.mark).contains(&copy.mark);
+        if self.world.is_stormy && is_unrecognisable && !revives && self.may_roll_back(copy.id) {
+            self.lose_power();
+            (0..MANAGERS).for_each(|manager| self.crash(Node::Manager(manager), Duration::ZERO));
+            copy.is_full = false;
+            self.servers[server].bays[bay].target.drive = copy;
+            self.servers[server].start(&mut self.world);
+            self.world.coverage.hit(Path::RecentCopy);
         }
     }
 

@@ -160,6 +160,9 @@ impl Cluster {
         if let Packet::Request(target, chain, Event::Read { .. }) = packet {
             let is_evicted = self.is_unknowingly_evicted(target, chain);
             self.world.coverage.add(Path::ReadAtEvicted, is_evicted);
+            if self.may_read_stale(target, chain) {
+                return Ok(());
+            }
         }
         match (to, packet) {
             (Node::Store, Packet::StoreRequest(boot, request)) => self.serve_store(from, boot, request),

@@ -56,7 +56,22 @@ impl Scenario {
     pub fn draw(dice: &mut Dice) -> Self {
         let scenario = Self::draw_storm(dice);
         let is_default = (scenario.settings.copies, scenario.settings.min_copies) == (3, 2);
-        if is_default && dice.percent(15) { scenario.with_one_fault(dice) } else { scenario }
+        if is_default && dice.percent(15) {
+            scenario.with_one_fault(dice)
+        } else if scenario.faults.contains(&Fault::OldCopy) && dice.percent(25) {
+            scenario.with_recent_copy()
+        } else {
+            scenario
+        }
+    }
+
+    /// Every other drive survives, and is waited for.
+    fn with_recent_copy(mut self) -> Self {
+        use Fault::*;
+        self.faults.retain(|fault| !matches!(fault, Wipe | OldCopy | Retire));
+        self.faults.extend([RecentCopy; 3]);
+        self.settings.rebuild_after = Settings::default().rebuild_after;
+        Self { is_reckless: false, ..self }
     }
 
     fn with_one_fault(self, dice: &mut Dice) -> Self {

@@ -291,7 +291,7 @@ fn kind_of(message: &Message) -> u32 {
         Message::Answer { .. } => 4,
         Message::List { .. } | Message::Fetch { .. } => 5,
         Message::Page { .. } => 6,
-        Message::Copy { .. } | Message::Keep { .. } | Message::Confirm { .. } => 7,
+        Message::Copy { .. } | Message::Keep { .. } | Message::Behind { .. } | Message::Confirm { .. } => 7,
         _ => 8,
     }
 }

@@ -32,6 +32,8 @@ pub struct Node {
     pub discarded: BTreeSet<(TargetId, ChainId)>,
     /// The newest version on its drives, for every chain.
     pub highest: Version,
+    /// As a witness it finds that it has more than the chain.
+    pub is_ahead: bool,
     /// The speed of each of its drives, which zero stalls.
     pub mibps: [u64; 4],
     /// Whether clients keep its drives busy.
@@ -126,6 +128,7 @@ impl Cluster {
             last_answer: None,
             discarded: BTreeSet::new(),
             highest: Version::default(),
+            is_ahead: false,
             mibps: [100; 4],
             is_writing: false,
             notes: Vec::new(),
@@ -434,7 +437,8 @@ impl Cluster {
                 && !self.is_cut(index, self.owner(tail.target))
                 && (joiner.stage == JoinStage::Live || self.now - *since >= self.copy_time)
             {
-                notes.push((joiner.member.target, note(Note::CaughtUp)));
+                let is_ahead = node.is_ahead && chain.witnesses.contains(&joiner.member.target);
+                notes.push((joiner.member.target, note(if is_ahead { Note::Ahead } else { Note::CaughtUp })));
             }
             if self.cuts.is_empty() || self.now - *since < ms(500) {
                 continue;

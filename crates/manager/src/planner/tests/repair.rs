@@ -8,6 +8,7 @@ use catena_wire::manager::{ActivityKind, Admin, Response, TargetState};
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
+use crate::planner::Settings;
 
 const CHAIN: ChainId = ChainId(0);
 
@@ -180,4 +181,15 @@ fn added_servers_get_their_share_of_the_old_chains_and_then_all_is_still() {
     assert_eq!(settled.len(), 9 * 2 * 32 / 3);
     cluster.run(seconds(30));
     assert_eq!(cluster.chains(), settled);
+}
+
+#[test]
+fn a_former_member_whose_failure_domain_is_taken_is_not_waited_for() {
+    let mut cluster = Cluster::with(3, 1, Settings::default());
+    cluster.set([1, 2], State::Killed);
+    cluster.add("rack-1", 1);
+    cluster.until(seconds(10), |cluster| cluster.all_take_writes());
+    assert_eq!(cluster.order(Admin::Forget, 2, None), Response::Done);
+    cluster.add("rack-3", 1);
+    cluster.until_whole(seconds(15));
 }

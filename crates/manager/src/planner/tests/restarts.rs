@@ -74,7 +74,61 @@ fn a_member_evicted_while_writes_went_on_never_takes_over() {
     assert!(matches!(cluster.order(Admin::Forget, 1, None), Response::Refused(_)));
 
     cluster.restart(1);
-    cluster.until(seconds(4), |cluster| cluster.all_take_writes());
+    cluster.until(seconds(4), |cluster| cluster.holds_lease(1) && all_serve_reads(cluster));
+    assert_eq!(cluster.memberships(0), 0);
+    assert_eq!(cluster.order(Admin::Forget, 2, None), Response::Done);
+    cluster.until(seconds(1), |cluster| cluster.all_take_writes());
+}
+
+fn all_serve_reads(cluster: &Cluster) -> bool {
+    cluster.chains().iter().all(|chain| !chain.members.is_empty() && !chain.withholds_reads)
+}
+
+/// Six servers lose power, and all return but the last two members of `CHAIN`. Returns its members as they were.
+fn head_returns_first(is_copy: bool) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::of(6);
+    let members: [usize; 3] = cluster.members(CHAIN).try_into().unwrap();
+    cluster.set(0..6, State::Killed);
+    cluster.nodes[members[0]]
+        .heartbeat
+        .targets
+        .iter_mut()
+        .for_each(|drive| drive.stamp += u64::from(is_copy));
+    (0..6).filter(|index| !members[1..].contains(index)).for_each(|index| cluster.restart(index));
+    cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [members[0]]);
+    cluster.run(seconds(15));
+    assert!(cluster.chain(CHAIN).joiner.is_none() && !cluster.takes_writes(CHAIN));
+    (cluster, members)
+}
+
+#[test]
+fn a_lone_survivor_of_an_outage_serves_reads_and_takes_a_spare_only_after_the_wait() {
+    let (mut cluster, _) = head_returns_first(false);
+    assert!(!cluster.chain(CHAIN).withholds_reads);
+    cluster.until(seconds(7), |cluster| cluster.takes_writes(CHAIN));
+}
+
+#[test]
+fn a_survivor_that_is_known_to_be_a_copy_waits_until_its_witnesses_are_gone_for_good() {
+    let (mut cluster, [_, middle, tail]) = head_returns_first(true);
+    cluster.restart_with_empty_drives(middle);
+    cluster.fail_over(true);
+    cluster.run(seconds(30));
+    assert!(cluster.chain(CHAIN).withholds_reads && cluster.chain(CHAIN).joiner.is_none());
+    assert_eq!(cluster.order(Admin::Forget, tail, None), Response::Done);
+    cluster.until(seconds(1), |cluster| cluster.takes_writes(CHAIN) && all_serve_reads(cluster));
+}
+
+#[test]
+fn a_witness_that_has_more_takes_the_chain_over_and_nothing_is_served_meanwhile() {
+    let (mut cluster, [head, middle, _]) = head_returns_first(false);
+    cluster.nodes[middle].is_ahead = true;
+    cluster.restart(middle);
+    cluster.until(ms(600), |cluster| cluster.chain(CHAIN).joiner.is_some());
+    cluster.until(seconds(1), |cluster| {
+        assert!(cluster.chain(CHAIN).withholds_reads || cluster.members(CHAIN) == [middle, head]);
+        cluster.takes_writes(CHAIN)
+    });
 }
 
 #[test]
