@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use catena_lab::Lab;
-use catena_wire::manager::{Admin, Manager, Request, Response, Status};
+use catena_wire::manager::{Admin, CHECK_ADDRESSES, Manager, Request, Response, Status};
 use catena_wire::meta::Meta;
 use catena_wire::{Credentials, Endpoint, Leader, Role};
 
@@ -88,7 +88,7 @@ impl Cluster {
     fn ask(&self, request: &Request) -> Result<Response> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            match self.manager.call_blocking(request, ATTEMPT, deadline).context("no manager answers")? {
+            match self.manager.call_blocking(request, ATTEMPT, deadline).map_err(unanswered)? {
                 Response::NotYet => std::thread::sleep(Duration::from_millis(50)),
                 Response::Refused(reason) => bail!("the manager refuses: {reason}"),
                 response => return Ok(response),
@@ -102,4 +102,12 @@ pub fn volumes(status: &Status) -> Result<Vec<u32>> {
     let volumes: BTreeSet<_> = status.metas.iter().map(|meta| meta.volume).collect();
     ensure!(!volumes.is_empty(), "no meta server has announced itself");
     Ok(volumes.into_iter().collect())
+}
+
+fn unanswered(error: catena_wire::Error) -> anyhow::Error {
+    if error.is_permanent() {
+        error.into()
+    } else {
+        anyhow!("no manager answers: {error}; {CHECK_ADDRESSES}")
+    }
 }

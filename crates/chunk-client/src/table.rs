@@ -144,7 +144,10 @@ impl Table {
             }
             let failure = self.view().failure.clone();
             match failure {
-                Some(failure) if failure.is_permanent() => return Err(Error::Manager(failure)),
+                // Once it has served, a client waits for the operator as it would for an outage.
+                Some(failure) if failure.is_permanent() && !self.view().whole => {
+                    return Err(Error::Manager(failure));
+                }
                 Some(failure) => patience.check(format_args!("the manager ({failure})"))?,
                 None => patience.check(&awaited)?,
             }

@@ -20,10 +20,11 @@ use crate::inode::Inode;
 use crate::pool::Pool;
 use crate::session::{Keeper, Session};
 use crate::write::{Hedging, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
-use crate::{Error, ROOT, Result, interrupt};
+use crate::{Error, ROOT, Result, arrival, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
 const READ_AHEAD_MIB: usize = 64;
+const WAIT_SECONDS: u32 = 30;
 /// As on a hard NFS mount, an outage of any length is a stall and not an error.
 const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -48,6 +49,9 @@ pub struct Config {
     /// Memory for reading ahead of sequential readers (0 turns that off)
     #[arg(long, value_name = "MIB", default_value_t = READ_AHEAD_MIB)]
     pub read_ahead_mib: usize,
+    /// How long to wait for the cluster at the start. After that, calls wait out an outage of any length
+    #[arg(long, value_name = "SECONDS", default_value_t = WAIT_SECONDS)]
+    pub wait_seconds: u32,
 }
 
 impl Config {
@@ -59,6 +63,7 @@ impl Config {
             encrypt_bulk: false,
             write_behind_mib: WRITE_BEHIND_MIB,
             read_ahead_mib: READ_AHEAD_MIB,
+            wait_seconds: WAIT_SECONDS,
         }
     }
 }
@@ -124,12 +129,13 @@ pub(crate) struct Pages {
 }
 
 impl Client {
-    /// Waits until the cluster has formed and the root volume has a leader.
+    /// Waits until the cluster has formed and the root volume has a leader, or says why it has given up.
     pub fn connect(config: Config) -> Result<Self> {
         let credentials =
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
         let core = Arc::new(Core::new(credentials, &config));
         let client = Self { core: core.clone(), _stopper: Arc::new(Stopper(core.clone())) };
+        arrival::await_service(core.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
         core.patiently(|patience| core.chunks.wait_for_table(patience))?;
         client.getattr(ROOT)?;
         spawn("upkeep", move || core.keep_up())?;

@@ -12,6 +12,7 @@
 //! While a leader or a chain is unavailable, calls stall; they do not fail. Permissions are not checked
 //! here: a mount has the kernel do that.
 
+mod arrival;
 mod attributes;
 mod budget;
 mod cache;

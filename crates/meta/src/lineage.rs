@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use catena_store::{Batch, Leader, Role};
 use catena_types::heartbeat::Lineage;
-use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use catena_wire::meta::VolumeId;
 use tokio::time::sleep;
 
@@ -107,7 +107,7 @@ impl Witness<'_> {
                 Ok(Response::NotYet) => {}
                 Ok(response) => return Ok(response),
                 Err(error) if error.is_permanent() => return Err(error.into()),
-                Err(error) => tracing::warn!(%error, "waiting for a manager"),
+                Err(error) => tracing::warn!(%error, "waiting for a manager; {CHECK_ADDRESSES}"),
             }
             sleep(RETRY_PAUSE).await;
         }

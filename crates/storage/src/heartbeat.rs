@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use catena_types::Moment;
 use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat};
 use catena_wire::Leader;
-use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
 use crate::server::Server;
@@ -84,7 +84,7 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
                 Err(error) if error.is_permanent() && heartbeat.applied.is_none() => return Err(error.into()),
                 Err(error) => {
                     server.nudge.send();
-                    Some(error.to_string())
+                    Some(format!("{error}; {CHECK_ADDRESSES}"))
                 }
             };
         if let Some(reason) = complaint.filter(|_| asked >= complaint_due) {

@@ -18,6 +18,10 @@ use crate::meta::Usage;
 /// How often a meta server announces itself. It also does so at once when it starts to lead.
 pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// What to do when no manager answers.
+pub const CHECK_ADDRESSES: &str =
+    "check the `managers` setting, and that they run; `catena doctor` tries each";
+
 pub struct Manager;
 
 impl Service for Manager {

@@ -12,7 +12,6 @@ use catena_wire::{Caller, Leader, runtime};
 
 use super::{Joined, Link, Session};
 use crate::client::Core;
-use crate::{Error, Result};
 
 /// Allows for a clock that runs slower than the leader's.
 const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
@@ -48,9 +47,7 @@ impl Keeper {
     pub fn run(mut self) {
         let mut step = Step::Join(None);
         while self.session.check_alive().is_ok() {
-            if let Err(error) = self.discover() {
-                return self.session.end(error);
-            }
+            self.discover();
             let outcome = match step {
                 Step::Join(floor) => self.join(floor),
                 Step::Poll(joined) => self.poll(joined),
@@ -86,9 +83,9 @@ impl Keeper {
     }
 
     /// Waits for the manager only while it knows no meta server at all.
-    fn discover(&mut self) -> Result<()> {
+    fn discover(&mut self) {
         if Moment::now() - self.discovered < DISCOVERY_INTERVAL {
-            return Ok(());
+            return;
         }
         self.discovered = Moment::now();
         let search =
@@ -97,7 +94,6 @@ impl Keeper {
             return runtime().block_on(search);
         }
         runtime().spawn(search);
-        Ok(())
     }
 
     fn join(&mut self, floor: Option<Serial>) -> Result<Step, meta::Error> {
@@ -194,22 +190,14 @@ impl Keeper {
     }
 }
 
-/// Fails only if waiting cannot help.
-async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: Leader<Meta>) -> Result<()> {
-    match managers.call(&manager::Request::Metas, DISCOVERY_LIMIT, Instant::now() + DISCOVERY_LIMIT).await {
-        Ok(manager::Response::Metas(metas)) => {
-            let of_volume = metas.iter().filter(|meta| meta.volume == u32::from(volume.0));
-            let addresses: Vec<_> = of_volume.clone().map(|meta| meta.address).collect();
-            // A manager that has only just taken over may not have heard from every server yet.
-            let known = if of_volume.clone().any(|meta| meta.term.is_some()) {
-                Vec::new()
-            } else {
-                servers.addresses()
-            };
-            servers.set_addresses(&[addresses, known].concat());
-            Ok(())
-        }
-        Err(error) if error.is_permanent() => Err(Error::io(error.to_string())),
-        _ => Ok(()),
-    }
+async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: Leader<Meta>) {
+    let answer =
+        managers.call(&manager::Request::Metas, DISCOVERY_LIMIT, Instant::now() + DISCOVERY_LIMIT).await;
+    let Ok(manager::Response::Metas(metas)) = answer else { return };
+    let of_volume = metas.iter().filter(|meta| meta.volume == u32::from(volume.0));
+    let addresses: Vec<_> = of_volume.clone().map(|meta| meta.address).collect();
+    // A manager that has only just taken over may not have heard from every server yet.
+    let known =
+        if of_volume.clone().any(|meta| meta.term.is_some()) { Vec::new() } else { servers.addresses() };
+    servers.set_addresses(&[addresses, known].concat());
 }

@@ -252,8 +252,9 @@ async fn attempt(
         error = interruption(), if interruptible => return Err(error),
     };
     match outcome {
-        Err(error) if error.is_permanent() => return Err(Error::io(error.to_string())),
-        // The keeper meets the same trouble, and deals with it.
+        Err(error @ catena_wire::Error::TooLarge { .. }) => return Err(Error::io(error.to_string())),
+        // The keeper meets the same trouble, and deals with it. Even a rejection is waited out: an operator can
+        // renew credentials or undo an upgrade, but cannot bring back buffered writes that an error dropped.
         Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | Expired)) => {}
         Ok(response) => return Ok(Some(response)),
     }

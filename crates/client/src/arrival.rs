@@ -1,0 +1,35 @@
+//! The first contact with a cluster. A wrong address looks like an outage, so this is the one wait with a limit.
+
+use std::time::{Duration, Instant};
+
+use catena_wire::Leader;
+use catena_wire::manager::{Manager, Request, Response};
+
+use crate::{Error, Result, interrupt};
+
+const ATTEMPT: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// Returns once the root volume has a leader, which it can have only after the cluster has formed.
+pub(crate) fn await_service(managers: &Leader<Manager>, limit: Duration) -> Result<()> {
+    let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+    loop {
+        let obstacle = match managers.call_blocking(&Request::Metas, ATTEMPT, Instant::now() + ATTEMPT) {
+            Ok(Response::Metas(metas))
+                if metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) =>
+            {
+                return Ok(());
+            }
+            Ok(_) => "no meta server leads the root volume; `catena status` shows what is missing".into(),
+            Err(error) if error.is_permanent() => return Err(Error::io(error.to_string())),
+            Err(error) => format!("{error}; {}", catena_wire::manager::CHECK_ADDRESSES),
+        };
+        if began.elapsed() >= limit {
+            return Err(Error::io(format!("gave up after {} s: {obstacle}", limit.as_secs())));
+        }
+        interrupt::check()?;
+        std::thread::sleep(pause);
+        pause = LONGEST_PAUSE.min(2 * pause);
+    }
+}
