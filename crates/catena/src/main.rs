@@ -2,6 +2,7 @@
 
 mod abandon;
 mod cluster;
+mod credentials;
 mod demo;
 mod drives;
 mod graft;
@@ -11,15 +12,11 @@ mod status;
 mod terminal;
 
 use std::io::{IsTerminal, Write};
-use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use catena_wire::{Credentials, Role};
-use clap::{Parser, Subcommand};
+use clap::Parser;
 use tracing_subscriber::EnvFilter;
-
-use crate::terminal::say;
 
 /// A distributed file system for training clusters
 #[derive(Parser)]
@@ -54,20 +51,11 @@ enum Command {
     Demo,
     /// Manage the files that prove membership of a cluster
     #[command(subcommand)]
-    Credentials(CredentialsCommand),
+    Credentials(credentials::Command),
 }
 
 const HINTS: &str =
     "To try it: catena lab up /tmp/lab\nNodes log to standard error; CATENA_LOG=debug says more.";
-
-#[derive(Subcommand)]
-enum CredentialsCommand {
-    /// Found a cluster: write admin.pem, server.pem and client.pem into DIR
-    Create {
-        #[arg(value_name = "DIR")]
-        directory: PathBuf,
-    },
-}
 
 fn main() -> ExitCode {
     let command = Command::parse();
@@ -96,7 +84,7 @@ fn run(command: Command) -> Result<()> {
         Command::Lab(command) => lab::run(command),
         Command::Bench(config) => catena_bench::run(*config),
         Command::Demo => demo::run(),
-        Command::Credentials(CredentialsCommand::Create { directory }) => create_credentials(&directory),
+        Command::Credentials(command) => credentials::run(command),
     }
 }
 
@@ -115,16 +103,4 @@ fn start_logging(command: &Command) {
             std::process::abort();
         }));
     }
-}
-
-fn create_credentials(directory: &Path) -> Result<()> {
-    say(format!("Founded cluster {}. Keep these files secret:", Credentials::create(directory)?))?;
-    let holders = [
-        (Role::Server, "storage servers, managers and metas"),
-        (Role::Client, "hosts that mount"),
-        (Role::Admin, "operators"),
-    ];
-    holders
-        .iter()
-        .try_for_each(|(role, who)| say(format!("  {} for {who}", role.file_in(directory).display())))
 }

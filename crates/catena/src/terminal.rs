@@ -7,12 +7,27 @@ use std::time::Duration;
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
 
 /// Prints a line. A reader that has gone, as `head` does, is no error.
 pub fn say(line: impl Display) -> Result<()> {
     match writeln!(std::io::stdout(), "{line}") {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         outcome => Ok(outcome?),
+    }
+}
+
+/// The choice between a report for people and one for programs.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Output {
+    pub fn report(self, facts: &impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { say(serde_json::to_string_pretty(facts)?) } else { say(text) }
     }
 }
 
@@ -62,7 +77,8 @@ pub fn span(seconds: u64) -> String {
     match seconds {
         0..120 => format!("{seconds} s"),
         120..7200 => format!("{} min", seconds / 60),
-        _ => format!("{} h {} min", seconds / 3600, seconds % 3600 / 60),
+        7200..172_800 => format!("{} h {} min", seconds / 3600, seconds % 3600 / 60),
+        _ => format!("{} days", (seconds + 43_200) / 86_400),
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use catena_wire::manager::Manager;
-use catena_wire::{Credentials, Endpoint, Leader, Role};
+use catena_wire::{Authority, Credentials, Endpoint, Leader, Role};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
@@ -36,7 +36,7 @@ impl Lab {
         let plan = earlier.as_ref().map_or_else(|| Plan::new(options), |plan| plan.amended(options))?;
         check_machine(&plan)?;
         if earlier.is_none() && !directory.credentials().exists() {
-            Credentials::create(&directory.credentials())?;
+            Authority::found(&directory.credentials())?;
         }
         let lab = Self::new(directory, binary, plan.clone());
         let mounts = earlier.map_or(0, |earlier| earlier.mounts);

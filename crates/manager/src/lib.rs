@@ -3,6 +3,7 @@
 //! Every decision is made in [`planner`], which does no I/O. The rest of the crate is the process around it:
 //! `office` wins elections and commits the planner's batches, and `service` answers the network.
 
+mod expiries;
 mod office;
 pub mod planner;
 mod service;
@@ -14,7 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use catena_store::{Location, Store};
 use catena_wire::manager::Manager;
 use catena_wire::{Credentials, Endpoint, Listener};
@@ -82,8 +83,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?);
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, config.source_ip.or(Some(config.listen.ip())))?;
-        let listener = Listener::bind(&endpoint, config.listen)
-            .with_context(|| format!("cannot listen on {}", config.listen))?;
+        let listener = Listener::bind(&endpoint, config.listen)?;
         serve(listener, store, settings).await
     })
 }

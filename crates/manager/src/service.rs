@@ -10,6 +10,7 @@ use catena_wire::manager::{Manager, MetaServer, Request, Response, Status};
 use catena_wire::{Handler, Peer, Role};
 use parking_lot::Mutex;
 
+use crate::expiries::Expiries;
 use crate::office::{Office, PLAN_INTERVAL};
 use crate::planner::Planner;
 
@@ -23,12 +24,14 @@ const ORDER_CHECKS: usize = 50;
 pub struct Service {
     office: Arc<Office>,
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
+    expiries: Expiries,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
 }
 
 impl Handler<Manager> for Service {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        self.expiries.heard(peer, Moment::now());
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.office.while_leading(|planner, now| planner.heartbeat(&heartbeat, now))
@@ -61,7 +64,12 @@ fn needs(role: &str) -> Response {
 
 impl Service {
     pub fn new(office: Arc<Office>) -> Self {
-        Self { office, metas: Mutex::default(), turnstile: tokio::sync::Mutex::default() }
+        Self {
+            office,
+            metas: Mutex::default(),
+            expiries: Expiries::default(),
+            turnstile: tokio::sync::Mutex::default(),
+        }
     }
 
     async fn in_turn(&self, act: impl FnOnce(&mut Planner, Moment) -> Response) -> Option<Response> {
@@ -84,6 +92,7 @@ impl Service {
         let mut status = Status { leader, sent_bytes, metas: self.metas(now), ..planner.status(now) };
         let volumes = status.volumes().into_iter();
         status.warnings.extend(volumes.flat_map(|(volume, usage)| usage.warnings(volume)));
+        status.warnings.extend(self.expiries.warnings(now));
         Response::Status(Box::new(status))
     }
 

@@ -21,7 +21,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use catena_chunk_client::ChunkClient;
 use catena_store::{Location, Store};
 use catena_wire::meta::{Meta, VolumeId};
@@ -86,8 +86,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     };
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, source_ip)?;
-        let listener = Listener::bind(&endpoint, config.listen)
-            .with_context(|| format!("cannot listen on {}", config.listen))?;
+        let listener = Listener::bind(&endpoint, config.listen)?;
         serve(listener, store, chunks, settings).await
     })
 }

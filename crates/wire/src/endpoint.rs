@@ -10,7 +10,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Credentials, Role};
+use crate::{Credentials, Expiry, Role};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -36,6 +36,8 @@ pub fn runtime() -> &'static Runtime {
 pub struct Peer {
     pub role: Role,
     pub address: SocketAddr,
+    /// Of the credentials that it opened the connection with.
+    pub expiry: Expiry,
 }
 
 #[derive(Clone, Debug)]

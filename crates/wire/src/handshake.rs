@@ -10,23 +10,26 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_types::ClusterId;
+use parking_lot::Mutex;
+use rustls::{AlertDescription, CertificateError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::credentials::identity;
 use crate::error::malformed;
-use crate::{Endpoint, Error, Peer};
+use crate::{Claims, Endpoint, Error, Peer, RENEW};
 
-/// Raised by any change to a message that older nodes would misread.
-const PROTOCOL_VERSION: u16 = 1;
+/// Raised by any change to a message that older nodes would misread. Nodes talk only if theirs are equal.
+pub const PROTOCOL_VERSION: u16 = 1;
 const MAGIC: &[u8; 6] = b"CATENA";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -42,6 +45,7 @@ type Verdict = Result<bool, String>;
 pub(crate) struct Established {
     pub stream: Stream,
     pub encrypted: bool,
+    pub peer: Peer,
 }
 
 /// What a listener has to offer.
@@ -61,43 +65,76 @@ pub(crate) async fn dial(
         let credentials = &endpoint.credentials;
         socket.write_all(&greeting(credentials.cluster())).await?;
         expect_greeting(&mut socket, credentials.cluster()).await?;
-        let connector = TlsConnector::from(credentials.dialing.clone());
+        let connector = TlsConnector::from(credentials.keys().dialing.clone());
         let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
         send(&mut stream, &purpose).await?;
         let encrypted = receive::<Verdict>(&mut stream).await?.map_err(malformed)?;
-        Ok(Established { stream, encrypted })
+        Ok(Established { peer: identify(&stream, address)?, stream, encrypted })
     };
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await
         .unwrap_or_else(|_| Err(io::Error::other("it accepts connections but does not answer")));
-    outcome.map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => Error::Rejected { address, reason: error.to_string() },
-        _ => Error::Unreachable { address, reason: error.to_string() },
-    })
+    outcome.map_err(|error| explain(&error, address)).inspect_err(complain)
+}
+
+fn explain(error: &io::Error, address: SocketAddr) -> Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    let reason = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(InvalidCertificate(CertificateError::Expired | CertificateError::ExpiredContext { .. })) => {
+            format!("its credentials have expired, by this machine's clock; {RENEW}")
+        }
+        Some(AlertReceived(AlertDescription::CertificateExpired)) => {
+            format!("by its clock, our credentials have expired; {RENEW}")
+        }
+        Some(InvalidCertificate(CertificateError::BadSignature | CertificateError::UnknownIssuer)) => {
+            "its certificate and ours are from different authorities; give both the latest credentials".into()
+        }
+        _ if error.kind() == io::ErrorKind::InvalidData => error.to_string(),
+        _ => return Error::Unreachable { address, reason: error.to_string() },
+    };
+    Error::Rejected { address, reason }
+}
+
+/// A running node waits out a rejection as it does an outage, so someone must be told why it waits.
+fn complain(error: &Error) {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST.lock();
+    if error.is_permanent() && last.is_none_or(|last| last.elapsed() >= COMPLAINT_INTERVAL) {
+        *last = Some(Instant::now());
+        tracing::warn!("{error}");
+    }
+}
+
+fn identify(stream: &Stream, address: SocketAddr) -> io::Result<Peer> {
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let claims = certificate.ok_or("it has no certificate").and_then(Claims::of).map_err(malformed)?;
+    Ok(Peer { role: claims.role, address, expiry: claims.expiry })
 }
 
 pub(crate) async fn accept(
     endpoint: &Endpoint,
     mut socket: TcpStream,
     offer: Offer,
-) -> io::Result<(Established, Peer, Purpose)> {
+) -> io::Result<(Established, Purpose)> {
     let address = socket.peer_addr()?;
     let credentials = &endpoint.credentials;
     socket.write_all(&greeting(credentials.cluster())).await?;
     expect_greeting(&mut socket, credentials.cluster()).await?;
-    let mut stream = Stream::from(TlsAcceptor::from(credentials.accepting.clone()).accept(socket).await?);
-    let (role, _) = (stream.get_ref().1.peer_certificates())
-        .and_then(|chain| identity(chain.first()?))
-        .ok_or_else(|| malformed("its certificate names no role"))?;
+    let mut stream =
+        Stream::from(TlsAcceptor::from(credentials.keys().accepting.clone()).accept(socket).await?);
+    let peer = identify(&stream, address)?;
 
     let purpose = receive(&mut stream).await?;
     let verdict: Verdict = match &purpose {
         Purpose::Control { service } if service == offer.service => Ok(true),
         Purpose::Lane { encrypt } if offer.lanes => Ok(*encrypt || endpoint.encrypt_bulk),
-        _ => Err(format!("that is the address of a {} server", offer.service)),
+        _ => Err(format!(
+            "that is the address of a {} server; check the addresses that were configured",
+            offer.service
+        )),
     };
     send(&mut stream, &verdict).await?;
-    Ok((Established { stream, encrypted: verdict.map_err(malformed)? }, Peer { role, address }, purpose))
+    Ok((Established { stream, encrypted: verdict.map_err(malformed)?, peer }, purpose))
 }
 
 fn greeting(cluster: ClusterId) -> Vec<u8> {
@@ -107,16 +144,18 @@ fn greeting(cluster: ClusterId) -> Vec<u8> {
 async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> io::Result<()> {
     let mut greeting = [0; 16];
     socket.read_exact(&mut greeting).await?;
-    let mut rest = greeting.strip_prefix(MAGIC).ok_or_else(|| malformed("it is not a Catena node"))?;
+    let mut rest = greeting
+        .strip_prefix(MAGIC)
+        .ok_or_else(|| malformed("it is not a Catena node; check the address and the port"))?;
     let (version, theirs) = (rest.read_u16().await?, ClusterId(rest.read_u64().await?));
     if version != PROTOCOL_VERSION {
         return Err(malformed(format!(
-            "it speaks protocol version {version} and this build speaks {PROTOCOL_VERSION}; upgrade the older"
+            "it speaks protocol version {version} and this build speaks {PROTOCOL_VERSION}; install the same release on both"
         )));
     }
     if theirs != ours {
         return Err(malformed(format!(
-            "it belongs to cluster {theirs}, but these credentials are for cluster {ours}"
+            "it belongs to cluster {theirs}, but these credentials are for cluster {ours}; check the address and the credentials"
         )));
     }
     Ok(())

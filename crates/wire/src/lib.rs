@@ -24,9 +24,12 @@ pub mod storage;
 mod tests;
 
 pub use control::{Caller, Handler, Leader, MAX_CALLS, Service, control_bytes_sent};
-pub use credentials::{Credentials, CredentialsError, Role};
+pub use credentials::{
+    Authority, Claims, Credentials, CredentialsError, DAY, EtcdAuthority, Expiry, RENEW, Reminder, Role,
+};
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
+pub use handshake::PROTOCOL_VERSION;
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
 pub use listener::{Listener, Server};
 pub use priority::be_urgent;

@@ -47,8 +47,13 @@ impl Listener {
         if role != Role::Server {
             return Err(io::Error::other(format!("a server needs server credentials, not the {role}'s")));
         }
-        let socket = listen(address)
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+        let socket = listen(address).map_err(|error| {
+            let advice = match error.kind() {
+                io::ErrorKind::AddrInUse => "stop the process that listens there, or choose another port",
+                _ => "give one of this machine's own addresses, with a port above 1023",
+            };
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}; {advice}"))
+        })?;
         Ok(Self { endpoint: endpoint.clone(), address: socket.local_addr()?, socket, lanes: None })
     }
 
@@ -108,11 +113,13 @@ async fn run<S: Service, H: Handler<S>>(
         tokio::select! {
             socket = next_socket(&socket, crowded_until) => handshakes.begin(socket),
             Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
-                (Ok(Some((established, peer, Purpose::Control { .. }))), _) => {
-                    connections.spawn(dispatcher.clone().serve(established.stream, peer));
+                (Ok(Some((established, Purpose::Control { .. }))), _) => {
+                    let Established { stream, peer, .. } = established;
+                    connections.spawn(timeout(welcome(peer), dispatcher.clone().serve(stream, peer)));
                 }
-                (Ok(Some((established, peer, Purpose::Lane { .. }))), Some(lanes)) => {
-                    if let Err(error) = Lane::new(established, peer).and_then(|lane| lanes.adopt(lane)) {
+                (Ok(Some((established, Purpose::Lane { .. }))), Some(lanes)) => {
+                    let peer = established.peer;
+                    if let Err(error) = Lane::new(established).and_then(|lane| lanes.adopt(lane)) {
                         tracing::warn!(peer = %peer.address, %error, "cannot serve a lane");
                     }
                 }
@@ -121,6 +128,12 @@ async fn run<S: Service, H: Handler<S>>(
             Some(_) = connections.join_next() => {}
         }
     }
+}
+
+/// A client cannot outstay its credentials by keeping a connection open. Servers can: those that have renewed
+/// still use their old connections, and must not all lose them in one instant.
+fn welcome(peer: Peer) -> Duration {
+    if peer.role == Role::Server { Duration::MAX } else { peer.expiry.left() }
 }
 
 async fn next_socket(listener: &TcpListener, not_before: Option<Instant>) -> TcpStream {
@@ -141,7 +154,7 @@ async fn next_socket(listener: &TcpListener, not_before: Option<Instant>) -> Tcp
 struct Handshakes {
     endpoint: Endpoint,
     offer: Offer,
-    tasks: JoinSet<Option<(Established, Peer, Purpose)>>,
+    tasks: JoinSet<Option<(Established, Purpose)>>,
     by_age: VecDeque<(Instant, AbortHandle)>,
 }
 

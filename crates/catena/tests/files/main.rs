@@ -1,6 +1,7 @@
 //! The file layer, unmounted, on real processes. Each client stands for one host.
 
 mod cluster;
+mod credentials;
 mod faults;
 mod leases;
 mod model;

@@ -23,7 +23,7 @@ use super::frame::{Drain, Frame, Head, Kind, Outbox};
 use super::{MAX_CALLS, Service};
 use crate::error::malformed;
 use crate::handshake::{self, Purpose, Stream};
-use crate::{Endpoint, Error, runtime};
+use crate::{Endpoint, Error, Expiry, runtime};
 
 /// Silence is counted in ticks that this process has lived through, so its own pause blames nobody.
 const TICK: Duration = Duration::from_millis(250);
@@ -86,10 +86,25 @@ impl<S: Service> Caller<S> {
 
     /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
     pub(super) async fn connected(&self) -> Result<(), Error> {
-        let mut status = self.connection().status.subscribe();
+        self.retire_outdated();
+        let connection = self.connection();
+        let mut status = connection.status.subscribe();
         match status.wait_for(|status| !matches!(status, Status::Dialing)).await.as_deref() {
             Ok(Status::Failed(error)) => Err(error.clone()),
             _ => Ok(()),
+        }
+    }
+
+    /// Closes a connection that was opened before the credentials were renewed, if no call is using it, so
+    /// that the server sees the renewal.
+    fn retire_outdated(&self) {
+        let expiry = self.link.endpoint.credentials.claims().expiry;
+        // The link holds one reference, and the connection's task another. More are made only under the lock.
+        let is_outdated = |(connection, _): &mut (Arc<Connection>, _)| {
+            connection.expiry != expiry && Arc::strong_count(connection) <= 2
+        };
+        if let Some((_, task)) = self.link.current.lock().take_if(is_outdated) {
+            task.abort();
         }
     }
 
@@ -102,7 +117,8 @@ impl<S: Service> Caller<S> {
             }
             dial_at = dial_at.max(connection.dial_at + REDIAL_INTERVAL);
         }
-        let (connection, drain) = Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at);
+        let expiry = self.link.endpoint.credentials.claims().expiry;
+        let (connection, drain) = Connection::new(self.address(), S::MAX_FRAME_BYTES, dial_at, expiry);
         let task = runtime().spawn(connection.clone().run(self.link.endpoint.clone(), S::NAME, drain));
         *current = Some((connection.clone(), task.abort_handle()));
         connection
@@ -135,6 +151,8 @@ struct Connection {
     address: SocketAddr,
     max_frame_bytes: usize,
     dial_at: Instant,
+    /// Of our own credentials, when it was made.
+    expiry: Expiry,
     status: watch::Sender<Status>,
     outbox: Outbox,
     slots: Semaphore,
@@ -156,12 +174,18 @@ impl Drop for Waiting<'_> {
 }
 
 impl Connection {
-    fn new(address: SocketAddr, max_frame_bytes: usize, dial_at: Instant) -> (Arc<Self>, Drain) {
+    fn new(
+        address: SocketAddr,
+        max_frame_bytes: usize,
+        dial_at: Instant,
+        expiry: Expiry,
+    ) -> (Arc<Self>, Drain) {
         let (outbox, drain) = Outbox::new(max_frame_bytes);
         let connection = Self {
             address,
             max_frame_bytes,
             dial_at,
+            expiry,
             status: watch::Sender::new(Status::Dialing),
             outbox,
             slots: Semaphore::new(MAX_CALLS),

@@ -47,7 +47,8 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub(crate) fn new(established: Established, peer: Peer) -> io::Result<Self> {
+    pub(crate) fn new(established: Established) -> io::Result<Self> {
+        let peer = established.peer;
         let transport = Transport::new(established)?;
         let arriving = vec![0; LENGTH_BYTES];
         Ok(Self { transport, peer, deadline: Instant::now(), queued: Vec::new(), arriving, arrived: 0 })

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::{Lane, ready_within};
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Purpose};
-use crate::{Endpoint, Error, Peer, Role, runtime};
+use crate::{Endpoint, Error, runtime};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_IDLE_PER_SERVER: usize = 128;
@@ -106,10 +106,11 @@ impl LanePool {
         };
         wanted.upgrade()?;
         let purpose = Purpose::Lane { encrypt: self.0.endpoint.encrypt_bulk };
-        Some(handshake::dial(&self.0.endpoint, address, purpose).await.and_then(|established| {
-            Lane::new(established, Peer { role: Role::Server, address })
-                .map_err(|error| unreachable(address, error))
-        }))
+        Some(
+            handshake::dial(&self.0.endpoint, address, purpose)
+                .await
+                .and_then(|established| Lane::new(established).map_err(|error| unreachable(address, error))),
+        )
     }
 }
 

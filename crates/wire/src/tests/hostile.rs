@@ -69,11 +69,11 @@ fn no_certificate_and_a_foreign_certificate_are_refused() {
     }
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
-    let foreign = Cluster::new().server.credentials.dialing.client_auth_cert_resolver.clone();
+    let foreign = Cluster::new().server.credentials.keys().dialing.client_auth_cert_resolver.clone();
     for certificate in [None, Some(foreign)] {
-        let mut intruder = cluster.client.clone();
-        Arc::make_mut(&mut intruder.credentials.dialing).client_auth_cert_resolver =
-            Arc::new(Present(certificate));
+        let mut keys = Arc::unwrap_or_clone(cluster.client.credentials.keys());
+        Arc::make_mut(&mut keys.dialing).client_auth_cert_resolver = Arc::new(Present(certificate));
+        let intruder = Endpoint::new(keys.into());
         assert!(Caller::<Echo>::new(&intruder, server.address()).call_blocking(&hello(), PATIENCE).is_err());
         assert!(LanePool::new(&intruder).get(server.address(), soon()).is_err());
     }
@@ -83,7 +83,9 @@ fn no_certificate_and_a_foreign_certificate_are_refused() {
 #[test]
 fn a_client_cannot_pose_as_a_server() {
     let mut cluster = Cluster::new();
-    cluster.server.credentials.accepting = cluster.client.credentials.accepting.clone();
+    let mut keys = Arc::unwrap_or_clone(cluster.server.credentials.keys());
+    keys.accepting = cluster.client.credentials.keys().accepting.clone();
+    cluster.server.credentials = keys.into();
     let (impostor, _) = cluster.start();
     assert!(rejection::<Echo>(&cluster.client, impostor.address()).contains("certificate"));
 }
@@ -149,4 +151,37 @@ fn bad_headers_end_only_their_own_lane() {
         assert_ne!(lane.receive::<Role>().unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
     cluster.assert_serves(server.address());
+}
+
+#[test]
+fn credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side() {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = Authority::found(directory.path()).unwrap();
+    let load = |role: Role, name: &str, lifetime| {
+        let path = directory.path().join(format!("{name}-{role}"));
+        authority.issue(role, Expiry::after(lifetime), &path).unwrap();
+        Endpoint::new(Credentials::load(&path).unwrap())
+    };
+    let cluster = |name, lifetime| Cluster {
+        server: load(Role::Server, name, lifetime),
+        client: load(Role::Client, name, lifetime),
+    };
+    let (lasting, brief) = (cluster("lasting", DAY), cluster("brief", Duration::from_secs(3)));
+    let ((lasting_server, _), (brief_server, _)) = (lasting.start(), brief.start());
+    let caller = brief.caller(lasting_server.address());
+    assert!(
+        caller
+            .call_blocking(&Ask::WaitForRelease, PATIENCE)
+            .is_err_and(|e| !matches!(e, Error::Timeout { .. }))
+    );
+
+    let is_rejected = || caller.call_blocking(&hello(), PATIENCE).is_err_and(|error| error.is_permanent());
+    eventually(is_rejected);
+    assert!(
+        rejection::<Echo>(&brief.client, lasting_server.address()).contains("our credentials have expired")
+    );
+    eventually(|| lasting.caller(brief_server.address()).call_blocking(&hello(), PATIENCE).is_err());
+    assert!(
+        rejection::<Echo>(&lasting.client, brief_server.address()).contains("its credentials have expired")
+    );
 }

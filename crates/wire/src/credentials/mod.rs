@@ -1,0 +1,181 @@
+//! Who a node is.
+//!
+//! A cluster has an [`Authority`] of its own, which signs certificates for roles. A credentials file is PEM:
+//! the authority's certificate, the holder's, and the holder's key. A process follows its file, and opens new
+//! connections with what it holds now, as long as that is for the same role and cluster.
+
+mod authority;
+mod claims;
+mod renewal;
+#[cfg(test)]
+mod tests;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, fs, io};
+
+use catena_types::ClusterId;
+use parking_lot::RwLock;
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+pub use self::authority::{Authority, EtcdAuthority};
+pub use self::claims::{Claims, DAY, Expiry, Role};
+pub use self::renewal::Reminder;
+
+/// What to do about credentials that expire.
+pub const RENEW: &str =
+    "issue new ones with `catena credentials` and replace the file, which needs no restart";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("cannot use the credentials at {path}: {cause}; check the path, and that this user may use it")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(
+        "{0} already exists; to renew credentials use `catena credentials issue`, or choose another directory"
+    )]
+    Exists(PathBuf),
+    #[error("{0} holds no authority.pem; name the directory that `catena credentials create` wrote")]
+    NoAuthority(PathBuf),
+    #[error("the credentials at {path} expired at {expiry}; if this machine's clock is right, {RENEW}")]
+    Expired { path: PathBuf, expiry: Expiry },
+    #[error("{path} does not hold Catena credentials ({reason}); copy it again from where it was issued")]
+    Invalid { path: PathBuf, reason: String },
+    #[error("{path} is now for {found}, but this process is {wanted}; put the right file there")]
+    Another { path: PathBuf, found: String, wanted: String },
+}
+
+/// One role's proof of belonging to one cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct Credentials(Arc<RwLock<Arc<Keys>>>);
+
+/// What one version of the file holds.
+#[derive(Clone)]
+pub(crate) struct Keys {
+    pub claims: Claims,
+    pub dialing: Arc<ClientConfig>,
+    pub accepting: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Founds a cluster that exists only in memory: the admin's, the servers' and the clients' credentials.
+    pub fn ephemeral() -> [Self; 3] {
+        let (authority, expiry) = (Authority::ephemeral(), Expiry::after(DAY * Authority::USUAL_DAYS));
+        Role::ALL.map(|role| {
+            Keys::parse(authority.credentials(role, expiry).as_bytes()).expect("just issued").into()
+        })
+    }
+
+    /// Reads the file, and goes on following it.
+    pub fn load(path: &Path) -> Result<Self, CredentialsError> {
+        let pem = read(path)?;
+        let credentials = Self::from(Keys::in_file(path, &pem)?);
+        std::path::absolute(path)
+            .and_then(|path| renewal::follow(path, pem, Arc::downgrade(&credentials.0)))
+            .map_err(|cause| CredentialsError::Io { path: path.into(), cause })?;
+        Ok(credentials)
+    }
+
+    pub fn claims(&self) -> Claims {
+        self.0.read().claims
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.claims().cluster
+    }
+
+    pub fn role(&self) -> Role {
+        self.claims().role
+    }
+
+    pub(crate) fn keys(&self) -> Arc<Keys> {
+        self.0.read().clone()
+    }
+
+    /// What every listener of this cluster must prove to be.
+    pub(crate) fn server_name(&self) -> ServerName<'static> {
+        Role::Server.name_in(self.cluster()).try_into().expect("a valid DNS name")
+    }
+}
+
+impl Claims {
+    /// What a credentials file claims, even if it has expired.
+    pub fn in_file(path: &Path) -> Result<Self, CredentialsError> {
+        Keys::parse(&read(path)?).map(|keys| keys.claims).map_err(invalid(path))
+    }
+}
+
+impl From<Keys> for Credentials {
+    fn from(keys: Keys) -> Self {
+        Self(Arc::new(RwLock::new(keys.into())))
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.role().name_in(self.cluster()))
+    }
+}
+
+impl Keys {
+    fn in_file(path: &Path, pem: &[u8]) -> Result<Self, CredentialsError> {
+        let keys = Self::parse(pem).map_err(invalid(path))?;
+        match keys.claims.expiry {
+            expiry if expiry.has_passed() => Err(CredentialsError::Expired { path: path.into(), expiry }),
+            _ => Ok(keys),
+        }
+    }
+
+    /// Checks everything but the expiry.
+    fn parse(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+        let [authority, own] = <[_; 2]>::try_from(certificates).map_err(|_| "expected two certificates")?;
+        let key = PrivateKeyDer::from_pem_slice(pem)?;
+        let claims = Claims::of(&own)?;
+
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let provider = Arc::new(provider());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let last_second = std::time::Duration::from_secs(claims.expiry.0.unix_timestamp().try_into()?);
+        verifier.verify_client_cert(&own, &[], UnixTime::since_unix_epoch(last_second))?;
+
+        let mut dialing = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
+        dialing.resumption = Resumption::disabled();
+        let mut accepting = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![own], key)?;
+        // A lane may drop to plain TCP after the handshake, so TLS must have nothing more to say.
+        accepting.send_tls13_tickets = 0;
+        Ok(Self { claims, dialing: dialing.into(), accepting: accepting.into() })
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, CredentialsError> {
+    fs::read(path).map_err(|cause| CredentialsError::Io { path: path.into(), cause })
+}
+
+fn invalid(path: &Path) -> impl FnOnce(Box<dyn std::error::Error>) -> CredentialsError {
+    move |error| CredentialsError::Invalid { path: path.into(), reason: error.to_string() }
+}
+
+/// Prefers AES-128, the cheapest cipher for bulk data. Every new lane makes a handshake, and the default key
+/// exchange, P-384, would be most of its cost.
+fn provider() -> rustls::crypto::CryptoProvider {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
+}

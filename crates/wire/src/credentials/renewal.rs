@@ -1,0 +1,70 @@
+//! Follows a credentials file, so that renewing is replacing it. Reading can block, so a thread does it.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+
+use super::{CredentialsError, Expiry, Keys, RENEW, read};
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+const ALARM_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Ends once nobody holds the keys.
+pub(super) fn follow(path: PathBuf, mut seen: Vec<u8>, keys: Weak<RwLock<Arc<Keys>>>) -> std::io::Result<()> {
+    let run = move || {
+        let mut reminder = Reminder::new(path.clone());
+        loop {
+            std::thread::sleep(LOOK_INTERVAL);
+            let Some(keys) = keys.upgrade() else { return };
+            if let Some(pem) = read(&path).ok().filter(|pem| *pem != seen) {
+                match adopt(&path, &pem, &keys) {
+                    Ok(expiry) => tracing::info!(path = %path.display(), %expiry, "renewed the credentials"),
+                    Err(error) => tracing::error!("keeping the old credentials: {error}"),
+                }
+                seen = pem;
+            }
+            let expiry = keys.read().claims.expiry;
+            reminder.remind(expiry);
+        }
+    };
+    std::thread::Builder::new().name("credentials".into()).spawn(run).map(drop)
+}
+
+pub(super) fn adopt(path: &Path, pem: &[u8], keys: &RwLock<Arc<Keys>>) -> Result<Expiry, CredentialsError> {
+    let (old, new) = (keys.read().claims, Keys::in_file(path, pem)?);
+    let claims = new.claims;
+    if (claims.role, claims.cluster) != (old.role, old.cluster) {
+        let (found, wanted) = (claims.role.name_in(claims.cluster), old.role.name_in(old.cluster));
+        return Err(CredentialsError::Another { path: path.into(), found, wanted });
+    }
+    *keys.write() = new.into();
+    Ok(claims.expiry)
+}
+
+/// Logs that a certificate is about to expire, or has, now and then.
+pub struct Reminder {
+    path: PathBuf,
+    last: Option<Instant>,
+}
+
+impl Reminder {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, last: None }
+    }
+
+    pub fn remind(&mut self, expiry: Expiry) {
+        let interval = if expiry.has_passed() { ALARM_INTERVAL } else { WARNING_INTERVAL };
+        if !expiry.is_near() || self.last.is_some_and(|last| last.elapsed() < interval) {
+            return;
+        }
+        self.last = Some(Instant::now());
+        if expiry.has_passed() {
+            tracing::error!("{}", CredentialsError::Expired { path: self.path.clone(), expiry });
+        } else {
+            tracing::warn!("the credentials at {} expire at {expiry}; {RENEW}", self.path.display());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use super::*;
+
+#[test]
+fn each_role_gets_a_private_file_and_an_authority_is_never_overwritten() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Authority::found(directory.path()).unwrap().cluster();
+    assert!(matches!(Authority::found(directory.path()), Err(CredentialsError::Exists(_))));
+    assert_eq!(Authority::open(directory.path()).unwrap().cluster(), cluster);
+    for role in Role::ALL {
+        let claims = Credentials::load(&role.file_in(directory.path())).unwrap().claims();
+        assert_eq!((claims.role, claims.cluster), (role, cluster));
+        assert!(claims.expiry.left() > DAY * 364 && claims.expiry.left() <= DAY * 365);
+    }
+    for file in fs::read_dir(directory.path()).unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn expired_and_damaged_files_say_so() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let pem = Authority::ephemeral().credentials(Role::Client, Expiry(rcgen::date_time_ymd(2001, 1, 1)));
+    fs::write(file.path(), &pem).unwrap();
+    let message = Credentials::load(file.path()).unwrap_err().to_string();
+    assert!(message.contains("expired at 2001-01-01T00:00:00Z") && message.contains(RENEW), "{message}");
+    fs::write(file.path(), &pem[..pem.len() / 2]).unwrap();
+    assert!(matches!(Credentials::load(file.path()), Err(CredentialsError::Invalid { .. })));
+}
+
+#[test]
+fn a_limit_that_this_build_does_not_know_is_not_ignored() {
+    let authority = Authority::ephemeral();
+    let mut params =
+        authority::describe(&Role::Client.name_in(authority.cluster()), false, Expiry::after(DAY));
+    assert!(Keys::parse(authority.file_for(params.clone()).as_bytes()).is_ok());
+    params.subject_alt_names.push(rcgen::SanType::URI("catena:weekdays-only".try_into().unwrap()));
+    assert!(Keys::parse(authority.file_for(params).as_bytes()).is_err());
+}
+
+#[test]
+fn only_valid_credentials_for_the_same_role_and_cluster_replace_those_in_use() {
+    let (authority, path) = (Authority::ephemeral(), Path::new("client.pem"));
+    let pem = |authority: &Authority, role, lifetime| authority.credentials(role, Expiry::after(lifetime));
+    let credentials = Credentials::from(Keys::parse(pem(&authority, Role::Client, DAY).as_bytes()).unwrap());
+    let good = pem(&authority, Role::Client, DAY * 90);
+    for wrong in [
+        &good[..good.len() - 40],
+        &pem(&authority, Role::Admin, DAY * 90),
+        &pem(&Authority::ephemeral(), Role::Client, DAY * 90),
+        &pem(&authority, Role::Client, Duration::ZERO),
+    ] {
+        assert!(renewal::adopt(path, wrong.as_bytes(), &credentials.0).is_err());
+        assert!(credentials.claims().expiry.is_near() && !credentials.claims().expiry.has_passed());
+    }
+    renewal::adopt(path, good.as_bytes(), &credentials.0).unwrap();
+    assert!(!credentials.claims().expiry.is_near());
+}
