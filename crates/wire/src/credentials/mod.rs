@@ -169,11 +169,11 @@ fn invalid(path: &Path) -> impl FnOnce(Box<dyn std::error::Error>) -> Credential
 }
 
 /// Prefers AES-128, the cheapest cipher for bulk data. Every new lane makes a handshake, and the default key
-/// exchange, P-384, would be most of its cost.
+/// exchange, P-384, would be most of its cost. A listener that merely knows it insists on it, in an extra round trip.
 fn provider() -> rustls::crypto::CryptoProvider {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
     let mut provider = rustls::crypto::ring::default_provider();
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
