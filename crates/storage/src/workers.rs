@@ -1,6 +1,10 @@
 //! Threads for work that blocks.
 
+use std::time::Duration;
+
 use tokio::runtime::{Builder, Runtime};
+
+const IDLE_LIFE: Duration = Duration::from_secs(1);
 
 /// A pool that grows on demand and shrinks when idle. Jobs beyond its size wait in order; each holds
 /// part of a budget or of a window, which is what bounds them.
@@ -8,7 +12,9 @@ pub struct Workers(Option<Runtime>);
 
 impl Workers {
     pub fn new(name: &str, most: usize) -> Self {
-        let runtime = Builder::new_current_thread().thread_name(name).max_blocking_threads(most).build();
+        let mut builder = Builder::new_current_thread();
+        let runtime =
+            builder.thread_name(name).max_blocking_threads(most).thread_keep_alive(IDLE_LIFE).build();
         Self(Some(runtime.expect("a runtime with no drivers needs nothing from the system")))
     }
 

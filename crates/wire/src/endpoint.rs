@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -69,10 +70,20 @@ impl Endpoint {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         tune(SockRef::from(&socket))?;
         if let Some(ip) = self.source_ip.filter(|ip| !ip.is_unspecified()) {
+            defer_choice_of_port(&socket);
             socket.bind(SocketAddr::new(ip, 0))?;
         }
         tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
     }
+}
+
+/// A port that `bind` chooses is barred to every `connect` on the machine, and there are only 28,000. One that
+/// `connect` chooses can be used again for each other peer.
+fn defer_choice_of_port(socket: &TcpSocket) {
+    let (on, option): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
+    let length = size_of_val(&on) as libc::socklen_t;
+    // SAFETY: the option takes an integer, which outlives the call.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, option, (&raw const on).cast(), length) };
 }
 
 /// Accepted sockets inherit all of this from the listening one.

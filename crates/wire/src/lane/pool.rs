@@ -18,6 +18,8 @@ use crate::handshake::{self, HANDSHAKE_TIMEOUT, Purpose};
 use crate::{Endpoint, Error, runtime};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// With hundreds of servers, a host that reads little would otherwise shake hands for most of its reads.
+const LAST_LANE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_IDLE_PER_SERVER: usize = 128;
 const MAX_HANDSHAKES_PER_SERVER: usize = 32;
 
@@ -123,7 +125,9 @@ async fn close_idle_lanes(shared: Weak<Shared>) {
         tokio::time::sleep(IDLE_TIMEOUT / 4).await;
         let Some(shared) = shared.upgrade() else { return };
         shared.servers.lock().retain(|_, lanes| {
+            let last = lanes.idle.pop_back().filter(|(since, _)| since.elapsed() < LAST_LANE_TIMEOUT);
             lanes.idle.retain(|(since, _)| since.elapsed() < IDLE_TIMEOUT);
+            lanes.idle.extend(last);
             !lanes.idle.is_empty() || Arc::strong_count(&lanes.handshakes) > 1
         });
     }

@@ -2,6 +2,9 @@
 //!
 //! Idle lanes are parked in an epoll set, on which the idle threads wait. The thread that wakes serves the
 //! request itself, and stays with the lane for as long as more follow: no request is ever handed over.
+//!
+//! Parked lanes may take only a part of the process's descriptors, since a drive that cannot open a file fails.
+//! Beyond that, those that have been parked longest are closed, and their owners open others when they need to.
 
 use std::collections::HashMap;
 use std::io;
@@ -13,6 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
+use rustix::process::{Resource, getrlimit};
 
 use super::Lane;
 use crate::Role;
@@ -20,7 +24,7 @@ use crate::Role;
 /// How long a thread waits for a lane's next request before it parks the lane.
 const LINGER: Duration = Duration::from_millis(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const IDLE_THREAD_LIFE: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
+const IDLE_THREAD_LIFE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Parked lanes are known by their descriptors, and none has this number.
 const STOP: u64 = u64::MAX;
 
@@ -38,8 +42,9 @@ pub struct LaneServer {
 
 impl LaneServer {
     pub fn start(handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
-        let for_servers = Crew::new(handler.clone(), max_threads)?;
-        Ok(Self { for_servers, for_others: Crew::new(handler, max_threads)? })
+        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let for_servers = Crew::new(handler.clone(), max_threads, descriptors / 8)?;
+        Ok(Self { for_servers, for_others: Crew::new(handler, max_threads, descriptors / 2)? })
     }
 
     pub fn adopt(&self, lane: Lane) -> io::Result<()> {
@@ -60,6 +65,7 @@ impl Drop for LaneServer {
 struct Crew {
     handler: Arc<dyn LaneHandler>,
     max_threads: usize,
+    max_parked: usize,
     epoll: OwnedFd,
     stop: OwnedFd,
     state: Mutex<State>,
@@ -67,18 +73,28 @@ struct Crew {
 
 #[derive(Default)]
 struct State {
-    parked: HashMap<u64, Lane>,
+    parked: HashMap<u64, (Instant, Lane)>,
     threads: usize,
     /// Threads that have no lane.
     waiting: usize,
     stopped: bool,
 }
 
+impl State {
+    /// Takes out the eighth of the lanes that have been parked longest.
+    fn take_oldest(&mut self) -> Vec<Lane> {
+        let mut by_age: Vec<_> = self.parked.iter().map(|(&key, &(since, _))| (since, key)).collect();
+        by_age.sort_unstable();
+        by_age.truncate(by_age.len().div_ceil(8));
+        by_age.iter().filter_map(|(_, key)| Some(self.parked.remove(key)?.1)).collect()
+    }
+}
+
 impl Crew {
-    fn new(handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Arc<Self>> {
+    fn new(handler: Arc<dyn LaneHandler>, max_threads: usize, max_parked: usize) -> io::Result<Arc<Self>> {
         let (epoll, stop) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
-        Ok(Arc::new(Self { handler, max_threads, epoll, stop, state: Mutex::default() }))
+        Ok(Arc::new(Self { handler, max_threads, max_parked, epoll, stop, state: Mutex::default() }))
     }
 
     fn stop(&self) {
@@ -93,8 +109,10 @@ impl Crew {
         let mut state = self.state.lock();
         if !state.stopped {
             epoll::add(&self.epoll, &lane, EventData::new_u64(key), EventFlags::IN | EventFlags::ONESHOT)?;
-            state.parked.insert(key, lane);
+            state.parked.insert(key, (Instant::now(), lane));
         }
+        let _closed_without_the_lock = (state.parked.len() > self.max_parked).then(|| state.take_oldest());
+        drop(state);
         Ok(())
     }
 
@@ -134,7 +152,7 @@ impl Crew {
             let woken = epoll::wait(&self.epoll, &mut events, Some(&IDLE_THREAD_LIFE));
             let key = woken.ok().and_then(|(events, _)| Some(events.first()?.data.u64()));
             let mut state = self.state.lock();
-            if let Some(lane) = key.and_then(|key| state.parked.remove(&key)) {
+            if let Some((_, lane)) = key.and_then(|key| state.parked.remove(&key)) {
                 state.waiting -= 1;
                 drop(state);
                 let _ = epoll::delete(&self.epoll, &lane);
