@@ -39,7 +39,7 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 180, value_parser = value_parser!(u32).range(1..=60_000))]
     pub reads: u32,
     /// Synced overwrites by each client in a minute
-    #[arg(long, value_name = "N", default_value_t = 12, value_parser = value_parser!(u32).range(1..=60_000))]
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = value_parser!(u32).range(1..=60_000))]
     pub writes: u32,
     /// The least length of each phase
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u64).range(1..=3600))]
