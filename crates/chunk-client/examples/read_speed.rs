@@ -122,7 +122,7 @@ impl Handler<Manager> for OneChain {
     async fn call(self: Arc<Self>, _peer: Peer, _request: manager::Request) -> manager::Response {
         manager::Response::Table(manager::Table {
             chain_count: 1,
-            chains: vec![self.0.clone()],
+            chains: vec![manager::PackedChain::new(&self.0)],
             ..Default::default()
         })
     }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use catena_types::{Chain, Member};
+use catena_types::{Chain, ChainId, Member};
 use catena_wire::storage::{Request, Response, Route};
 use catena_wire::{Lane, Opening};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -35,6 +35,7 @@ enum Link {
 pub struct Call<'a> {
     shared: &'a Shared,
     address: SocketAddr,
+    chain: Option<ChainId>,
     link: Link,
     /// Until it is queued on the lane.
     request: Option<Request>,
@@ -54,8 +55,8 @@ impl<'a> Call<'a> {
             Some(lane) => Link::Open(lane),
             None => Link::Opening(shared.lanes.open(address)?),
         };
-        let (request, unsent) = (Some(request), Some(bytes));
-        Ok(Self { shared, address, link, request, unsent, last_progress: Instant::now() })
+        let (chain, request, unsent) = (request.route().map(|route| route.chain), Some(request), Some(bytes));
+        Ok(Self { shared, address, chain, link, request, unsent, last_progress: Instant::now() })
     }
 
     /// Whether the server can have seen any of the request.
@@ -118,8 +119,8 @@ impl<'a> Call<'a> {
         }
         self.shared.liveness.question(self.address, now - QUIET, now);
         let standing = self.shared.liveness.standing(self.address, now);
-        if standing >= Standing::Silent || quiet >= STUCK_AFTER {
-            self.shared.table.hurry();
+        if let Some(chain) = self.chain.filter(|_| standing >= Standing::Silent || quiet >= STUCK_AFTER) {
+            self.shared.table.hurry(chain);
         }
         if quiet >= if standing == Standing::Down { DEAD_LANE_AFTER } else { LOST_AFTER } {
             return Err(io::ErrorKind::TimedOut.into());

@@ -176,7 +176,7 @@ impl ChunkClient {
 
     /// Chains are numbered from zero up to this.
     pub fn chain_count(&self) -> u32 {
-        self.0.table.view().chain_count
+        self.0.table.view().chain_count()
     }
 
     /// As the manager last reported it, about a second ago.

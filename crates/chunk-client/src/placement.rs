@@ -62,7 +62,7 @@ fn targets(chain: &Chain) -> impl Iterator<Item = TargetId> {
 
 /// Chains that take writes, in random order.
 fn rate_sample(shared: &Shared, size: usize, shunned: &[ChainId]) -> Vec<(Fitness, Arc<Chain>)> {
-    let (total, now) = (shared.table.view().chain_count as usize, Instant::now());
+    let (total, now) = (shared.table.view().chain_count() as usize, Instant::now());
     let sample = rand::seq::index::sample(&mut rand::rng(), total, size.min(total));
     let ids = sample.into_iter().map(|index| ChainId(index as u32)).filter(|id| !shunned.contains(id));
     let chains = ids.filter_map(|id| shared.table.chain(id));
@@ -78,7 +78,7 @@ fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
         return Some(Fitness::Silent);
     }
     // New data on a chain that is short of a copy is less safe, and is more for its repair to copy.
-    let is_short = chain.members.len() < shared.table.view().usual_copies;
+    let is_short = chain.members.len() < shared.table.view().usual_copies();
     let avoided = is_short || is_avoided(shared, chain);
     let load = shared.load.lock();
     Some(if load.is_full(chain.id, now) {

@@ -2,15 +2,18 @@
 //!
 //! It is only a hint: replicas refuse a stale version. So it is fetched whole once, then kept up by deltas
 //! and by what refusals say, and a chain's version never goes back. With no manager it simply stays as it is.
+//!
+//! After a large failure the deltas of thousands of clients queue at the manager. So a call that is stuck does
+//! not wait for them: the manager is asked for that one chain.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, TargetId};
-use catena_wire::manager::{self, Manager, Request, Response, Space};
+use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
 use catena_wire::{Leader, runtime};
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -24,15 +27,17 @@ const HURRIED_INTERVAL: Duration = Duration::from_millis(75);
 /// While writes wait, for each chain in the cluster. A small cluster's checkpoint is short, and one drive is
 /// much of it, so it needs news of a slow one soon. A large one has too many clients to tell that often.
 const WATCHFUL_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// Far more than any cluster has. It bounds what a page can make a client allocate.
+const MAX_CHAINS: u32 = 1 << 24;
 
 #[derive(Default)]
 pub struct View {
-    pub chains: HashMap<ChainId, Arc<Chain>>,
-    pub chain_count: u32,
+    /// By id. Unpacked, a large cluster's chains would take three times the memory.
+    chains: Vec<PackedChain>,
+    /// How many chains have each number of members.
+    by_copies: BTreeMap<usize, usize>,
     pub avoid: HashSet<TargetId>,
-    /// How many members the median chain has.
-    pub usual_copies: usize,
     pub space: Space,
     pub chains_received: u64,
     revision: u64,
@@ -43,23 +48,48 @@ pub struct View {
 }
 
 impl View {
-    fn learn(&mut self, chain: Chain) {
-        if self.chains.get(&chain.id).is_none_or(|known| known.version < chain.version) {
-            self.chains.insert(chain.id, chain.into());
+    pub fn chain_count(&self) -> u32 {
+        self.chains.len() as u32
+    }
+
+    /// How many members the median chain has.
+    pub fn usual_copies(&self) -> usize {
+        let (known, mut so_far) = (self.by_copies.values().sum::<usize>(), 0);
+        let median = self.by_copies.iter().find(|&(_, chains)| {
+            so_far += chains;
+            2 * so_far >= known
+        });
+        median.map_or(0, |(&copies, _)| copies)
+    }
+
+    fn chain(&self, id: ChainId) -> Option<Arc<Chain>> {
+        self.chains.get(id.0 as usize)?.unpack().map(Arc::new)
+    }
+
+    /// A chain beyond the count is ignored: a page will bring both.
+    fn learn(&mut self, chain: PackedChain) {
+        let Some((id, version, copies)) = chain.peek() else { return };
+        let Some(known) = self.chains.get_mut(id.0 as usize) else { return };
+        match known.peek() {
+            Some((_, known_version, _)) if known_version >= version => return,
+            Some((_, _, known_copies)) => *self.by_copies.entry(known_copies).or_default() -= 1,
+            None => {}
         }
+        *self.by_copies.entry(copies).or_default() += 1;
+        *known = chain;
+    }
+
+    fn receive(&mut self, chains: Vec<PackedChain>) {
+        self.chains_received += chains.len() as u64;
+        chains.into_iter().for_each(|chain| self.learn(chain));
     }
 
     fn apply(&mut self, page: manager::Table) {
-        self.chains_received += page.chains.len() as u64;
-        if !page.chains.is_empty() {
-            page.chains.into_iter().for_each(|chain| self.learn(chain));
-            let mut copies: Vec<_> = self.chains.values().map(|chain| chain.members.len()).collect();
-            let middle = (copies.len() - 1) / 2;
-            self.usual_copies = *copies.select_nth_unstable(middle).1;
-        }
+        let count = self.chain_count().max(page.chain_count.min(MAX_CHAINS));
+        self.chains.resize(count as usize, PackedChain::default());
+        self.receive(page.chains);
         self.revision = page.revision;
         self.fetched = Some(Instant::now());
-        self.chain_count = self.chain_count.max(page.chain_count);
         self.whole |= !page.more && page.chain_count > 0;
         self.avoid = page.avoid.into_iter().collect();
         self.space = page.space;
@@ -76,11 +106,15 @@ struct Follower {
     manager: Leader<Manager>,
     view: RwLock<View>,
     hurry: Notify,
+    /// Chains that calls are stuck on.
+    wanted: Mutex<HashSet<ChainId>>,
+    is_wanted: Notify,
 }
 
 impl Table {
     pub fn follow(manager: Leader<Manager>) -> Self {
-        let follower = Arc::new(Follower { manager, view: RwLock::default(), hurry: Notify::new() });
+        let (view, hurry, wanted, is_wanted) = Default::default();
+        let follower = Arc::new(Follower { manager, view, hurry, wanted, is_wanted });
         Self { task: runtime().spawn(follower.clone().run()).abort_handle(), follower }
     }
 
@@ -93,23 +127,28 @@ impl Table {
     }
 
     pub fn chain(&self, id: ChainId) -> Option<Arc<Chain>> {
-        self.view().chains.get(&id).cloned()
+        self.view().chain(id)
     }
 
     pub fn learn(&self, chain: Chain) {
-        self.follower.view.write().learn(chain);
+        self.follower.view.write().learn(PackedChain::new(&chain));
     }
 
-    /// Asks for the next delta early. However many ask, the manager sees one request at a time.
-    pub fn hurry(&self) {
-        self.follower.hurry.notify_one();
+    /// Asks for news of a chain that a call is stuck on. However many ask, the manager sees one request at a time.
+    pub fn hurry(&self, id: ChainId) {
+        let mut wanted = self.follower.wanted.lock();
+        if wanted.len() < MAX_CHAINS_ASKED && wanted.insert(id) {
+            self.follower.is_wanted.notify_one();
+        }
+        drop(wanted);
+        self.watch();
     }
 
     /// Keeps the targets to avoid up to date, for as long as it is called.
     pub fn watch(&self) {
         let view = self.view();
-        if view.fetched.is_some_and(|at| at.elapsed() >= WATCHFUL_INTERVAL_PER_CHAIN * view.chain_count) {
-            self.hurry();
+        if view.fetched.is_some_and(|at| at.elapsed() >= WATCHFUL_INTERVAL_PER_CHAIN * view.chain_count()) {
+            self.follower.hurry.notify_one();
         }
     }
 
@@ -118,14 +157,14 @@ impl Table {
     }
 
     pub fn wait_for_chain(&self, id: ChainId, patience: Patience<'_>) -> Result<Arc<Chain>, Error> {
-        self.wait_for(format_args!("news of chain {id}"), patience, |view| view.chains.get(&id).cloned())
+        self.wait_for(format_args!("news of chain {id}"), patience, |view| view.chain(id))
     }
 
     /// Sleeps for `pause`, or until the chain has a newer version.
     pub fn pause(&self, chain: &Chain, pause: Duration, patience: Patience<'_>) -> Result<(), Error> {
         let end = Instant::now() + pause;
         while Instant::now() < end && self.chain(chain.id).is_some_and(|now| now.version == chain.version) {
-            self.hurry();
+            self.hurry(chain.id);
             patience.check(format_args!("chain {}", chain.id))?;
             std::thread::sleep(TICK.min(pause));
         }
@@ -151,8 +190,8 @@ impl Table {
                 Some(failure) => patience.check(format_args!("the manager ({failure})"))?,
                 None => patience.check(&awaited)?,
             }
-            self.hurry();
-            std::thread::sleep(TICK / 4);
+            self.follower.hurry.notify_one();
+            std::thread::sleep(TICK);
         }
     }
 }
@@ -165,6 +204,25 @@ impl Drop for Table {
 
 impl Follower {
     async fn run(self: Arc<Self>) {
+        tokio::join!(self.follow_changes(), self.fetch_wanted());
+    }
+
+    async fn fetch_wanted(&self) {
+        loop {
+            self.is_wanted.notified().await;
+            let request = Request::Chains(self.wanted.lock().drain().collect());
+            if let Ok(Response::Chains(chains)) = self.ask(&request).await {
+                self.view.write().receive(chains);
+            }
+            sleep(HURRIED_INTERVAL).await;
+        }
+    }
+
+    async fn ask(&self, request: &Request) -> Result<Response, catena_wire::Error> {
+        self.manager.round(request, FETCH_TIMEOUT, Instant::now() + FETCH_TIMEOUT).await
+    }
+
+    async fn follow_changes(&self) {
         loop {
             while self.fetch_page().await {}
             sleep(HURRIED_INTERVAL).await;
@@ -177,7 +235,7 @@ impl Follower {
     /// Whether more pages are waiting.
     async fn fetch_page(&self) -> bool {
         let request = Request::Table { since: self.view.read().revision };
-        match self.manager.call(&request, FETCH_TIMEOUT, Instant::now() + FETCH_TIMEOUT).await {
+        match self.ask(&request).await {
             Ok(Response::Table(page)) => {
                 let more = page.more;
                 self.view.write().apply(page);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use catena_lab::Lab;
 use catena_types::{Chain, ChainId};
-use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::manager::{Manager, PackedChain, Request, Response};
 use catena_wire::{Leader, Role};
 
 const COPIES: usize = 3;
@@ -38,7 +38,7 @@ impl Watch {
                 anyhow::bail!("the manager gave no chain table");
             };
             self.revision = page.revision;
-            page.chains.into_iter().for_each(|chain| self.learn(chain));
+            page.chains.iter().filter_map(PackedChain::unpack).for_each(|chain| self.learn(chain));
             if !page.more {
                 return Ok(());
             }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_types::Moment;
-use catena_wire::manager::{Manager, MetaServer, Request, Response, Status};
+use catena_wire::manager::{Manager, MetaServer, PackedChain, Request, Response, Status};
 use catena_wire::{Handler, Peer, Role};
 use parking_lot::Mutex;
 
@@ -21,12 +21,19 @@ const MAX_METAS: usize = 4096;
 /// How many times an order is looked at for having been committed, before the caller is told to ask again.
 const ORDER_CHECKS: usize = 50;
 
+/// A dead rack is news of a quarter of all chains, for every client. Sent at once, it would fill the link that
+/// carries the leases. No call waits for these pages: one that is stuck asks for its own chain.
+const PAGE_BYTES_PER_SECOND: f64 = 400e6;
+const PAGE_BURST: Duration = Duration::from_millis(10);
+
 pub struct Service {
     office: Arc<Office>,
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
+    /// When the pages that have been handed out will all have left, at their rate.
+    pages_sent_at: tokio::sync::Mutex<Instant>,
 }
 
 impl Handler<Manager> for Service {
@@ -44,8 +51,9 @@ impl Handler<Manager> for Service {
                 self.durably(|planner, _| planner.note_volume(volume, lineage)).await
             }
             (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
-            (Request::Table { since }, _) => {
-                self.in_turn(|planner, _| Response::Table(planner.table(since))).await
+            (Request::Table { since }, _) => self.page(since).await,
+            (Request::Chains(ids), _) => {
+                self.in_turn(|planner, _| Response::Chains(planner.chains(&ids))).await
             }
             (Request::Metas, _) => self.in_turn(|_, now| Response::Metas(self.metas(now))).await,
             (Request::Status, _) => self.in_turn(|planner, now| self.status(planner, now)).await,
@@ -69,10 +77,24 @@ impl Service {
             metas: Mutex::default(),
             expiries: Expiries::default(),
             turnstile: tokio::sync::Mutex::default(),
+            pages_sent_at: Instant::now().into(),
         }
     }
 
-    async fn in_turn(&self, act: impl FnOnce(&mut Planner, Moment) -> Response) -> Option<Response> {
+    /// A page is made only when its turn has come, so a client that waits long skips the versions in between.
+    async fn page(&self, since: u64) -> Option<Response> {
+        let mut sent_at = self.pages_sent_at.lock().await;
+        if let Some(wait) = sent_at.checked_duration_since(Instant::now() + PAGE_BURST) {
+            tokio::time::sleep(wait).await;
+        }
+        let page = self.in_turn(|planner, _| planner.table(since)).await?;
+        let bytes: usize = page.chains.iter().map(PackedChain::bytes).sum();
+        *sent_at =
+            Instant::now().max(*sent_at) + Duration::from_secs_f64(bytes as f64 / PAGE_BYTES_PER_SECOND);
+        Some(Response::Table(page))
+    }
+
+    async fn in_turn<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
         let _turn = self.turnstile.lock().await;
         self.office.while_leading(act)
     }

@@ -8,8 +8,9 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use catena_types::heartbeat::{Counters, Grant, Heartbeat, Lineage};
-use catena_types::{Chain, ChainId, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::Service;
@@ -21,6 +22,8 @@ pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
 /// What to do when no manager answers.
 pub const CHECK_ADDRESSES: &str =
     "check the `managers` setting, and that they run; `catena doctor` tries each";
+
+pub const MAX_CHAINS_ASKED: usize = 256;
 
 pub struct Manager;
 
@@ -56,6 +59,9 @@ pub enum Request {
     /// Servers only. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
     /// founded in another store.
     NoteVolume(u32, Lineage),
+    /// The current versions of up to [`MAX_CHAINS_ASKED`] chains, for calls that are stuck on them. Unlike
+    /// `Table`, it does not wait its turn. Answered by `Chains`.
+    Chains(Vec<ChainId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +81,31 @@ pub enum Response {
     Refused(String),
     /// Nothing, for a volume that has not been founded.
     Volume(Option<Lineage>),
+    Chains(Vec<PackedChain>),
+}
+
+/// A chain, encoded once. The manager sends each to thousands of clients, who keep it as it comes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedChain(Bytes);
+
+impl PackedChain {
+    pub fn new(chain: &Chain) -> Self {
+        Self(postcard::to_stdvec(chain).expect("a chain can be encoded").into_boxed_slice().into())
+    }
+
+    /// Nothing, if it is malformed or the default.
+    pub fn unpack(&self) -> Option<Chain> {
+        postcard::from_bytes(&self.0).ok()
+    }
+
+    /// Its id, its version and the number of its members, which is how a [`Chain`] begins.
+    pub fn peek(&self) -> Option<(ChainId, ChainVersion, usize)> {
+        postcard::from_bytes(&self.0).ok()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 /// A page of changes to the chain table, and the latest advice on where to put new data.
@@ -86,7 +117,7 @@ pub struct Table {
     pub more: bool,
     /// Chains are numbered from zero up to this, and never go away. Zero until the cluster has formed.
     pub chain_count: u32,
-    pub chains: Vec<Chain>,
+    pub chains: Vec<PackedChain>,
     /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
     /// Always the whole list.
     pub avoid: Vec<TargetId>,

@@ -71,6 +71,17 @@ pub struct Data {
     pub was_cached: bool,
 }
 
+impl Request {
+    pub fn route(&self) -> Option<Route> {
+        match self {
+            Self::Read(Read { route, .. }) | Self::Write { route, .. } | Self::List { route, .. } => {
+                Some(*route)
+            }
+            Self::Peer | Self::Ping => None,
+        }
+    }
+}
+
 impl Read {
     /// The offset and length of what is sent: the range asked for, widened to whole blocks so that it can
     /// be checked, and clipped to the chunk. Nothing is sent if the chunk holds none of the range.

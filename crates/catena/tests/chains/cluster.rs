@@ -48,7 +48,12 @@ impl Cluster {
     pub fn chain(&self) -> Chain {
         let response = self.ask_manager(Role::Admin, &manager::Request::Table { since: 0 });
         let manager::Response::Table(table) = response else { panic!("{response:?}") };
-        table.chains.into_iter().find(|chain| chain.id == CHAIN).expect("the table fits one page")
+        table
+            .chains
+            .iter()
+            .filter_map(manager::PackedChain::unpack)
+            .find(|chain| chain.id == CHAIN)
+            .expect("the table fits one page")
     }
 
     pub fn node_of(&self, member: Member) -> Node {

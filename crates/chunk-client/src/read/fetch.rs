@@ -171,7 +171,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
                 return Err(Error::Corrupt { chain: self.chain.id, chunk: self.piece.chunk });
             }
             None => {
-                self.shared.table.hurry();
+                self.shared.table.hurry(self.chain.id);
                 self.schedule_round(now);
             }
         }

@@ -154,7 +154,7 @@ impl Handler<Manager> for Node {
             revision,
             more: revision < world.published.len() as u64,
             chain_count: world.chains.len() as u32,
-            chains: page.into_iter().map(|(_, chain)| chain).collect(),
+            chains: page.into_iter().map(|(_, chain)| manager::PackedChain::new(&chain)).collect(),
             avoid: world.avoid.clone(),
             ..Default::default()
         })

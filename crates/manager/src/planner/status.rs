@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use catena_types::{Moment, TargetId};
+use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{
-    Activity, ActivityKind, ChainHealth, ServerStatus, Space, Status, Table, TargetState, TargetStatus,
-    UnavailableChain,
+    Activity, ActivityKind, ChainHealth, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status, Table,
+    TargetState, TargetStatus, UnavailableChain,
 };
 
 use super::Planner;
 use super::fleet::{Server, Target};
-use super::record::{ChainRecord, Intent};
+use super::record::Intent;
 
 const CHAINS_PER_PAGE: usize = 4096;
 
@@ -36,16 +36,21 @@ struct Work {
 impl Planner {
     /// A page of the chains that changed after revision `since`.
     pub fn table(&self, since: u64) -> Table {
-        let page: Vec<&ChainRecord> = self.table.changed_since(since).take(CHAINS_PER_PAGE).collect();
-        let revision = page.last().map_or(self.table.revision(), |record| record.revision);
+        let page: Vec<_> = self.table.packed_since(since).take(CHAINS_PER_PAGE).collect();
+        let revision = page.last().map_or(self.table.revision(), |&(revision, _)| revision);
         Table {
             revision,
             more: revision < self.table.revision(),
             chain_count: self.table.len() as u32,
-            chains: page.into_iter().map(ChainRecord::chain).collect(),
+            chains: page.into_iter().map(|(_, chain)| chain.clone()).collect(),
             avoid: self.outlook.avoid.clone(),
             space: self.outlook.space,
         }
+    }
+
+    /// Those of `ids` that exist.
+    pub fn chains(&self, ids: &[ChainId]) -> Vec<PackedChain> {
+        ids.iter().take(MAX_CHAINS_ASKED).filter_map(|&id| self.table.packed(id)).cloned().collect()
     }
 
     /// All but the leader's address and the metas, which the planner does not know.

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
 
 use catena_types::{ChainId, Moment, TargetId};
+use catena_wire::manager::PackedChain;
 
 use super::record::ChainRecord;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Table {
     entries: Vec<Entry>,
-    by_revision: BTreeMap<u64, ChainId>,
+    by_revision: BTreeMap<u64, (ChainId, PackedChain)>,
     pub abandoned: BTreeSet<ChainId>,
 }
 
@@ -44,14 +45,22 @@ impl Table {
 
     /// Oldest change first.
     pub fn changed_since(&self, revision: u64) -> impl Iterator<Item = &ChainRecord> {
-        let later = self.by_revision.range((Bound::Excluded(revision), Bound::Unbounded));
-        later.map(|(_, &id)| &self[id].record)
+        self.by_revision.range(after(revision)).map(|(_, &(id, _))| &self[id].record)
+    }
+
+    /// The same as clients get it, with each one's revision.
+    pub fn packed_since(&self, revision: u64) -> impl Iterator<Item = (u64, &PackedChain)> {
+        self.by_revision.range(after(revision)).map(|(&revision, (_, packed))| (revision, packed))
+    }
+
+    pub fn packed(&self, id: ChainId) -> Option<&PackedChain> {
+        self.get(id).map(|entry| &self.by_revision[&entry.record.revision].1)
     }
 
     pub fn adopt(&mut self, record: ChainRecord, copies: u8, now: Moment) {
         let is_short = record.members.len() < usize::from(copies);
         let is_in_doubt = !record.witnesses.is_empty();
-        self.by_revision.insert(record.revision, record.id);
+        self.by_revision.insert(record.revision, (record.id, PackedChain::new(&record.chain())));
         self.abandoned.extend(record.abandoned.then_some(record.id));
         if let Some(entry) = self.entries.get_mut(record.id.0 as usize) {
             assert!(record.version > entry.record.version, "versions rise: {record:?}");
@@ -65,6 +74,10 @@ impl Table {
             self.entries.push(Entry { record, short_since, in_doubt_since, barred: None });
         }
     }
+}
+
+fn after(revision: u64) -> (Bound<u64>, Bound<u64>) {
+    (Bound::Excluded(revision), Bound::Unbounded)
 }
 
 impl Index<ChainId> for Table {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use catena_chain::{Event, Ticket};
 use catena_types::{Chain, ChainId, Member};
-use catena_wire::manager::Table;
+use catena_wire::manager::{PackedChain, Table};
 
 use super::world::{Node, Packet, World};
 
@@ -37,7 +37,7 @@ impl Routes {
 
     pub fn learn_table(&mut self, table: Table) {
         self.revision = self.revision.max(table.revision);
-        table.chains.into_iter().for_each(|chain| self.learn(chain));
+        table.chains.iter().filter_map(PackedChain::unpack).for_each(|chain| self.learn(chain));
     }
 
     pub fn learn(&mut self, chain: Chain) {

@@ -81,7 +81,9 @@ impl<S: Service> Leader<S> {
     }
 
     /// Gives each server one turn, and sends those that fail to the back. The error is permanent only if every server's was.
-    async fn round(
+    ///
+    /// For callers that come in thousands and can wait: asking again at once would mob a standby as it takes over.
+    pub async fn round(
         &self,
         request: &S::Request,
         attempt: Duration,
