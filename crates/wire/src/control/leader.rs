@@ -60,9 +60,15 @@ impl<S: Service> Leader<S> {
         attempt: Duration,
         deadline: Instant,
     ) -> Result<S::Response, Error> {
+        let mut earlier = None;
         loop {
             match self.round(request, attempt, deadline).await {
+                // A round that the deadline cut short says less about what is wrong than a whole one did.
+                Err(error) if !error.is_permanent() && Instant::now() >= deadline => {
+                    return Err(earlier.unwrap_or(error));
+                }
                 Err(error) if !error.is_permanent() && Instant::now() + PAUSE_BETWEEN_ROUNDS < deadline => {
+                    earlier = Some(error);
                     sleep(PAUSE_BETWEEN_ROUNDS).await;
                 }
                 outcome => return outcome,
