@@ -21,7 +21,8 @@ pub const LOG_FILE: &str = "log";
 pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
-const FORMAT: u64 = 2;
+/// Raised by any change to what a drive holds that another release would misread.
+pub const FORMAT: u64 = 2;
 const LINEAGE_FILE: &str = "lineage";
 
 pub struct Directory {
@@ -62,6 +63,7 @@ impl Directory {
         if has(FORMATTING_FILE) || names.is_empty() {
             return Ok(None);
         }
+        self.check_format()?;
         let stranger = names.iter().find(|name| !is_ours(name));
         if !(has(IDENTITY_FILE) && (has(INDEX_FILE) || stranger.is_none())) {
             if stranger.is_none() && has(INDEX_FILE) && has(LOG_FILE) {
@@ -73,11 +75,8 @@ impl Directory {
             );
         }
         let path = self.path.join(IDENTITY_FILE);
-        let [format, owner, target] = parse(&fs::read(&path).map_err(at(&path))?, identity_text)
+        let [_, owner, target] = parse(&fs::read(&path).map_err(at(&path))?, identity_text)
             .ok_or_else(|| Error::Damaged(format!("{} does not match its checksum", path.display())))?;
-        if format != FORMAT {
-            return Err(self.refuse(format!("has format {format}, not {FORMAT}; run a newer Catena")));
-        }
         if owner != cluster.0 {
             return Err(self.refuse(format!(
                 "belongs to cluster {}, not to this cluster, {cluster}; use that cluster's credentials, \
@@ -86,6 +85,21 @@ impl Directory {
             )));
         }
         Ok(Some(TargetId(target)))
+    }
+
+    /// Comes before all else, since a later release's files may look damaged, and a damaged drive is emptied.
+    /// Every format must keep the first and the last line of the identity.
+    fn check_format(&self) -> Result<()> {
+        let text = fs::read_to_string(self.path.join(IDENTITY_FILE)).unwrap_or_default();
+        let body = text.rfind("checksum ").map(|end| &text[..end]).filter(|body| with_checksum(body) == text);
+        let number = body.and_then(|body| body.lines().next()?.strip_prefix("catena-drive "));
+        match number.and_then(|number| u64::from_str_radix(number, 16).ok()) {
+            Some(format) if format != FORMAT => Err(self.refuse(format!(
+                "has drive format {format}, and this release reads only {FORMAT}; nothing was changed, so run \
+                 the release that wrote it"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Removes the drive's files, lets `fill` make new ones, and only then gives them an identity.

@@ -40,6 +40,7 @@ mod throttle;
 mod upkeep;
 mod window;
 
+pub use directory::FORMAT;
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
 pub use hot::KEPT_BYTES;

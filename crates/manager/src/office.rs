@@ -15,6 +15,9 @@ use crate::planner::{Change, Key, Planner, Record, Settings};
 
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Raised by any change to the records that another release would misread.
+pub const FORMAT: u8 = 1;
+const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
 
 pub struct Office {
@@ -41,13 +44,17 @@ impl Office {
     }
 
     pub async fn hold_one_term(&self, role: &Role, settings: &Settings) -> anyhow::Result<()> {
+        // A manager that could not govern must not take the office from one that can.
+        check_format(role).await?;
         let leader = role.campaign(&self.address.to_string()).await;
         let elected_at = Moment::now();
         let mut records = load(role).await?;
         if !records.iter().any(|record| record.key() == Key::Founding) {
             let founding = Record::Founding(rand::random());
             let change = Change { key: founding.key(), record: Some(founding.clone()) };
-            let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(()) };
+            let mut batch = encode(&[change]);
+            batch.put(FORMAT_KEY, [FORMAT]);
+            let Ok(()) = leader.commit(batch).await else { return Ok(()) };
             records.push(founding);
         }
         info!(term = leader.term(), records = records.len(), "this manager leads");
@@ -83,7 +90,18 @@ impl Office {
     }
 }
 
+async fn check_format(role: &Role) -> anyhow::Result<()> {
+    match role.get(FORMAT_KEY.as_bytes()).await.as_deref() {
+        Some(&[format, ..]) if format != FORMAT => bail!(
+            "the chains are stored in manager format {format}, and this release reads only {FORMAT}; nothing was \
+             changed, so run the release that wrote it"
+        ),
+        _ => Ok(()),
+    }
+}
+
 async fn load(role: &Role) -> anyhow::Result<Vec<Record>> {
+    check_format(role).await?;
     let decode = |(key, value): (Vec<u8>, Vec<u8>)| {
         postcard::from_bytes(&value).with_context(|| {
             let key = String::from_utf8_lossy(&key);

@@ -27,6 +27,7 @@ use catena_store::{Location, Store};
 use catena_wire::meta::{Meta, VolumeId};
 use catena_wire::{Credentials, Endpoint, Listener};
 
+pub use crate::log::FORMAT;
 use crate::office::Office;
 pub use crate::volume::Settings;
 

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tree::{Change, Rewrite, Tree};
 
-const FORMAT: u8 = 1;
+/// Raised by any change to the log that another release would misread.
+pub const FORMAT: u8 = 1;
 const PREFIX: &[u8] = b"log/";
 /// Below the smallest limit on a value among the stores that might back a volume.
 const SEGMENT_BYTES: usize = 64 << 10;
@@ -141,7 +142,10 @@ impl Reader {
     /// Takes the lowest unread segment.
     pub fn read(&mut self, segment: &[u8]) -> anyhow::Result<()> {
         let (format, rest) = segment.split_first().context("the volume's log has an empty segment")?;
-        ensure!(*format == FORMAT, "the volume is stored in format {format}: upgrade this meta server");
+        ensure!(
+            *format == FORMAT,
+            "the volume is stored in meta format {format}, and this release reads only {FORMAT}; nothing was changed, so run the release that wrote it"
+        );
         let (header, body): (Header, _) = postcard::take_from_bytes(rest).context("a damaged log segment")?;
         if header.extent.next != self.extent.next + 1 {
             // What lay between has been trimmed, so what is left holds a whole rewrite.

@@ -295,3 +295,16 @@ fn a_new_version_of_a_hot_chunk_is_read_without_the_device() {
     data.set_len(0).unwrap();
     assert_eq!(follow(&plan(4)), Some(payload(4, 0, BLOCK_BYTES)));
 }
+
+#[test]
+fn a_drive_of_a_later_format_is_refused_and_never_taken_for_damaged() {
+    let directory = scratch();
+    drop(open(directory.path()).unwrap());
+    let body = "catena-drive 63\nlaid out in a new way\n";
+    let identity = format!("{body}checksum {:08x}\n", catena_types::checksum(body.as_bytes()));
+    fs::write(directory.path().join("identity"), &identity).unwrap();
+    for outcome in [open(directory.path()), Drive::reformat(directory.path(), CLUSTER, Options::default())] {
+        assert!(matches!(outcome, Err(Error::Refused(message)) if message.contains("drive format 99")));
+    }
+    assert_eq!(fs::read_to_string(directory.path().join("identity")).unwrap(), identity);
+}
