@@ -6,15 +6,35 @@ use std::str::FromStr;
 
 use anyhow::{bail, ensure};
 
+use crate::etcd;
+
 /// Where a store is:
 ///
 /// - `http://HOST:PORT,http://HOST:PORT,...`: the members of an etcd cluster.
-/// - `https://HOST:PORT,...?tls=DIR`: the same over TLS. DIR holds `ca.pem`, `cert.pem` and `key.pem`.
+/// - `https://HOST:PORT,...?tls=DIR`: the same over TLS. DIR holds `ca.pem`, `cert.pem` and `key.pem`, which are read
+///   again for each connection. If etcd checks permissions, the certificate's common name is the user.
 /// - Anything without `://`: the directory of an embedded store.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     Etcd { endpoints: Vec<String>, tls: Option<PathBuf> },
     Embedded(PathBuf),
+}
+
+impl Location {
+    /// What this process shows to etcd.
+    pub fn certificate(&self) -> Option<PathBuf> {
+        let Self::Etcd { tls, .. } = self else { return None };
+        Some(tls.as_ref()?.join(etcd::CERTIFICATE_FILE))
+    }
+
+    /// Reads from each member of etcd by itself. Gives its address, or what is wrong and what to do.
+    pub async fn try_members(&self) -> Vec<Result<String, String>> {
+        let Self::Etcd { endpoints, tls } = self else { return Vec::new() };
+        match etcd::Cluster::new(endpoints, tls.as_deref(), None) {
+            Ok(cluster) => cluster.try_members().await,
+            Err(error) => vec![Err(format!("{error:#}"))],
+        }
+    }
 }
 
 impl FromStr for Location {

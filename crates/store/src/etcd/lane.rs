@@ -4,9 +4,10 @@
 //! that it forwarded to a dead leader. So a call never waits for an error. It repeats itself on the next
 //! member, and takes the first answer. Every request that we make is safe to repeat.
 
+use std::error::Error;
 use std::fs;
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -23,6 +24,7 @@ use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
 use super::ETCD_FLAGS;
+use super::messages::{RANGE, Range, RangeAnswer};
 
 /// A connection that has owed an answer for this long is not used again: after a partition, TCP may back
 /// off for minutes, while a new connection works at once.
@@ -33,27 +35,63 @@ const ATTEMPTS_IN_FLIGHT: u32 = 24;
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(30);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+const TRIAL_PATIENCE: Duration = Duration::from_millis(125);
+
+pub const CERTIFICATE_FILE: &str = "cert.pem";
 
 pub struct Cluster {
-    endpoints: Vec<Endpoint>,
+    members: Vec<Member>,
+    tls: Option<PathBuf>,
     /// The member that last answered, on any lane.
     preferred: AtomicUsize,
     last_complaint: Mutex<Option<Instant>>,
 }
 
+struct Member {
+    url: String,
+    /// With the last certificate that could be used.
+    endpoint: Mutex<Endpoint>,
+}
+
 impl Cluster {
     pub fn new(urls: &[String], tls: Option<&Path>, source_ip: Option<IpAddr>) -> anyhow::Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "name at least one member of the etcd cluster");
-        let tls = tls.map(read_tls).transpose()?;
-        let endpoint = |url: &String| {
+        let member = |url: &String| {
             let endpoint = Endpoint::from_shared(url.clone())?.local_address(source_ip);
-            let endpoint = endpoint.connect_timeout(Duration::from_secs(1));
-            tls.clone().into_iter().try_fold(endpoint, Endpoint::tls_config)
+            let endpoint = secure(endpoint.connect_timeout(Duration::from_secs(1)), tls)?;
+            anyhow::Ok(Member { url: url.clone(), endpoint: endpoint.into() })
         };
-        let endpoints =
-            urls.iter().map(|url| endpoint(url).with_context(|| format!("cannot use etcd at {url}")));
-        let endpoints = endpoints.collect::<anyhow::Result<_>>()?;
-        Ok(Self { endpoints, preferred: AtomicUsize::new(0), last_complaint: Mutex::default() })
+        let members = urls.iter().map(|url| member(url).with_context(|| format!("cannot use etcd at {url}")));
+        Ok(Self {
+            members: members.collect::<anyhow::Result<_>>()?,
+            tls: tls.map(Into::into),
+            preferred: AtomicUsize::new(0),
+            last_complaint: Mutex::default(),
+        })
+    }
+
+    pub async fn try_members(self) -> Vec<Result<String, String>> {
+        let (lane, mut outcomes) = (Lane::new(&self.into()), Vec::new());
+        for (index, member) in lane.cluster.members.iter().enumerate() {
+            let attempt = lane.clone().attempt(index, RANGE, Range::of(b"catena/"), TRIAL_PATIENCE);
+            outcomes.push(
+                attempt
+                    .await
+                    .map(|_: RangeAnswer| member.url.clone())
+                    .map_err(|status| member.explain(&status)),
+            );
+        }
+        outcomes
+    }
+
+    /// Takes up a renewed certificate. While its files are being replaced, the old one still serves.
+    fn connect(&self, member: usize) -> Channel {
+        let endpoint = &self.members[member].endpoint;
+        let old = endpoint.lock().clone();
+        if let Ok(renewed) = secure(old, self.tls.as_deref()) {
+            *endpoint.lock() = renewed;
+        }
+        endpoint.lock().connect_lazy()
     }
 
     fn complain(&self, member: usize, status: &Status) {
@@ -62,15 +100,34 @@ impl Cluster {
             return;
         }
         *last = Some(Instant::now());
-        let (url, message) = (self.endpoints[member].uri(), status.message());
-        match status.code() {
-            Code::InvalidArgument | Code::ResourceExhausted => tracing::error!(
-                "etcd at {url} refuses: {message}. Check its alarms, and that it runs with {}",
-                ETCD_FLAGS.join(" ")
-            ),
-            _ => tracing::warn!("etcd at {url} does not answer, still trying: {message}"),
-        }
+        tracing::warn!("still trying: {}", self.members[member].explain(status));
     }
+}
+
+impl Member {
+    fn explain(&self, status: &Status) -> String {
+        // What went wrong with TLS or TCP is in the innermost cause alone.
+        let causes = std::iter::successors(status.source(), |&cause| cause.source());
+        let (url, cause) = (&self.url, causes.last().map_or(status.message().into(), ToString::to_string));
+        let advice = match status.code() {
+            _ if cause.contains("permission denied") || cause.contains("user name") => {
+                "give the user that our certificate names a role that may read and write the prefix catena/".into()
+            }
+            _ if cause.to_lowercase().contains("certificate") => {
+                "check that its certificate and ours are from one authority and in date, and that its own names that address".into()
+            }
+            Code::InvalidArgument | Code::ResourceExhausted => {
+                format!("check its alarms, and that it runs with {}", ETCD_FLAGS.join(" "))
+            }
+            _ => "check the address, http or https, and that most members run".into(),
+        };
+        format!("cannot use etcd at {url} ({cause}); {advice}")
+    }
+}
+
+fn secure(endpoint: Endpoint, tls: Option<&Path>) -> anyhow::Result<Endpoint> {
+    let Some(directory) = tls else { return Ok(endpoint) };
+    Ok(endpoint.tls_config(read_tls(directory)?)?)
 }
 
 fn read_tls(directory: &Path) -> anyhow::Result<ClientTlsConfig> {
@@ -78,7 +135,7 @@ fn read_tls(directory: &Path) -> anyhow::Result<ClientTlsConfig> {
         let path = directory.join(name);
         fs::read(&path).with_context(|| format!("cannot read {}, needed to reach etcd", path.display()))
     };
-    let identity = Identity::from_pem(read("cert.pem")?, read("key.pem")?);
+    let identity = Identity::from_pem(read(CERTIFICATE_FILE)?, read("key.pem")?);
     Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read("ca.pem")?)).identity(identity))
 }
 
@@ -102,7 +159,7 @@ impl Lane {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         Self {
             cluster: cluster.clone(),
-            connections: cluster.endpoints.iter().map(|_| Mutex::default()).collect(),
+            connections: cluster.members.iter().map(|_| Mutex::default()).collect(),
         }
     }
 
@@ -174,6 +231,6 @@ impl Lane {
             *connection = Connection::default();
         }
         connection.owing_since.get_or_insert_with(Instant::now);
-        connection.channel.get_or_insert_with(|| self.cluster.endpoints[member].connect_lazy()).clone()
+        connection.channel.get_or_insert_with(|| self.cluster.connect(member)).clone()
     }
 }

@@ -24,8 +24,8 @@ use catena_types::Moment;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::lane::Cluster;
 use self::lane::Lane;
+pub use self::lane::{CERTIFICATE_FILE, Cluster};
 use self::messages::{
     Condition, Operation, Range, RangeAnswer, StatusAnswer, Transaction, TransactionAnswer,
 };

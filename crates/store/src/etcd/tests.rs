@@ -1,17 +1,17 @@
 //! Against real etcd members on loopback. `--nocapture` shows what each fault cost.
 
-use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
+use catena_wire::{Authority, DAY, Expiry};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::tests::{self as contract, full_batch, put};
-use crate::{Expired, Store};
+use crate::{Expired, Location, Store};
 
 /// An address for this thread alone, so that nobody takes a port between our finding and etcd's binding it.
 fn loopback_host() -> Ipv4Addr {
@@ -198,27 +198,76 @@ async fn history_is_compacted_and_a_scan_of_unchanged_keys_survives_it() {
     assert_eq!(overtaken.next_page().await, Err(Expired));
 }
 
+/// With the packaged settings, and users as the guide makes them.
 #[tokio::test]
-async fn etcd_can_demand_a_certificate() {
+async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
     let directory = tempfile::tempdir().unwrap();
     let path = |name: &str| directory.path().join(name).display().to_string();
-    let authority = {
-        let mut parameters = rcgen::CertificateParams::default();
-        parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
-        parameters.distinguished_name.push(rcgen::DnType::CommonName, "authority");
-        rcgen::CertifiedIssuer::self_signed(parameters, rcgen::KeyPair::generate().unwrap()).unwrap()
+    let authority = Authority::found(directory.path()).unwrap().for_etcd(directory.path()).unwrap();
+    let issue = |name, addresses: &[_], place| {
+        authority.issue(name, addresses, Expiry::after(DAY), path(place).as_ref())
     };
-    let key = rcgen::KeyPair::generate().unwrap();
-    let parameters = rcgen::CertificateParams::new([loopback_host().to_string()]).unwrap();
-    fs::write(path("ca.pem"), authority.pem()).unwrap();
-    fs::write(path("cert.pem"), parameters.signed_by(&key, &authority).unwrap().pem()).unwrap();
-    fs::write(path("key.pem"), key.serialize_pem()).unwrap();
+    issue("member", &[loopback_host().into()], "member").unwrap();
+    issue("root", &[], "root").unwrap();
+    issue("stranger", &[], "ours").unwrap();
 
-    let flags = [("cert-file", "cert.pem"), ("key-file", "key.pem"), ("trusted-ca-file", "ca.pem")];
-    let mut flags = flags.map(|(flag, name)| format!("--{flag}={}", path(name))).to_vec();
-    flags.push("--client-cert-auth".into());
-    let mut etcd = Etcd::start_with(1, "https", &flags);
-    etcd.location += &format!("?tls={}", path(""));
-    let leader = timed("election over TLS", etcd.store().role("manager").campaign("")).await;
+    let packaged = include_str!("../../../../deploy/etcd.default");
+    assert!(packaged.contains(&format!("DAEMON_ARGS=\"{}\"", ETCD_FLAGS.join(" "))));
+    let settings = packaged.lines().filter_map(|line| line.strip_prefix("ETCD_")?.split_once('='));
+    let flags =
+        settings.filter(|(name, _)| !name.starts_with("PEER") && *name != "DATA_DIR").map(|(name, value)| {
+            format!(
+                "--{}={}",
+                name.to_lowercase().replace('_', "-"),
+                value.replace("/etc/etcd", &path("member"))
+            )
+        });
+    let mut etcd = Etcd::start_with(1, "https", &flags.collect::<Vec<_>>());
+    let url = etcd.location.clone();
+    let trial = async |user| {
+        format!("{url}?tls={}", path(user)).parse::<Location>().unwrap().try_members().await.remove(0)
+    };
+    until("etcd is up", async || trial("root").await.is_ok()).await;
+    for order in [
+        "user add root --no-password",
+        "user add catena --no-password",
+        "role add catena",
+        "role grant-permission catena --prefix readwrite catena/",
+        "user grant-role catena catena",
+        "auth enable",
+    ] {
+        let mut etcdctl = Command::new("etcdctl");
+        etcdctl.current_dir(path("root")).args([
+            "--cacert=ca.pem",
+            "--cert=cert.pem",
+            "--key=key.pem",
+            "--endpoints",
+            &url,
+        ]);
+        let output = etcdctl.args(order.split(' ')).output().expect("this test needs Debian's etcd-client");
+        assert!(output.status.success(), "{order}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    assert!(trial("ours").await.unwrap_err().contains("give the user that our certificate names a role"));
+    let foreign = tempfile::tempdir().unwrap();
+    let other = Authority::found(foreign.path()).unwrap().for_etcd(foreign.path()).unwrap();
+    other.issue("catena", &[], Expiry::after(DAY), path("foreign").as_ref()).unwrap();
+    assert!(trial("foreign").await.unwrap_err().contains("from one authority"));
+    std::fs::copy(path("root/ca.pem"), path("foreign/ca.pem")).unwrap();
+    assert!(trial("foreign").await.is_err());
+
+    etcd.location += &format!("?tls={}", path("ours"));
+    let (role, raw) = (etcd.store().role("manager"), etcd.raw_role("manager"));
+    let mut campaign = Box::pin(role.campaign(""));
+    assert!(timeout(Duration::from_millis(300), &mut campaign).await.is_err());
+    issue("catena", &[], "ours").unwrap();
+    let leader = timed("election with the new certificate", campaign).await;
     assert_eq!(leader.commit(put("key", "value")).await, Ok(()));
+
+    let mut old = Range::of(&raw.serial_key);
+    old.revision = raw.read_newest(&old, PATIENCE).await.header.revision;
+    until("our user may compact", async || {
+        raw.lane.call::<_, RangeAnswer>(messages::RANGE, &old, PATIENCE).await.is_err()
+    })
+    .await;
 }
