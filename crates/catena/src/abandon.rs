@@ -2,10 +2,11 @@
 
 use anyhow::{Result, bail};
 use catena_wire::manager::Admin;
+use serde_json::json;
 
 use crate::cluster::Address;
 use crate::status;
-use crate::terminal::{plural, say};
+use crate::terminal::{Output, plural};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -14,22 +15,32 @@ pub struct Options {
     /// Do it. It cannot be undone: a drive that returns later has its copies of these chains erased
     #[arg(long)]
     accept_data_loss: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
     let status = cluster.status()?;
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
+    let files = status::files_at_risk(&cluster, &status);
+    let report = |abandoned: bool, text: &str| {
+        options
+            .output
+            .report(&json!({ "abandoned": abandoned, "chains": status.unavailable, "files": files }), text)
+    };
     if chains.is_empty() {
-        return say("Every chain has a copy that serves, so there is nothing to abandon.");
+        return report(false, "Every chain has a copy that serves, so there is nothing to abandon.");
     }
     let count = plural(chains.len() as u64, "chain");
-    say(status::losses(&cluster, &status))?;
+    let losses = status::losses(&status, &files);
     if !options.accept_data_loss {
+        report(false, &losses)?;
         bail!(
             "nothing was changed. If none of those drives will return, add --accept-data-loss to abandon {count}"
         );
     }
     cluster.order(Admin::Abandon(chains))?;
-    say(format!("Abandoned {count}. 'catena status --lost-files' lists the files to delete or restore."))
+    let next = "'catena status --lost-files' lists the files to delete or restore.";
+    report(true, &format!("{losses}\nAbandoned {count}. {next}"))
 }

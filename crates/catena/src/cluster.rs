@@ -50,7 +50,9 @@ impl Address {
             (None, Some(credentials)) if !self.managers.is_empty() => {
                 Ok((credentials.clone(), self.managers.clone()))
             }
-            _ => bail!("say which cluster: give a lab's directory, or both --managers and --credentials"),
+            _ => bail!(
+                "say which cluster: give a lab's directory, or set managers and credentials in /etc/catena/catena.toml or as flags"
+            ),
         }
     }
 }

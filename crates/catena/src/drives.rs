@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use catena_wire::manager::{Admin, Drives, Status, TargetState};
+use serde_json::json;
 
 use crate::cluster::{Address, Cluster};
 use crate::status;
-use crate::terminal::{Step, say};
+use crate::terminal::{Output, Step};
 
 #[derive(clap::Args)]
 #[command(allow_missing_positional = true)]
@@ -19,6 +20,8 @@ pub struct Selection {
     /// Only this one of its drives, counting from 0
     #[arg(long, value_name = "N")]
     drive: Option<u16>,
+    #[command(flatten)]
+    output: Output,
 }
 
 #[derive(clap::Args)]
@@ -37,27 +40,35 @@ impl Selection {
     fn drives(&self) -> Drives {
         Drives { server: self.server.clone(), slot: self.drive }
     }
+
+    fn report(&self, state: &str, text: String) -> Result<()> {
+        self.output.report(&json!({ "server": self.server, "drive": self.drive, "state": state }), text)
+    }
 }
 
 pub fn drain(drain: &Drain) -> Result<()> {
     let (cluster, drives) = (drain.selection.address.connect()?, drain.selection.drives());
     if drain.undo {
         cluster.order(Admin::Undrain(drives.clone()))?;
-        return say(format!("{drives} is back in use."));
+        return drain.selection.report("in_use", format!("{drives} is back in use."));
     }
     cluster.order(Admin::Drain(drives.clone()))?;
     if !drain.wait {
-        return say(format!(
-            "Draining {drives}. It is safe to remove once 'catena status' calls it drained."
-        ));
+        return drain.selection.report(
+            "draining",
+            format!("Draining {drives}. It is safe to remove once 'catena status' calls it drained."),
+        );
     }
     await_drained(&cluster, &drives);
-    say(format!("{drives} is drained, and safe to remove."))
+    drain.selection.report("drained", format!("{drives} is drained, and safe to remove."))
 }
 
 pub fn forget(selection: &Selection) -> Result<()> {
     selection.address.connect()?.order(Admin::Forget(selection.drives()))?;
-    say(format!("{} is forgotten, and its chains are being rebuilt.", selection.drives()))
+    selection.report(
+        "forgotten",
+        format!("{} is forgotten, and its chains are being rebuilt.", selection.drives()),
+    )
 }
 
 fn await_drained(cluster: &Cluster, drives: &Drives) {

@@ -8,7 +8,7 @@ use catena_client::{Client, Config, ROOT};
 use catena_wire::meta::VolumeId;
 
 use crate::cluster::Address;
-use crate::terminal::say;
+use crate::terminal::Output;
 
 #[derive(clap::Args)]
 pub struct Graft {
@@ -20,10 +20,12 @@ pub struct Graft {
     /// Where it appears, from the root of the file system. The name must be new, and can never be changed
     #[arg(long, value_name = "PATH")]
     at: PathBuf,
+    #[command(flatten)]
+    output: Output,
 }
 
 pub fn run(graft: &Graft) -> Result<()> {
-    let Graft { cluster, volume, at } = graft;
+    let Graft { cluster, volume, at, output } = graft;
     let metas = cluster.connect()?.status()?.metas;
     ensure!(
         metas.iter().any(|meta| meta.volume == u32::from(*volume) && meta.term.is_some()),
@@ -34,7 +36,10 @@ pub fn run(graft: &Graft) -> Result<()> {
     let outcome = attach(&client, graft).with_context(|| format!("cannot graft at {}", at.display()));
     client.shutdown()?;
     outcome?;
-    say(format!("Volume {volume} is at {}.", at.display()))
+    output.report(
+        &serde_json::json!({ "volume": volume, "at": at.to_string_lossy() }),
+        format!("Volume {volume} is at {}.", at.display()),
+    )
 }
 
 fn attach(client: &Client, graft: &Graft) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use catena_lab::{Cut, Goal, Kind, Lab, Node, Options};
 
-use crate::terminal::{Step, plural, say};
+use crate::terminal::{Output, Step, plural, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -16,6 +16,8 @@ pub enum Command {
         place: Place,
         #[command(flatten)]
         options: Options,
+        #[command(flatten)]
+        output: Output,
     },
     /// Stop and unmount everything, whatever state it is in, and keep the data
     Down(Place),
@@ -124,7 +126,7 @@ impl Subject {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Up { place, options } => up(&place, &options),
+        Command::Up { place, options, output } => up(&place, &options, output),
         // So that a script can always clean up, even after an `up` that was refused.
         Command::Down(place) if !Lab::exists(&place.directory) => {
             say(format!("There is no lab at {}, so nothing to stop.", place.directory.display()))
@@ -154,11 +156,18 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
-fn up(place: &Place, options: &Options) -> Result<()> {
+fn up(place: &Place, options: &Options, output: Output) -> Result<()> {
     let lab = Lab::create(&place.directory, &std::env::current_exe()?, options)?;
     let step = Step::begin(format!("Starting {}", describe(&lab)));
     lab.up()?;
     step.end();
+    if output.json {
+        let (mounts, managers) = (lab.mounts(), lab.plan().managers());
+        let credentials = lab.directory().credentials();
+        return say(
+            serde_json::json!({ "mounts": mounts, "managers": managers, "credentials": credentials }),
+        );
+    }
     lab.mounts().iter().try_for_each(|mount| say(format!("Mounted at {}", mount.display())))
 }
 

@@ -4,28 +4,52 @@ mod abandon;
 mod cluster;
 mod credentials;
 mod demo;
+mod doctor;
 mod drives;
 mod graft;
 mod lab;
+mod logging;
+mod mount_helper;
 mod quota;
+mod settings;
 mod status;
+mod supervisor;
 mod terminal;
 
-use std::io::{IsTerminal, Write};
+use std::ffi::OsString;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
-use clap::Parser;
-use tracing_subscriber::EnvFilter;
+use anyhow::{Result, bail};
+use catena_store::Location;
+use clap::error::{ContextKind, ErrorKind};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use crate::settings::Settings;
 
 /// A distributed file system for training clusters
 #[derive(Parser)]
-#[command(version, max_term_width = 110, after_help = HINTS)]
+#[command(version, long_version = versions(), max_term_width = 110, after_help = HINTS)]
+#[command(next_help_heading = "For every command")]
+struct Arguments {
+    /// The configuration file, whose settings flags override [default: /etc/catena/catena.toml, if it exists]
+    #[arg(long, global = true, env = "CATENA_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    logging: logging::Options,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Mount the file system, and serve it until it is unmounted or this process gets SIGTERM
     Mount(catena_mount::Config),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
+    /// Check this host's kernel, limits, credentials and reach to the cluster, and say what to do
+    Doctor(doctor::Options),
     /// Move every copy off a server or a drive, so that it can be removed
     Drain(drives::Drain),
     /// Declare a dead server or drive gone for good, and rebuild its chains at once
@@ -52,55 +76,137 @@ enum Command {
     /// Manage the files that prove membership of a cluster
     #[command(subcommand)]
     Credentials(credentials::Command),
+    /// Print the script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 const HINTS: &str =
-    "To try it: catena lab up /tmp/lab\nNodes log to standard error; CATENA_LOG=debug says more.";
+    "To try it: catena lab up /tmp/lab\nTo install it: docs/install.md, in /usr/share/doc/catena";
+/// As for a mistake on the command line.
+const BAD_SETTINGS: u8 = 2;
 
 fn main() -> ExitCode {
-    let command = Command::parse();
-    start_logging(&command);
-    match run(command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            let _ = writeln!(std::io::stderr(), "catena: {error:#}");
-            ExitCode::FAILURE
+    let words: Vec<_> = std::env::args_os().collect();
+    if words.first().is_some_and(|name| Path::new(name).ends_with(mount_helper::NAME)) {
+        return help_mount().map_or_else(|error| fail(&error, mount_helper::FAILURE), |()| ExitCode::SUCCESS);
+    }
+    let (arguments, settings) = match configure(&words) {
+        Ok(configured) => configured,
+        Err(error) => return fail(&error, BAD_SETTINGS),
+    };
+    let Arguments { command, logging, .. } = arguments;
+    let is_node =
+        matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_) | Command::Mount(_));
+    logging.start(is_node);
+    if is_node {
+        abort_on_panic();
+    }
+    let Err(error) = run(command, &settings) else { return ExitCode::SUCCESS };
+    logging.last_words(&error);
+    supervisor::failed(&error);
+    ExitCode::FAILURE
+}
+
+fn fail(error: &anyhow::Error, code: u8) -> ExitCode {
+    let _ = writeln!(std::io::stderr(), "catena: {error:#}");
+    ExitCode::from(code)
+}
+
+fn help_mount() -> Result<()> {
+    let request = mount_helper::Request::parse();
+    configure(&request.arguments()?)?;
+    request.carry_out()
+}
+
+/// Reads the command line twice: once to learn which file it wants, if any, and then over that file's values.
+fn configure(words: &[OsString]) -> Result<(Arguments, Settings)> {
+    let program = Arguments::command();
+    let glance = program.clone().ignore_errors(true).try_get_matches_from(words).unwrap_or_default();
+    let chosen = glance.subcommand_name().and_then(|name| program.find_subcommand(name));
+    let section = chosen.and_then(settings::section_of);
+    let settings = match section {
+        Some(_) => Settings::load(glance.get_one::<PathBuf>("config").map(PathBuf::as_path), &program)?,
+        None => Settings::default(),
+    };
+    match (Arguments::read(&settings, words), section) {
+        (Ok(arguments), _) => Ok((arguments, settings)),
+        (Err(error), Some(section)) if section != settings::ADMIN && lacks_flags(&error) => {
+            let lacking = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
+            bail!(
+                "{section} needs {lacking}; give that here, or under [{section}] in {}",
+                settings.path.display()
+            )
         }
+        (Err(error), _) => error.exit(),
     }
 }
 
-fn run(command: Command) -> Result<()> {
+fn lacks_flags(error: &clap::Error) -> bool {
+    let lacking = error.get(ContextKind::InvalidArg).map(ToString::to_string);
+    error.kind() == ErrorKind::MissingRequiredArgument && lacking.is_some_and(|list| list.starts_with("--"))
+}
+
+impl Arguments {
+    fn read(
+        settings: &Settings,
+        words: impl IntoIterator<Item: Into<OsString> + Clone>,
+    ) -> Result<Self, clap::Error> {
+        Self::from_arg_matches(&settings.apply(Self::command()).try_get_matches_from(words)?)
+    }
+}
+
+fn run(command: Command, settings: &Settings) -> Result<()> {
     match command {
-        Command::Mount(config) => catena_mount::run(config),
+        Command::Mount(config) => catena_mount::run(config, supervisor::ready),
         Command::Status(options) => status::run(&options),
+        Command::Doctor(options) => doctor::run(&options, settings),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),
         Command::Storage(config) => catena_storage::run(config),
-        Command::Manager(config) => catena_manager::run(config),
-        Command::Meta(config) => catena_meta::run(config),
+        Command::Manager(config) => {
+            warn_before_expiry(&config.store);
+            catena_manager::run(config)
+        }
+        Command::Meta(config) => {
+            warn_before_expiry(&config.store);
+            catena_meta::run(config)
+        }
         Command::Lab(command) => lab::run(command),
         Command::Bench(config) => catena_bench::run(*config),
         Command::Demo => demo::run(),
         Command::Credentials(command) => credentials::run(command),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "catena", &mut script);
+            terminal::say(String::from_utf8(script)?)
+        }
     }
 }
 
-fn start_logging(command: &Command) {
-    let is_node =
-        matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_) | Command::Mount(_));
-    let filter = EnvFilter::try_from_env("CATENA_LOG");
-    let filter = filter.unwrap_or_else(|_| EnvFilter::new(if is_node { "info" } else { "error" }));
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
-    if is_node {
-        // Release builds abort by themselves. In any build, a node that has lost a thread must not limp on.
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            report(panic);
-            std::process::abort();
-        }));
-    }
+/// What must be equal for two releases to work together, and for one to take over another's data.
+fn versions() -> String {
+    format!(
+        "{}\nprotocol {}, drive format {}, manager format {}, meta format {}",
+        env!("CARGO_PKG_VERSION"),
+        catena_wire::PROTOCOL_VERSION,
+        catena_storage::DRIVE_FORMAT,
+        catena_manager::FORMAT,
+        catena_meta::FORMAT
+    )
+}
+
+fn warn_before_expiry(store: &Location) {
+    store.certificate().into_iter().for_each(logging::warn_before_expiry);
+}
+
+/// Release builds abort by themselves. In any build, a node that has lost a thread must not limp on.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }

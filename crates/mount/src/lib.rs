@@ -26,6 +26,7 @@ use signal_hook::iterator::Signals;
 
 use crate::adapter::Adapter;
 use crate::fuse::MountPoint;
+pub use crate::fuse::{check_device, wanted_pages};
 use crate::memory::Memory;
 use crate::workers::Workers;
 
@@ -52,7 +53,8 @@ enum Ending {
     Failed(std::io::Error),
 }
 
-pub fn run(config: Config) -> anyhow::Result<()> {
+/// Calls `on_ready` once the mount works.
+pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let mount_point = MountPoint::prepare(&config.mount_point)?;
     let call_bytes = (config.call_memory_mib as usize) << 20;
     let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);
@@ -66,6 +68,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let adapter = Adapter::new(client.clone(), device.clone());
     let workers = Workers::start(device, adapter, Memory::new(call_bytes), end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
+    on_ready();
 
     let ending = endings.recv()?;
     match ending {

@@ -30,6 +30,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_types::Buffer;
 use catena_wire::{Credentials, Endpoint, Listener};
 
@@ -40,7 +41,7 @@ const LANE_THREADS: usize = 1024;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
     /// The server's name in the cluster; keep it across restarts
-    #[arg(long)]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub name: String,
     /// The failure domain, such as a rack; no two copies share one [default: the server's name]
     #[arg(long)]
@@ -58,7 +59,7 @@ pub struct Config {
     #[arg(long = "drive", required = true, value_name = "DIR")]
     pub drives: Vec<PathBuf>,
     /// Use at most this much of each drive [default: its whole file system]
-    #[arg(long, value_name = "GIB")]
+    #[arg(long, value_name = "GIB", value_parser = parse_gib)]
     pub drive_gib: Option<f64>,
     /// Memory for writes in progress, for each drive
     #[arg(long, default_value_t = 192, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
@@ -69,6 +70,13 @@ pub struct Config {
     /// The address that outgoing connections come from [default: the one it listens on]
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,
+}
+
+fn parse_gib(text: &str) -> anyhow::Result<f64> {
+    text.parse()
+        .ok()
+        .filter(|gib: &f64| gib.is_finite() && *gib > 0.0)
+        .context("it must be a number above zero")
 }
 
 /// Serves until the process is killed, which is always safe.

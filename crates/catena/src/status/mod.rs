@@ -8,12 +8,14 @@ use anyhow::{Result, bail, ensure};
 use catena_types::ChainId;
 use catena_wire::manager::Status;
 use catena_wire::meta::{Reply, Request};
-pub use render::progress;
+pub use render::{losses, progress};
 use serde::Serialize;
 
 use crate::cluster::{ATTEMPT, Address, Cluster, PATIENCE, volumes};
-use crate::terminal::say;
+use crate::terminal::{Output, Step};
 
+/// Longer than a lease, since a server that has only just stopped still looks healthy.
+const STEADY: Duration = Duration::from_secs(3);
 const SEARCH: Duration = Duration::from_secs(60);
 /// Files at risk beyond these are only counted.
 const MAX_PATHS: usize = 100_000;
@@ -25,12 +27,14 @@ pub struct Options {
     /// List every drive, in place of every server
     #[arg(long)]
     drives: bool,
-    /// Print only the paths of the files that had data on abandoned chains, one on each line
-    #[arg(long, conflicts_with_all = ["drives", "json"])]
-    lost_files: bool,
-    /// Print everything as one JSON object
+    /// First wait until every chain has all its copies and a meta server leads, as after a restart
     #[arg(long)]
-    json: bool,
+    wait: bool,
+    /// Print only the paths of the files that had data on abandoned chains, one on each line
+    #[arg(long, conflicts_with = "drives")]
+    lost_files: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 #[derive(Serialize)]
@@ -54,28 +58,39 @@ enum Health {
 /// The files with data on chains that serve nothing.
 #[derive(Serialize)]
 #[serde(untagged)]
-enum FilesAtRisk {
+pub enum FilesAtRisk {
     Known { count: u64, paths: Vec<String> },
     Unknown { reason: String },
 }
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
+    if options.wait {
+        await_health(&cluster);
+    }
     if options.lost_files {
         let status = cluster.status()?;
-        return search(&cluster, &status, &status.abandoned, Duration::MAX, say);
+        let print = |path: String| options.output.report(&path, &path);
+        return search(&cluster, &status, &status.abandoned, Duration::MAX, print);
     }
     let report = Report::gather(&cluster)?;
-    say(if options.json {
-        serde_json::to_string_pretty(&report)?
-    } else {
-        render::report(&report, options.drives)
-    })
+    options.output.report(&report, render::report(&report, options.drives))
 }
 
-/// The chains that serve nothing, and the files that depend on them.
-pub fn losses(cluster: &Cluster, status: &Status) -> String {
-    render::losses(status, &files_at_risk(cluster, status))
+fn await_health(cluster: &Cluster) {
+    let step = Step::begin("Waiting until the cluster is healthy");
+    let mut since = Instant::now();
+    while since.elapsed() < STEADY {
+        let status = cluster.status();
+        step.report(status.as_ref().map_or_else(|error| format!("{error:#}"), progress));
+        if !status
+            .is_ok_and(|status| status.is_whole() && status.metas.iter().any(|meta| meta.term.is_some()))
+        {
+            since = Instant::now();
+        }
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    step.end();
 }
 
 impl Report {
@@ -92,7 +107,7 @@ impl Report {
     }
 }
 
-fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
+pub fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
     let (mut count, mut paths) = (0, Vec::new());
     let outcome = search(cluster, status, &chains, SEARCH, |path| {
@@ -114,6 +129,9 @@ fn search(
     limit: Duration,
     mut found: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
+    if chains.is_empty() {
+        return Ok(());
+    }
     let began = Instant::now();
     for volume in volumes(status)? {
         let leader = cluster.meta(status, volume)?;

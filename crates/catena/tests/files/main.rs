@@ -4,6 +4,7 @@ mod cluster;
 mod credentials;
 mod faults;
 mod leases;
+mod mistakes;
 mod model;
 mod quotas;
 mod repair;

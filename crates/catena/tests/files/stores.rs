@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn assert_refuses_to_run(&self, node: Node, message: &str) {
+    pub fn assert_refuses_to_run(&self, node: Node, message: &str) {
         fs::remove_file(self.directory().log(node)).unwrap();
         // It may listen for a moment first.
         let _ = self.start(node);

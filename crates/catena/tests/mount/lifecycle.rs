@@ -53,3 +53,37 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
     let exit = exit_of(&mut signalled);
     assert!(exit.success(), "{exit}");
 }
+
+/// As `mount -t catena` runs it.
+#[test]
+fn the_mount_helper_returns_once_the_mount_works_or_with_the_reason_why_not() {
+    let (lab, here, _) = lab();
+    fs::write(&here, "hello").unwrap();
+    let (root, managers) = (lab.directory().root(), lab.plan().managers()[0].to_string());
+    let (helper, place) = (root.join("mount.catena"), root.join("extra"));
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_catena"), &helper).unwrap();
+    fs::create_dir(&place).unwrap();
+    let credentials = lab.credentials(catena_wire::Role::Client);
+    let mount = |source: &str, options: &str| {
+        let options = format!(
+            "config=/dev/null,credentials={},_netdev,x-systemd.automount,{options}",
+            credentials.display()
+        );
+        let output = std::process::Command::new(&helper)
+            .arg(source)
+            .arg(&place)
+            .args(["-o", &options])
+            .output()
+            .unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (code, complaint) = mount("127.0.0.1:1", "wait-seconds=0");
+    assert!(code == Some(32) && complaint.contains("cannot reach 127.0.0.1:1"), "{complaint}");
+    assert!(mount(&managers, "read-ahed-mib=1").1.contains("--read-ahead-mib"));
+
+    assert_eq!(mount(&managers, "ro"), (Some(0), String::new()));
+    let (read, written) = (fs::read(place.join("file")), fs::write(place.join("new"), ""));
+    assert!(shell(r#"fusermount3 -u "$1""#, &place).status().unwrap().success());
+    assert_eq!(read.unwrap(), b"hello");
+    assert_eq!(written.unwrap_err().raw_os_error(), Some(libc::EROFS));
+}

@@ -125,7 +125,7 @@ impl Device {
 }
 
 /// A buffer that does not start on a page boundary touches one page more than its length fills.
-fn wanted_pages() -> usize {
+pub fn wanted_pages() -> usize {
     MOST_DATA_BYTES / page_size() + 1
 }
 

@@ -83,6 +83,11 @@ impl Drop for Mounted {
     }
 }
 
+/// Whether this process may use FUSE, and if not, what to do.
+pub fn check_device() -> Result<()> {
+    open_device().map(drop)
+}
+
 fn open_device() -> Result<OwnedFd> {
     let opened = OpenOptions::new().read(true).write(true).open(DEVICE);
     opened.map(OwnedFd::from).map_err(|error| {

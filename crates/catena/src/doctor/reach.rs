@@ -1,0 +1,111 @@
+//! Whether this host can talk to each node. Every address is tried by itself: in use, a wrong one among right
+//! ones goes unnoticed until a failover needs it.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use catena_store::Location;
+use catena_wire::manager::{self, Manager, Response, Status};
+use catena_wire::meta::{self, Meta};
+use catena_wire::{Caller, Endpoint, Error, Expiry, LanePool, runtime};
+
+use super::Findings;
+use crate::terminal::plural;
+
+const LIMIT: Duration = Duration::from_secs(4);
+const AT_ONCE: usize = 64;
+
+impl Findings {
+    pub(super) fn store(&mut self, location: &Location) {
+        if let Some(certificate) = location.certificate() {
+            match Expiry::in_file(&certificate) {
+                Ok(expiry) => self.expiry(certificate.display(), expiry),
+                Err(error) => return self.problem("etcd", error),
+            }
+        } else if matches!(location, Location::Etcd { .. }) {
+            self.warning(
+                "etcd",
+                "without TLS, whoever reaches etcd can destroy the cluster; see docs/install.md",
+            );
+        }
+        for outcome in runtime().block_on(location.try_members()) {
+            match outcome {
+                Ok(url) => self.ok("etcd", format!("{url} answers")),
+                Err(trouble) => self.problem("etcd", trouble),
+            }
+        }
+    }
+
+    pub(super) fn cluster(&mut self, endpoint: &Endpoint, managers: &[SocketAddr]) {
+        let ask = |address| {
+            Caller::<Manager>::new(endpoint, address).call_blocking(&manager::Request::Status, LIMIT)
+        };
+        if managers.is_empty() {
+            return self.problem("cluster", "no manager is named; set `managers`");
+        }
+        let answers = self.try_each("manager", managers, ask);
+        let status = answers
+            .iter()
+            .find_map(|answer| if let Response::Status(status) = answer { Some(status) } else { None });
+        match status {
+            Some(status) => self.nodes(endpoint, status),
+            None if answers.is_empty() => {}
+            None => self.problem(
+                "cluster",
+                "no manager leads; run `catena doctor` on one, to see if it reaches etcd",
+            ),
+        }
+    }
+
+    fn nodes(&mut self, endpoint: &Endpoint, status: &Status) {
+        let metas: Vec<_> = status.metas.iter().map(|meta| meta.address).collect();
+        let ask =
+            |address| Caller::<Meta>::new(endpoint, address).call_blocking(&meta::Request::Usage, LIMIT);
+        self.try_each("meta server", &metas, ask);
+        let servers: Vec<_> =
+            status.servers.iter().filter(|server| server.up).map(|server| server.address).collect();
+        let lanes = LanePool::new(endpoint);
+        self.try_each("storage server", &servers, |address| {
+            lanes.get(address, Instant::now() + LIMIT).map(drop)
+        });
+        status.warnings.iter().for_each(|warning| self.warning("cluster", warning));
+        if !status.metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) {
+            self.problem("cluster", "no meta server leads the root volume; start one, or read its log");
+        } else if status.is_whole() {
+            self.ok("cluster", "every chain has all its copies");
+        } else {
+            self.warning("cluster", "some chains are short of copies; see `catena status`");
+        }
+    }
+
+    fn try_each<T: Send>(
+        &mut self,
+        kind: &str,
+        addresses: &[SocketAddr],
+        ask: impl Fn(SocketAddr) -> Result<T, Error> + Sync,
+    ) -> Vec<T> {
+        let mut answers = Vec::new();
+        for batch in addresses.chunks(AT_ONCE) {
+            std::thread::scope(|scope| {
+                let askers: Vec<_> = batch.iter().map(|address| scope.spawn(|| ask(*address))).collect();
+                for asker in askers {
+                    match asker.join().expect("asking does not panic") {
+                        Ok(answer) => answers.push(answer),
+                        Err(error) if error.is_permanent() => self.problem("reach", error),
+                        Err(error) => self.problem(
+                            "reach",
+                            format!("{error}; check the address, that a {kind} runs there, and any firewall between"),
+                        ),
+                    }
+                }
+            });
+        }
+        if !answers.is_empty() {
+            self.ok(
+                "reach",
+                format!("{} of {} answered", answers.len(), plural(addresses.len() as u64, kind)),
+            );
+        }
+        answers
+    }
+}

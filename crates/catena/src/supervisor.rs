@@ -1,0 +1,26 @@
+//! Tells whoever started this process how the start went: systemd, or `mount -t catena`. Both listen to the
+//! socket that `NOTIFY_SOCKET` names.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+pub const SOCKET_VARIABLE: &str = "NOTIFY_SOCKET";
+pub const READY: &str = "READY=1";
+pub const STATUS: &str = "STATUS=";
+
+pub fn ready() {
+    tell(READY);
+}
+
+pub fn failed(error: &anyhow::Error) {
+    tell(&format!("{STATUS}{error:#}").replace('\n', " "));
+}
+
+fn tell(message: &str) {
+    let Ok(name) = std::env::var(SOCKET_VARIABLE) else { return };
+    let address = name
+        .strip_prefix('@')
+        .map_or_else(|| SocketAddr::from_pathname(&name), SocketAddr::from_abstract_name);
+    // The listener may have gone, and the log says the same.
+    let _ = address.and_then(|address| UnixDatagram::unbound()?.send_to_addr(message.as_bytes(), &address));
+}
