@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build test conformance demo lint
+.PHONY: build package test conformance demo lint
 
 build:
 	@scripts/provide compiler
@@ -16,6 +16,10 @@ build:
 test:
 	@scripts/provide compiler linters fuse etcd nftables conformance
 	@scripts/test
+
+package: build
+	@scripts/provide packaging
+	@deploy/package target/release/catena target/debian
 
 conformance: build
 	scripts/conformance target/release/catena
