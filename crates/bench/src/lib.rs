@@ -23,7 +23,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 pub use config::{Config, bytes as parse_bytes};
 pub use pattern::Pattern;
 pub use progress::Observer;
-pub use report::Report;
+pub use report::{Report, busy_seconds};
 
 /// Runs the workload and prints its result. The first SIGINT or SIGTERM cleans up; a second does not wait.
 pub fn run(config: Config) -> anyhow::Result<()> {

@@ -147,7 +147,8 @@ impl Cost {
     }
 }
 
-fn busy_seconds() -> f64 {
+/// The processor time that this machine has spent since it started.
+pub fn busy_seconds() -> f64 {
     const USER_NICE_SYSTEM_IRQ_SOFTIRQ: [usize; 5] = [1, 2, 3, 6, 7];
     let statistics = std::fs::read_to_string("/proc/stat").unwrap_or_default();
     let ticks = |column: usize| statistics.split_whitespace().nth(column)?.parse::<f64>().ok();

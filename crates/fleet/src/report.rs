@@ -12,6 +12,19 @@ use crate::hosts::Tally;
 const LONGEST_STALL: Duration = Duration::from_secs(3);
 const MIB: f64 = (1 << 20) as f64;
 
+const HEADINGS: [(&str, &str); 10] = [
+    ("", "seconds"),
+    ("", "reads"),
+    ("", "writes"),
+    ("longest", "read ms"),
+    ("longest", "write ms"),
+    ("machine", "cores"),
+    ("manager", "cores"),
+    ("manager", "MiB sent"),
+    ("chains", "a client"),
+    ("healthy", "evicted"),
+];
+
 pub struct Phase {
     pub name: &'static str,
     pub took: Duration,
@@ -19,44 +32,31 @@ pub struct Phase {
     /// By the manager that leads at the end, to clients and servers alike.
     pub sent_bytes: u64,
     pub manager_time: Duration,
+    pub machine_seconds: f64,
     pub healthy_evicted: Vec<Node>,
 }
 
 impl Phase {
     pub fn print_heading() -> Result<()> {
-        say(format!(
-            "{:14}{:>8}{:>9}{:>8}{:>10}{:>10}{:>9}{:>9}{:>10}{:>9}",
-            "", "", "", "", "longest", "longest", "manager", "manager", "chains to", "healthy"
-        ))?;
-        say(format!(
-            "{:14}{:>8}{:>9}{:>8}{:>10}{:>10}{:>9}{:>9}{:>10}{:>9}",
-            "phase",
-            "seconds",
-            "reads",
-            "writes",
-            "read, ms",
-            "write, ms",
-            "cores",
-            "MiB sent",
-            "a client",
-            "evicted"
-        ))
+        say(row("", HEADINGS.map(|(above, _)| above.into())))?;
+        say(row("phase", HEADINGS.map(|(_, below)| below.into())))
     }
 
     pub fn print(&self) -> Result<()> {
-        let Self { name, took, tally, .. } = self;
-        say(format!(
-            "{name:14}{:8.1}{:9}{:8}{:10}{:10}{:9.2}{:9.1}{:10}{:9}",
-            took.as_secs_f64(),
-            tally.reads,
-            tally.writes,
-            tally.longest_read.as_millis(),
-            tally.longest_write.as_millis(),
-            self.manager_time.div_duration_f64(*took),
-            self.sent_bytes as f64 / MIB,
-            tally.most_chains,
-            self.healthy_evicted.len(),
-        ))
+        let (tally, seconds) = (self.tally, self.took.as_secs_f64());
+        let cells = [
+            format!("{seconds:.1}"),
+            tally.reads.to_string(),
+            tally.writes.to_string(),
+            tally.longest_read.as_millis().to_string(),
+            tally.longest_write.as_millis().to_string(),
+            format!("{:.1}", self.machine_seconds / seconds),
+            format!("{:.2}", self.manager_time.as_secs_f64() / seconds),
+            format!("{:.1}", self.sent_bytes as f64 / MIB),
+            tally.most_chains.to_string(),
+            self.healthy_evicted.len().to_string(),
+        ];
+        say(row(self.name, cells))
     }
 
     /// The promises about time that it broke.
@@ -73,11 +73,15 @@ impl Phase {
 pub fn print_cost(name: &str, census: Census, count: usize) -> Result<()> {
     let each = |total: u64| total as f64 / count as f64;
     say(format!(
-        "{name:14}{:8.1} MiB{:8.0} connections{:6.0} threads",
+        "{name:12}{:9.1} MiB{:8.0} connections{:6.0} threads",
         each(census.memory_bytes) / MIB,
         each(census.connections),
         each(census.threads),
     ))
+}
+
+fn row(name: &str, cells: [String; HEADINGS.len()]) -> String {
+    cells.iter().fold(format!("{name:12}"), |row, cell| format!("{row}{cell:>9}"))
 }
 
 pub fn say(line: impl std::fmt::Display) -> Result<()> {

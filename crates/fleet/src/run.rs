@@ -18,8 +18,8 @@ use crate::watch::Watch;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_REPAIR: Duration = Duration::from_secs(300);
-/// Enough random reads for a client to have met 95% of the servers.
-const READS_TO_MEET_A_SERVER: u32 = 3;
+/// Enough random reads for a client to have met 86% of the servers. It meets more as it works.
+const READS_TO_MEET_A_SERVER: u32 = 2;
 
 /// `binary` is `catena` itself. Fails on any error or wrong byte, a stall beyond 3 s, or a healthy server's eviction.
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
@@ -114,9 +114,10 @@ impl<'a> Run<'a> {
         let time_of = |run: &Self, manager: Node| processor_time(&run.process_ids(&[manager]));
         let before = self.reading()?;
         let times_before: Vec<_> = managers.iter().map(|manager| time_of(self, *manager)).collect();
-        let began = Instant::now();
+        let (began, machine_before) = (Instant::now(), catena_bench::busy_seconds());
         let tally = act(self)?;
-        let (took, after) = (began.elapsed(), self.reading()?);
+        let (took, machine_seconds) = (began.elapsed(), catena_bench::busy_seconds() - machine_before);
+        let after = self.reading()?;
 
         self.watch.catch_up()?;
         let evicted = std::mem::take(&mut self.watch.evicted);
@@ -127,6 +128,7 @@ impl<'a> Run<'a> {
             tally,
             sent_bytes: after.sent_bytes - if after.leader == before.leader { before.sent_bytes } else { 0 },
             manager_time: time_of(self, after.leader) - times_before[usize::from(after.leader.index)],
+            machine_seconds,
             healthy_evicted: evicted.difference(&self.dead).filter_map(|at| plan.node_at(*at)).collect(),
         };
         self.complaints.extend(phase.complaints());
