@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -68,6 +68,7 @@ impl Endpoint {
 
     pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        crate::fork::mark(socket.as_fd());
         tune(SockRef::from(&socket))?;
         if let Some(ip) = self.source_ip.filter(|ip| !ip.is_unspecified()) {
             defer_choice_of_port(&socket);

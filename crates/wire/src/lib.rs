@@ -13,6 +13,7 @@ mod control;
 mod credentials;
 mod endpoint;
 mod error;
+mod fork;
 mod handshake;
 mod lane;
 mod listener;
@@ -29,6 +30,7 @@ pub use credentials::{
 };
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
+pub use fork::close_inherited_sockets;
 pub use handshake::PROTOCOL_VERSION;
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
 pub use listener::{Listener, Server};
