@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use catena_lab::{Cut, Goal, Kind, Lab, Node, Options};
+use catena_wire::Role;
 
 use crate::terminal::{Output, Step, plural, say};
 
@@ -72,6 +73,8 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         seconds: Option<u64>,
     },
+    /// Print the settings by which a library finds the lab, for `eval "$(catena lab env DIR)"`
+    Env(Place),
     /// Add a storage server, and print its name
     Add(Place),
     /// Restart every server in turn, waiting after each until the cluster has recovered
@@ -146,6 +149,7 @@ pub fn run(command: Command) -> Result<()> {
             let goal = if settled { Goal::Settled } else { Goal::Whole };
             wait(&place.open()?, goal, seconds.map_or(Duration::MAX, Duration::from_secs))
         }
+        Command::Env(place) => print_environment(&place.open()?),
         Command::Add(place) => say(place.open()?.add()?),
         Command::Roll(place) => roll(&place.open()?),
         Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
@@ -169,6 +173,12 @@ fn up(place: &Place, options: &Options, output: Output) -> Result<()> {
         );
     }
     lab.mounts().iter().try_for_each(|mount| say(format!("Mounted at {}", mount.display())))
+}
+
+fn print_environment(lab: &Lab) -> Result<()> {
+    let managers: Vec<_> = lab.plan().managers().iter().map(ToString::to_string).collect();
+    let credentials = lab.credentials(Role::Client).display().to_string().replace('\'', r"'\''");
+    say(format!("export CATENA_MANAGERS={} CATENA_CREDENTIALS='{credentials}'", managers.join(",")))
 }
 
 pub fn describe(lab: &Lab) -> String {
