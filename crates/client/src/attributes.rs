@@ -53,6 +53,17 @@ pub struct AttributeChanges {
 }
 
 impl Attributes {
+    /// What an ordinary user's change to the file leaves of its permissions, if that is less than all.
+    /// Without group execution, set-group-ID grants nothing and stays.
+    pub fn permissions_without_privileges(&self) -> Option<u16> {
+        const SET_USER: u16 = 0o4000;
+        const SET_GROUP: u16 = 0o2000;
+        const GROUP_EXECUTE: u16 = 0o010;
+        let old = self.permissions;
+        let new = old & !if old & GROUP_EXECUTE == 0 { SET_USER } else { SET_USER | SET_GROUP };
+        (new != old && self.kind != Kind::Directory).then_some(new)
+    }
+
     pub(crate) fn new(inode: InodeId, attributes: &meta::Attributes) -> Self {
         let &meta::Attributes { kind, permissions, links, uid, gid, device, size, allocated_bytes, .. } =
             attributes;

@@ -10,7 +10,7 @@
 //! | shared | from chains; meta knows holes and the end | through to the chains before they return    |
 //!
 //! While a leader or a chain is unavailable, calls stall; they do not fail. Permissions are not checked
-//! here: a mount has the kernel do that.
+//! here: a mount has the kernel do that, and the Python package does it itself.
 
 mod arrival;
 mod attributes;

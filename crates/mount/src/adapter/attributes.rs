@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use catena_client::{AttributeChanges, Attributes, Handle, InodeId, Kind, NewTime, XattrMode};
+use catena_client::{AttributeChanges, Attributes, Handle, InodeId, NewTime, XattrMode};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno, encode};
@@ -15,24 +15,6 @@ const PREFERRED_IO_BYTES: u32 = 128 << 10;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 const MOST_NAME_BYTES: u32 = 255;
 const NANOSECONDS: i128 = 1_000_000_000;
-
-const KINDS: [(Kind, u32); 7] = [
-    (Kind::File, libc::S_IFREG),
-    (Kind::Directory, libc::S_IFDIR),
-    (Kind::Symlink, libc::S_IFLNK),
-    (Kind::Fifo, libc::S_IFIFO),
-    (Kind::Socket, libc::S_IFSOCK),
-    (Kind::CharacterDevice, libc::S_IFCHR),
-    (Kind::BlockDevice, libc::S_IFBLK),
-];
-
-pub fn kind_bits(kind: Kind) -> u32 {
-    KINDS.iter().find(|pair| pair.0 == kind).expect("every kind is listed").1
-}
-
-pub fn kind_of(mode: u32) -> Result<Kind> {
-    KINDS.iter().find(|pair| pair.1 == mode & libc::S_IFMT).map(|pair| pair.0).ok_or(Errno::INVAL)
-}
 
 /// Inode numbers are never reused, so the generation stays zero.
 pub fn entry_as(node: u64, attributes: Attributes) -> Vec<u8> {
@@ -56,7 +38,7 @@ fn attr(attributes: Attributes) -> Attr {
         atime_ns,
         mtime_ns,
         ctime_ns,
-        mode: kind_bits(attributes.kind) | u32::from(attributes.permissions),
+        mode: attributes.kind.mode_bits() | u32::from(attributes.permissions),
         links: attributes.links,
         uid: attributes.uid,
         gid: attributes.gid,

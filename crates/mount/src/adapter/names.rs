@@ -6,7 +6,7 @@ use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, Ren
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
-use super::attributes::{entry_as, kind_bits, kind_of};
+use super::attributes::entry_as;
 use super::data::opened;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
@@ -24,7 +24,8 @@ fn creator(header: InHeader, mode: u32) -> Creator {
 
 impl Adapter {
     pub(super) fn mknod(&self, header: InHeader, request: MknodIn, name: &[u8]) -> Result<Vec<u8>> {
-        let (kind, creator) = (kind_of(request.mode)?, creator(header, request.mode));
+        let (kind, creator) =
+            (Kind::of_mode(request.mode).ok_or(Errno::INVAL)?, creator(header, request.mode));
         self.entry(header.node, || {
             self.client.mknod(InodeId(header.node), name, kind, request.device, creator)
         })
@@ -151,7 +152,7 @@ impl Adapter {
         let listed = self.client.readdir(Handle(request.handle), request.offset, |entry| {
             let end = (listing.len() + size_of::<Dirent>() + entry.name.len()).next_multiple_of(8);
             if end <= room {
-                let (name_length, kind) = (entry.name.len() as u32, kind_bits(entry.kind) >> 12);
+                let (name_length, kind) = (entry.name.len() as u32, entry.kind.mode_bits() >> 12);
                 let dirent =
                     Dirent { inode: entry.inode.0, next_offset: entry.next_offset, name_length, kind };
                 listing.extend_from_slice(dirent.as_bytes());

@@ -5,15 +5,11 @@
 
 use std::collections::HashSet;
 
-use catena_client::{AttributeChanges, Attributes, Handle, InodeId, Kind};
+use catena_client::{AttributeChanges, Attributes, Handle, InodeId};
 use parking_lot::RwLock;
 use rustix::io::Result;
 
 use super::{Adapter, ToErrno};
-
-const SET_USER: u16 = 0o4000;
-const SET_GROUP: u16 = 0o2000;
-const GROUP_EXECUTE: u16 = 0o010;
 
 /// The open handles whose files are known to have nothing to clear.
 #[derive(Default)]
@@ -21,13 +17,13 @@ pub struct Unprivileged(RwLock<HashSet<Handle>>);
 
 impl Unprivileged {
     pub fn note_new(&self, handle: Handle, attributes: &Attributes) {
-        if cleared(attributes).is_none() {
+        if attributes.permissions_without_privileges().is_none() {
             self.0.write().insert(handle);
         }
     }
 
     pub fn note_change(&self, attributes: &Attributes) {
-        if cleared(attributes).is_some() {
+        if attributes.permissions_without_privileges().is_some() {
             self.0.write().clear();
         }
     }
@@ -37,17 +33,9 @@ impl Unprivileged {
     }
 }
 
-/// The permissions with the bits cleared, if that changes them. Without group execution, set-group-ID
-/// grants nothing and stays.
-fn cleared(attributes: &Attributes) -> Option<u16> {
-    let old = attributes.permissions;
-    let new = old & !if old & GROUP_EXECUTE == 0 { SET_USER } else { SET_USER | SET_GROUP };
-    (new != old && attributes.kind != Kind::Directory).then_some(new)
-}
-
 impl Adapter {
     pub(super) fn permissions_without_privileges(&self, inode: InodeId) -> Result<Option<u16>> {
-        Ok(cleared(&self.client.getattr(inode).errno()?))
+        Ok(self.client.getattr(inode).errno()?.permissions_without_privileges())
     }
 
     pub(super) fn clear_privileges(&self, inode: InodeId, handle: Handle) -> Result<()> {

@@ -64,6 +64,27 @@ pub enum Kind {
     BlockDevice,
 }
 
+impl Kind {
+    const MODE_BITS: [(Self, u32); 7] = [
+        (Self::File, libc::S_IFREG),
+        (Self::Directory, libc::S_IFDIR),
+        (Self::Symlink, libc::S_IFLNK),
+        (Self::Fifo, libc::S_IFIFO),
+        (Self::Socket, libc::S_IFSOCK),
+        (Self::CharacterDevice, libc::S_IFCHR),
+        (Self::BlockDevice, libc::S_IFBLK),
+    ];
+
+    /// Its part of `st_mode`.
+    pub fn mode_bits(self) -> u32 {
+        Self::MODE_BITS.iter().find(|pair| pair.0 == self).expect("every kind is listed").1
+    }
+
+    pub fn of_mode(mode: u32) -> Option<Self> {
+        Self::MODE_BITS.iter().find(|pair| pair.1 == mode & libc::S_IFMT).map(|pair| pair.0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
     pub kind: Kind,
