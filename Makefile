@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build package test conformance demo lint
+.PHONY: build package test test-python test-pytorch conformance demo lint
 
 build:
 	@scripts/provide compiler
@@ -20,6 +20,15 @@ test:
 package: build
 	@scripts/provide packaging
 	@deploy/package target/release/catena target/debian
+
+test-python: build
+	@scripts/provide linters fuse
+	@scripts/test-python
+
+# PyTorch's wheels take 6 GB under target/.
+test-pytorch: build
+	@scripts/provide fuse
+	scripts/python --pytorch -m pytest python/tests/pytorch
 
 conformance: build
 	scripts/conformance target/release/catena

@@ -1,0 +1,10 @@
+"""Catena's files from Python, with no mount. See docs/python.md.
+
+`CatenaFileSystem` is fsspec's `catena://`. Under it, `Client` has the calls of `os` and batched reads.
+"""
+
+from ._client import Client
+from ._file import File
+from ._fsspec import CatenaFileSystem
+
+__all__ = ["CatenaFileSystem", "Client", "File"]

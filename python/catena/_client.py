@@ -1,0 +1,184 @@
+"""One host's view of a cluster: calls by path, named as in `os`, and batched reads."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
+from dataclasses import asdict, dataclass
+from typing import TYPE_CHECKING, Any, Self, TypeAlias
+
+from ._file import READ_THREADS, File, as_buffer, natural
+from ._process import PerProcess, native
+
+if TYPE_CHECKING:
+    from ._file import Memory
+    from ._native import Session
+
+Path: TypeAlias = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Settings:
+    managers: tuple[str, ...]
+    credentials: str
+    encrypt_bulk: bool
+    write_behind_mib: int | None
+    read_ahead_mib: int | None
+    connect_seconds: float | None
+
+
+class Client:
+    """A client of the cluster, as a mount is. It connects at its first call, and again in each forked child.
+
+    `managers` are `IP:PORT`, and default to $CATENA_MANAGERS. `credentials` is the path of `client.pem`, and
+    defaults to $CATENA_CREDENTIALS. `connect_seconds` limits the first connection, so that a wrong address is
+    an error; from then on an outage only makes calls wait. The rest are as for `catena mount`.
+    """
+
+    def __init__(
+        self,
+        managers: str | Sequence[str] | None = None,
+        credentials: Path | None = None,
+        *,
+        encrypt_bulk: bool = False,
+        write_behind_mib: int | None = None,
+        read_ahead_mib: int | None = None,
+        connect_seconds: float | None = 30,
+    ) -> None:
+        managers = managers or os.environ.get("CATENA_MANAGERS")
+        credentials = credentials or os.environ.get("CATENA_CREDENTIALS")
+        if not managers or not credentials:
+            raise ValueError(
+                "say which cluster: pass managers= and credentials=, "
+                "or set CATENA_MANAGERS and CATENA_CREDENTIALS"
+            )
+        addresses = managers.split(",") if isinstance(managers, str) else managers
+        self._settings = Settings(
+            tuple(address.strip() for address in addresses),
+            os.path.abspath(credentials),
+            encrypt_bulk,
+            write_behind_mib,
+            read_ahead_mib,
+            connect_seconds,
+        )
+        self._has_connected = False
+        self._sessions: PerProcess[Session] = PerProcess()
+
+    def read_into(
+        self, ranges: Iterable[tuple[File | Path, int, Memory]], *, threads: int = READ_THREADS
+    ) -> list[int]:
+        """Fills each `(file or path, offset, buffer)`, in parallel, and returns how many bytes each got.
+
+        A buffer is anything writable and contiguous: a `bytearray`, a `memoryview`, a numpy array, or a
+        tensor in the host's memory. If any range fails, the call raises, and no buffer can be trusted.
+        """
+        return self._read(((file, at, memoryview(as_buffer(into))) for file, at, into in ranges), threads)
+
+    def read_ranges(
+        self, ranges: Iterable[tuple[File | Path, int, int]], *, threads: int = READ_THREADS
+    ) -> list[bytes]:
+        """As `read_into`, for `(file or path, offset, length)`, into new `bytes`."""
+        return self._read(((file, at, natural(length)) for file, at, length in ranges), threads)
+
+    def open(self, path: Path, mode: str = "rb", *, sync: bool = False) -> File:
+        """With `sync`, each write is durable when it returns."""
+        return File(self, plain(path), mode, sync=sync)
+
+    def stat(self, path: Path, *, follow_symlinks: bool = True) -> os.stat_result:
+        return self._session().stat(plain(path), follow_symlinks)
+
+    def listdir(self, path: Path) -> list[str]:
+        return self._session().names(plain(path))
+
+    def scan(self, path: Path) -> dict[str, os.stat_result]:
+        """Each name in a directory with its `stat`, fetched in parallel. Links are not followed."""
+        return dict(self._session().scan(plain(path)))
+
+    def mkdir(self, path: Path, mode: int = 0o777) -> None:
+        self._session().mkdir(plain(path), mode)
+
+    def rmdir(self, path: Path) -> None:
+        self._session().rmdir(plain(path))
+
+    def unlink(self, path: Path) -> None:
+        self._session().unlink(plain(path))
+
+    def rename(self, source: Path, target: Path, *, replace: bool = True) -> None:
+        """Atomic and durable, as are this client's writes to the file by then."""
+        self._session().rename(plain(source), plain(target), replace)
+
+    def symlink(self, target: Path, path: Path) -> None:
+        self._session().symlink(os.fspath(target), plain(path))
+
+    def readlink(self, path: Path) -> str:
+        return self._session().readlink(plain(path))
+
+    def chmod(self, path: Path, mode: int) -> None:
+        self._session().chmod(plain(path), mode & 0o7777)
+
+    def touch(self, path: Path) -> None:
+        """Sets the times of something that exists to now."""
+        self._session().touch(plain(path))
+
+    def truncate(self, path: Path, size: int) -> None:
+        handle = self._session().open(plain(path), os.O_WRONLY)
+        try:
+            handle.truncate(natural(size))
+        finally:
+            handle.close()
+
+    def close(self) -> None:
+        """Makes every write durable and hands back every lease, as the end of the process does.
+
+        Files that are open stop working. A later call by path connects again.
+        """
+        if (session := self._sessions.take()) is not None:
+            session.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, (self._settings, self._has_connected)
+
+    def _shared(self) -> Client:
+        """The process's one client with these settings, so that its users share leases and memory."""
+        return _SHARED.setdefault(self._settings, self)
+
+    def _session(self) -> Session:
+        return self._sessions.here().fill(self._connect)
+
+    def _connect(self) -> Session:
+        limit_seconds = None if self._has_connected else self._settings.connect_seconds
+        session: Session = native().Session(self._settings, limit_seconds)
+        self._has_connected = True
+        return session
+
+    def _read(self, ranges: Iterable[tuple[File | Path, int, memoryview | int]], threads: int) -> list[Any]:
+        with ExitStack() as stack:
+            opened: dict[Path, File] = {}
+            requests = []
+            for file, offset, target in ranges:
+                if not isinstance(file, File):
+                    file = opened.get(file) or opened.setdefault(file, stack.enter_context(self.open(file)))
+                requests.append((file._reader(), natural(offset), target))
+            answers: list[Any] = native().read(requests, threads)
+            return answers
+
+
+_SHARED: dict[Settings, Client] = {}
+
+
+def _unpickle(settings: Settings, has_connected: bool) -> Client:
+    client = Client(**asdict(settings))._shared()
+    client._has_connected |= has_connected
+    return client
+
+
+def plain(path: Path) -> str:
+    """`catena://data/x`, `catena:///data/x`, `data/x` and `/data/x` are all `/data/x`."""
+    return "/" + os.fspath(path).removeprefix("catena://").strip("/")

@@ -1,0 +1,233 @@
+"""Open files. They keep no bytes of their own, so that every call is as current as one through the mount.
+
+The client under them reads ahead and writes behind, under leases.
+"""
+
+from __future__ import annotations
+
+import errno
+import io
+import operator
+import os
+import sys
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, Protocol, TypeAlias
+
+from ._process import PerProcess, native
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+    from ._client import Client
+    from ._native import Handle
+
+    class Tensor(Protocol):
+        def data_ptr(self) -> int: ...
+
+    class Array(Protocol):
+        @property
+        def __array_interface__(self) -> Any: ...
+
+    Memory: TypeAlias = Buffer | Array | Tensor
+
+#: Enough to keep several servers busy with one batch.
+READ_THREADS = 8
+
+_LINE_GUESS_BYTES = 4 << 10
+_LINES_BYTES = 256 << 10
+# Above this, it pays to ask for the size before making room for what may not be there.
+_LARGE_READ_BYTES = 16 << 20
+
+_FLAGS = {
+    "r": os.O_RDONLY,
+    "w": os.O_WRONLY | os.O_CREAT | os.O_TRUNC,
+    "x": os.O_WRONLY | os.O_CREAT | os.O_EXCL,
+    "a": os.O_WRONLY | os.O_CREAT | os.O_APPEND,
+}
+
+
+def as_buffer(memory: Memory) -> Any:
+    """Tensors lack the buffer protocol, so they are seen through numpy. Nothing is copied."""
+    torch = sys.modules.get("torch")
+    if torch is None or not isinstance(memory, torch.Tensor):
+        return memory
+    if not memory.is_contiguous():
+        raise ValueError("the tensor is not contiguous")
+    return memory.detach().reshape(-1).view(torch.uint8).numpy()
+
+
+def natural(number: int) -> int:
+    if not 0 <= (number := operator.index(number)) < 1 << 63:
+        raise OSError(errno.EINVAL, f"{number} is no offset or size")
+    return number
+
+
+def _flags_of(mode: str) -> int:
+    kind = mode.replace("b", "", 1).replace("+", "", 1)
+    if kind not in _FLAGS or "b" not in mode:
+        raise ValueError(f"the mode must be rb, wb, xb or ab, with or without a +, and not {mode!r}")
+    return _FLAGS[kind] & ~os.O_ACCMODE | os.O_RDWR if "+" in mode else _FLAGS[kind]
+
+
+class File(io.BufferedIOBase):
+    """A binary file. Reads are short only at its end, and writes never. Threads may share it.
+
+    A forked child can go on reading it, with a position of its own, but must open it again to write.
+    """
+
+    def __init__(self, client: Client, path: str, mode: str = "rb", *, sync: bool = False) -> None:
+        self._handles: PerProcess[Handle] = PerProcess()
+        self._client, self.name, self.mode = client, path, mode
+        self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
+        self._opener = native()
+        handle = self._handles.here().fill(lambda: client._session().open(path, self._flags))
+        self._inode = handle.inode
+        self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
+
+    def pread(self, length: int, offset: int) -> bytes:
+        """As `os.pread`."""
+        length, offset = natural(length), natural(offset)
+        if length > _LARGE_READ_BYTES:
+            length = min(length, max(self.size - offset, 0) + _LARGE_READ_BYTES)
+        data: bytes = native().read([(self._reader(), offset, length)], READ_THREADS)[0]
+        return data
+
+    def pread_into(self, buffer: Memory, offset: int) -> int:
+        """Fills the buffer, and returns how many bytes there were."""
+        request = (self._reader(), natural(offset), memoryview(as_buffer(buffer)))
+        filled: int = native().read([request], READ_THREADS)[0]
+        return filled
+
+    def pwrite(self, data: Memory, offset: int) -> int:
+        """Writes all of `data` at `offset`, whatever the mode."""
+        return self._writer().write(natural(offset), as_buffer(data))
+
+    def append(self, data: Memory) -> int:
+        """Writes at the true end of the file, and returns the offset at which `data` landed."""
+        return self._writer().append(as_buffer(data))[0]
+
+    def fsync(self) -> None:
+        """Makes this client's writes to the file durable, and reports any that failed."""
+        self._handle().sync()
+
+    def stat(self) -> os.stat_result:
+        return self._handle().stat()
+
+    @property
+    def size(self) -> int:
+        return self.stat().st_size
+
+    def truncate(self, size: int | None = None) -> int:
+        size = natural(self._position if size is None else size)
+        self._writer().truncate(size)
+        return size
+
+    def close(self) -> None:
+        """Makes every write durable, and reports any that failed."""
+        super().close()
+        if (handle := self._handles.take()) is not None:
+            handle.close()
+
+    def read(self, size: int | None = -1) -> bytes:
+        with self._handles.here().lock:
+            if size is None or size < 0:
+                size = max(self.size - self._position, 0)
+            data = self.pread(size, self._position)
+            self._position += len(data)
+            return data
+
+    def read1(self, size: int = -1) -> bytes:
+        return self.read(_LINES_BYTES if size < 0 else size)
+
+    def readinto(self, buffer: Memory) -> int:
+        with self._handles.here().lock:
+            filled = self.pread_into(buffer, self._position)
+            self._position += filled
+            return filled
+
+    def readline(self, size: int | None = -1) -> bytes:
+        limit, guess = sys.maxsize if size is None or size < 0 else size, _LINE_GUESS_BYTES
+        with self._handles.here().lock:
+            while True:
+                block = self.pread(min(guess, limit), self._position)
+                if (end := block.find(b"\n") + 1) or len(block) < guess:
+                    line = block[: end or None]
+                    self._position += len(line)
+                    return line
+                guess *= 8
+
+    def __iter__(self) -> Iterator[bytes]:
+        """Fetches many lines at a time, and so is the one call that can miss another's overwrite."""
+        while True:
+            block, expected = self.pread(_LINES_BYTES, self._position), self._position
+            for line in io.BytesIO(block[: block.rfind(b"\n") + 1]):
+                expected = self._position = expected + len(line)
+                yield line
+                if self._position != expected:
+                    break
+            if b"\n" not in block:
+                if not (line := self.readline()):
+                    return
+                yield line
+
+    def write(self, data: Memory) -> int:
+        with self._handles.here().lock:
+            if self._flags & os.O_APPEND:
+                offset, length = self._writer().append(as_buffer(data))
+            else:
+                offset, length = self._position, self.pwrite(data, self._position)
+            self._position = offset + length
+            return length
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
+            raise ValueError(f"whence must be 0, 1 or 2, and not {whence}")
+        with self._handles.here().lock:
+            origin = self.size if whence == os.SEEK_END else self.tell() * (whence == os.SEEK_CUR)
+            self._position = natural(origin + operator.index(offset))
+            return self._position
+
+    def tell(self) -> int:
+        self._check_open()
+        return self._position
+
+    def readable(self) -> bool:
+        return self._flags & os.O_ACCMODE != os.O_WRONLY
+
+    def writable(self) -> bool:
+        return self._flags & os.O_ACCMODE != os.O_RDONLY
+
+    def seekable(self) -> bool:
+        return True
+
+    def __repr__(self) -> str:
+        return f"<catena.File name={self.name!r} mode={self.mode!r}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if self.writable():
+            raise TypeError(f"cannot pickle {self.name}, which is open for writing")
+        return File, (self._client, self.name), {"_position": self.tell()}
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError("I/O operation on closed file")
+
+    def _handle(self) -> Handle:
+        return self._handles.here().fill(self._reopen)
+
+    def _reopen(self) -> Handle:
+        self._check_open()
+        return self._client._session().reopen(self.name, self._inode)
+
+    def _reader(self) -> Handle:
+        if not self.readable():
+            raise io.UnsupportedOperation(f"{self.name} is not open for reading")
+        return self._handle()
+
+    def _writer(self) -> Handle:
+        if not self.writable():
+            raise io.UnsupportedOperation(f"{self.name} is not open for writing")
+        # Or else a text or gzip wrapper would write what its parent had buffered a second time.
+        if self._opener.is_inherited():
+            raise OSError(errno.EBADF, "open the file again to write to it after a fork", self.name)
+        return self._handle()

@@ -1,0 +1,300 @@
+"""fsspec's `catena://`. It caches neither listings nor blocks, which could go stale."""
+
+from __future__ import annotations
+
+import errno
+import posixpath
+import secrets
+import shutil
+import stat
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
+from glob import has_magic
+from os import stat_result
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.utils import stringify_path
+
+from ._client import Client, Path, plain
+from ._file import File
+
+_COPY_BYTES = 16 << 20
+_SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "connect_seconds")
+_TYPES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
+
+
+class CatenaFileSystem(AbstractFileSystem):
+    """Takes the settings of `Client`. With `auto_mkdir`, a new file gets the directories that it lacks."""
+
+    protocol = "catena"
+    root_marker = "/"
+
+    def __init__(
+        self,
+        managers: str | Sequence[str] | None = None,
+        credentials: Path | None = None,
+        *,
+        auto_mkdir: bool = True,
+        **options: Any,
+    ) -> None:
+        settings = {name: options.pop(name) for name in _SETTINGS if name in options}
+        super().__init__(**options)
+        self.auto_mkdir = auto_mkdir
+        self.client = Client(managers, credentials, **settings)._shared()
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(each) for each in path]
+        return plain(stringify_path(path))
+
+    def info(self, path: Path, **_: Any) -> dict[str, Any]:
+        path = plain(path)
+        status = self.client.stat(path, follow_symlinks=False)
+        if stat.S_ISLNK(status.st_mode):
+            return _describe(path, self.client.stat(path), is_link=True)
+        return _describe(path, status)
+
+    def ls(self, path: Path, detail: bool = False, **_: Any) -> list[Any]:
+        path = plain(path)
+        if (info := self.info(path))["type"] != "directory":
+            return [info if detail else path]
+        if not detail:
+            return sorted(posixpath.join(path, name) for name in self.client.listdir(path))
+        entries = sorted(self.client.scan(path).items())
+        return [self._entry(posixpath.join(path, name), status) for name, status in entries]
+
+    def _entry(self, path: str, status: stat_result) -> dict[str, Any]:
+        """Only a link to a file passes for its target, so that no walk goes round in circles."""
+        is_link = stat.S_ISLNK(status.st_mode)
+        if is_link and (target := self._status(path)) and stat.S_ISREG(target.st_mode):
+            status = target
+        return _describe(path, status, is_link)
+
+    # fsspec's own versions of these take every failure for absence, and `exists` even Ctrl-C.
+
+    def exists(self, path: Path, **_: Any) -> bool:
+        return self._status(path) is not None
+
+    def lexists(self, path: Path, **_: Any) -> bool:
+        return self._status(path, follow=False) is not None
+
+    def isfile(self, path: Path) -> bool:
+        return self._kind(path) == stat.S_IFREG
+
+    def isdir(self, path: Path) -> bool:
+        return self._kind(path) == stat.S_IFDIR
+
+    def islink(self, path: Path) -> bool:
+        return self._kind(path, follow=False) == stat.S_IFLNK
+
+    def _kind(self, path: Path, follow: bool = True) -> int | None:
+        status = self._status(path, follow)
+        return None if status is None else stat.S_IFMT(status.st_mode)
+
+    def _status(self, path: Path, follow: bool = True) -> stat_result | None:
+        try:
+            return self.client.stat(path, follow_symlinks=follow)
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, errno.ENAMETOOLONG):
+                return None
+            raise
+
+    def created(self, path: Path) -> datetime:
+        return datetime.fromtimestamp(self.client.stat(path).st_ctime, UTC)
+
+    def modified(self, path: Path) -> datetime:
+        return datetime.fromtimestamp(self.client.stat(path).st_mtime, UTC)
+
+    def mkdir(self, path: Path, create_parents: bool = True, mode: int = 0o777, **_: Any) -> None:
+        if create_parents and not self.exists(parent := self._parent(path)):
+            self.makedirs(parent, exist_ok=True)
+        self.client.mkdir(path, mode)
+
+    def makedirs(self, path: Path, exist_ok: bool = False) -> None:
+        try:
+            self.mkdir(path)
+        except FileExistsError:
+            if not (exist_ok and self.isdir(path)):
+                raise
+
+    def rmdir(self, path: Path) -> None:
+        self.client.rmdir(path)
+
+    def rm_file(self, path: Path) -> None:
+        self.client.unlink(path)
+
+    def rm(self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Removes a link itself, and never what it leads to."""
+        depth = (-1 if maxdepth is None else maxdepth) if recursive else 0
+        for each in reversed(self.expand_path(path, maxdepth=maxdepth)):
+            self._remove(each, depth)
+
+    def _remove(self, path: str, depth: int) -> None:
+        if self._kind(path, follow=False) != stat.S_IFDIR:
+            return self.client.unlink(path)
+        for name in self.client.listdir(path) if depth else ():
+            with suppress(FileNotFoundError):
+                self._remove(posixpath.join(path, name), depth - 1)
+        self.client.rmdir(path)
+
+    def mv(
+        self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any
+    ) -> None:
+        """An atomic rename for each thing that is moved; a copy only between volumes."""
+        if maxdepth is not None:
+            raise ValueError("a directory moves as a whole, so maxdepth has no meaning")
+        if isinstance(path1, list) and isinstance(path2, list):
+            moves = list(zip(path1, path2, strict=True))
+        elif isinstance(path1, list) or has_magic(plain(path1)) and not self.lexists(path1):
+            moves = [(source, _inside(path2, source)) for source in self.expand_path(path1)]
+        elif plain(path1) == plain(path2):
+            return
+        else:
+            is_into = str(path2).endswith("/") or self._kind(path2, follow=False) == stat.S_IFDIR
+            moves = [(path1, _inside(path2, path1) if is_into else path2)]
+        for source, target in moves:
+            self._move(plain(source), plain(target))
+
+    def _move(self, source: str, target: str) -> None:
+        if self.lexists(source):
+            self._prepare_for(target)
+        try:
+            self.client.rename(source, target)
+        except OSError as error:
+            if error.errno != errno.EXDEV:
+                raise
+            self._copy_tree(source, target)
+            self._remove(source, depth=-1)
+
+    def _copy_tree(self, source: str, target: str) -> None:
+        if self.islink(source):
+            return self.client.symlink(self.client.readlink(source), target)
+        self.cp_file(source, target)
+        for name in self.client.listdir(source) if self.isdir(source) else ():
+            self._copy_tree(posixpath.join(source, name), posixpath.join(target, name))
+        self.client.chmod(target, self.client.stat(source).st_mode)
+
+    def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
+        if self.isdir(path1):
+            return self.makedirs(path2, exist_ok=True)
+        with self.client.open(path1) as source:
+            if (existing := self._status(path2)) and existing.st_ino == source.stat().st_ino:
+                raise shutil.SameFileError(f"{path1} and {path2} are the same file")
+            with self.open(path2, "wb") as target:
+                buffer = memoryview(bytearray(min(source.size + 1, _COPY_BYTES)))
+                while length := source.readinto(buffer):
+                    target.write(buffer[:length])
+
+    def symlink(self, target: Path, path: Path) -> None:
+        self.client.symlink(target, path)
+
+    def chmod(self, path: Path, mode: int) -> None:
+        self.client.chmod(path, mode)
+
+    def touch(self, path: Path, truncate: bool = True, **_: Any) -> None:
+        if truncate or not self.exists(path):
+            self.open(path, "wb" if truncate else "ab").close()
+        else:
+            self.client.touch(path)
+
+    def pipe_file(self, path: Path, value: bytes, mode: str = "overwrite", **_: Any) -> None:
+        with self.open(path, "xb" if mode == "create" else "wb") as file:
+            file.write(value)
+
+    def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        with self.client.open(path) as file:
+            offset, length = _range_in(file, start, end)
+            return file.pread(length, offset)
+
+    def cat_ranges(
+        self,
+        paths: list[Path],
+        starts: list[int | None] | int | None,
+        ends: list[int | None] | int | None,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **_: Any,
+    ) -> list[Any]:
+        """One parallel batch. Should that fail, each range is tried alone, to find which are to blame."""
+        if not isinstance(paths, list):
+            raise TypeError("paths must be a list")
+        starts, ends = (each if isinstance(each, list) else [each] * len(paths) for each in (starts, ends))
+        files: dict[Path, File] = {}
+        try:
+            files.update((path, self.client.open(path)) for path in set(paths))
+            wanted = zip(map(files.__getitem__, paths), starts, ends, strict=True)
+            return self.client.read_ranges(
+                (file, *_range_in(file, start, end)) for file, start, end in wanted
+            )
+        except OSError:
+            if on_error != "return":
+                raise
+            return list(super().cat_ranges(paths, starts, ends, on_error=on_error))
+        finally:
+            for file in files.values():
+                file.close()
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> File:
+        if "r" in mode:
+            return self.client.open(path, mode)
+        self._prepare_for(path)
+        return self.client.open(path, mode) if autocommit else _Draft(self.client, plain(path), mode)
+
+    def _prepare_for(self, path: str) -> None:
+        if self.auto_mkdir and not self.exists(parent := self._parent(path)):
+            self.makedirs(parent, exist_ok=True)
+
+
+class _Draft(File):
+    """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
+
+    def __init__(self, client: Client, path: str, mode: str) -> None:
+        self._target, self._replaces = path, "w" in mode
+        hidden = posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
+        super().__init__(client, hidden, "x+b" if "+" in mode else "xb")
+        self._failure: BaseException | None = None
+        if "a" in mode:
+            self.discard()
+            raise ValueError("an append cannot be part of a transaction")
+
+    def close(self) -> None:
+        try:
+            super().close()
+        except BaseException as failure:
+            self._failure = failure
+            raise
+
+    def commit(self) -> None:
+        self.close()
+        if self._failure is not None:
+            raise OSError(errno.EIO, "it was not written in full", self._target) from self._failure
+        self._client.rename(self.name, self._target, replace=self._replaces)
+
+    def discard(self) -> None:
+        with suppress(OSError):
+            self.close()
+        self._client.unlink(self.name)
+
+
+def _describe(path: str, status: stat_result, is_link: bool = False) -> dict[str, Any]:
+    return {
+        "name": path,
+        "size": status.st_size,
+        "type": _TYPES.get(stat.S_IFMT(status.st_mode), "other"),
+        "islink": is_link,
+        "created": status.st_ctime,
+        **{name: getattr(status, f"st_{name}") for name in ("mode", "uid", "gid", "mtime", "ino", "nlink")},
+    }
+
+
+def _inside(directory: Path, source: Path) -> str:
+    return posixpath.join(plain(directory), posixpath.basename(plain(source)))
+
+
+def _range_in(file: File, start: int | None, end: int | None) -> tuple[int, int]:
+    """The offset and length of `contents[start:end]`."""
+    start, end, _ = slice(start, end).indices(file.size)
+    return start, max(end - start, 0)

@@ -1,0 +1,110 @@
+"""Gives each process a native library of its own, so that a forked child shares nothing with its parent.
+
+A child inherits the library's locks in whatever state they were, thread pools without threads, and the state
+of its random numbers. Some of those belong to dependencies and cannot be reset. So the child leaves them all
+alone, and loads a second copy of the library, whose every static is new.
+
+Nothing here takes a lock that was made before the fork.
+"""
+
+import importlib.machinery
+import importlib.util
+import itertools
+import mmap
+import os
+import tempfile
+import threading
+from collections.abc import Callable
+from types import ModuleType
+from typing import IO, Generic, NoReturn, TypeVar
+
+from . import _native
+
+T = TypeVar("T")
+
+# Mapped now: by the time of a fork, the package may have been upgraded, or the right to read it given up.
+with open(_native.__file__, "rb") as _library:
+    _IMAGE = mmap.mmap(_library.fileno(), 0, access=mmap.ACCESS_READ)
+
+_successors: dict[ModuleType, ModuleType] = {}
+_copies = itertools.count(1)
+
+
+def native() -> ModuleType:
+    """This process's copy of `catena._native`."""
+    module: ModuleType = _native
+    while module.is_inherited():
+        # Of two threads that race here, both take the first one's copy.
+        module = _successors.get(module) or _successors.setdefault(module, _load_copy())
+    return module
+
+
+def _load_copy() -> ModuleType:
+    try:
+        return _load_from(open(os.memfd_create("catena"), "wb"))
+    except (ImportError, OSError):
+        # Some hosts forbid running what is in such a file.
+        return _load_from(tempfile.TemporaryFile())
+
+
+def _load_from(empty: IO[bytes]) -> ModuleType:
+    with empty:
+        empty.write(_IMAGE)
+        empty.flush()
+        # The dynamic loader hands back an old library if it has seen the path before.
+        path = f"/proc/self/fd{'/' * next(_copies)}{empty.fileno()}"
+        loader = importlib.machinery.ExtensionFileLoader(_native.__name__, path)
+        spec = importlib.machinery.ModuleSpec(_native.__name__, loader, origin=path)
+        module = importlib.util.module_from_spec(spec)
+        loader.exec_module(module)
+        return module
+
+
+class Slot(Generic[T]):
+    """A value and a lock that belong to one process."""
+
+    def __init__(self) -> None:
+        self.value: T | None = None
+        self.lock = threading.RLock()
+
+    def fill(self, make: Callable[[], T]) -> T:
+        value = self.value
+        if value is None:
+            with self.lock:
+                if self.value is None:
+                    self.value = make()
+                value = self.value
+        return value
+
+
+class PerProcess(Generic[T]):
+    """What `threading.local` is to threads."""
+
+    def __init__(self) -> None:
+        self._slots: dict[ModuleType, Slot[T]] = {}
+
+    def here(self) -> Slot[T]:
+        process = native()
+        return self._slots.get(process) or self._slots.setdefault(process, Slot())
+
+    def take(self) -> T | None:
+        """Empties this process's slot. A child that only tidies up does not load the library for it."""
+        for process, slot in list(self._slots.items()):
+            if not process.is_inherited():
+                with slot.lock:
+                    value, slot.value = slot.value, None
+                    return value
+        return None
+
+
+def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> NoReturn:
+    try:
+        for module in (_native, *_successors.values()):
+            if not module.is_inherited():
+                module.leave()
+    finally:
+        exit(status)
+
+
+# Every forked worker ends with `os._exit`, which runs no handlers. Its leases would hold others up for 10 s.
+os._exit = _leave_and_exit

@@ -1,0 +1,91 @@
+//! An open file. It has no position and no buffer: every call goes to the client.
+
+use std::ffi::OsString;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use catena_client::{AttributeChanges, InodeId, Result};
+use pyo3::prelude::*;
+
+use crate::batch::Memory;
+use crate::call::call;
+use crate::paths::clear_privileges;
+use crate::process::LocalClient;
+use crate::status::Status;
+
+#[pyclass(frozen, module = "catena._native")]
+pub struct Handle {
+    client: Arc<LocalClient>,
+    handle: catena_client::Handle,
+    inode: InodeId,
+    pub path: OsString,
+    may_have_privileges: AtomicBool,
+}
+
+#[pymethods]
+impl Handle {
+    #[getter]
+    fn inode(&self) -> u64 {
+        self.inode.0
+    }
+
+    /// Returns the number of bytes, which is all of them.
+    fn write(&self, python: Python<'_>, offset: u64, data: &Bound<'_, PyAny>) -> PyResult<usize> {
+        let memory = Memory::of(data)?;
+        let bytes = memory.bytes();
+        if !bytes.is_empty() {
+            self.change(python, || self.client.write(self.handle, offset, bytes))?;
+        }
+        Ok(bytes.len())
+    }
+
+    /// Returns where the bytes went, and their number.
+    fn append(&self, python: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<(u64, usize)> {
+        let memory = Memory::of(data)?;
+        let bytes = memory.bytes();
+        Ok((self.change(python, || self.client.append(self.handle, bytes))?, bytes.len()))
+    }
+
+    fn truncate(&self, python: Python<'_>, size: u64) -> PyResult<()> {
+        let changes = AttributeChanges { size: Some(size), ..Default::default() };
+        self.change(python, || self.client.setattr(self.inode, Some(self.handle), changes).map(drop))
+    }
+
+    fn stat(&self, python: Python<'_>) -> PyResult<Status> {
+        call(python, &self.path, || self.client.getattr(self.inode)).map(Status)
+    }
+
+    fn sync(&self, python: Python<'_>) -> PyResult<()> {
+        call(python, &self.path, || self.client.fsync(self.handle))
+    }
+
+    fn close(&self, python: Python<'_>) -> PyResult<()> {
+        call(python, &self.path, || self.client.release(self.handle))
+    }
+}
+
+impl Handle {
+    pub fn new(
+        client: Arc<LocalClient>,
+        handle: catena_client::Handle,
+        inode: InodeId,
+        path: OsString,
+        may_have_privileges: bool,
+    ) -> Self {
+        Self { client, handle, inode, path, may_have_privileges: may_have_privileges.into() }
+    }
+
+    pub fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
+        self.client.read(self.handle, offset, into)
+    }
+
+    fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+        call(python, &self.path, || {
+            if self.may_have_privileges.load(Ordering::Relaxed) {
+                clear_privileges(&self.client, self.inode)?;
+                self.may_have_privileges.store(false, Ordering::Relaxed);
+            }
+            change()
+        })
+    }
+}

@@ -1,0 +1,37 @@
+//! `catena._native`: the client library, for the Python package around it.
+//!
+//! ```text
+//! session, handle, batch ─▶ call ─▶ paths ─▶ identity
+//!                                      └───▶ catena-client
+//! ```
+//!
+//! Each call runs on the caller's thread, without the interpreter's lock. `paths` and `identity` do what the
+//! kernel does for a mount. `process` deals with fork, exit and SIGTERM.
+
+mod batch;
+mod call;
+mod handle;
+mod identity;
+mod paths;
+mod process;
+mod session;
+mod status;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::batch::read;
+    #[pymodule_export]
+    use crate::handle::Handle;
+    #[pymodule_export]
+    use crate::process::{is_inherited, leave};
+    #[pymodule_export]
+    use crate::session::Session;
+
+    #[pymodule_init]
+    fn start(python: pyo3::Python<'_>) -> pyo3::PyResult<()> {
+        crate::process::watch_for_fork();
+        // Its imports would fail if their first use were a finaliser's, at exit.
+        crate::call::raises_keyboard_interrupt(python).map(drop)
+    }
+}

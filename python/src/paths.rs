@@ -1,0 +1,254 @@
+//! Calls by path: what the kernel does above a mount. It walks names, follows links and checks permissions.
+//!
+//! Nothing is cached here; the client's leases make a walk free and keep it current. Every path, and every
+//! link to an absolute path, starts at Catena's root.
+
+use catena_client::{
+    AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Kind, NewTime, OpenOptions, ROOT,
+    RenameMode, Result,
+};
+use rustix::io::Errno;
+
+use crate::identity::{Identity, READ, SEARCH, WRITE};
+
+/// As in Linux.
+const MOST_LINKS: usize = 40;
+
+/// Makes one call, for one caller.
+pub struct Paths<'a> {
+    client: &'a Client,
+    identity: Identity,
+}
+
+/// Where a path leads.
+struct Entry {
+    directory: Attributes,
+    /// `.` or `..` if the path does not end in a name of its own.
+    name: Vec<u8>,
+    found: Option<Attributes>,
+    /// From the root down to what was found, or else to the directory.
+    ancestors: Vec<Attributes>,
+}
+
+impl Entry {
+    fn existing(&self) -> Result<Attributes> {
+        self.found.ok_or(Errno::NOENT.into())
+    }
+
+    fn lies_in(&self, directory: &Attributes) -> bool {
+        self.ancestors.iter().any(|ancestor| ancestor.inode == directory.inode)
+    }
+
+    fn is_dot(&self) -> bool {
+        matches!(&self.name[..], b"." | b"..")
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Opening {
+    pub read: bool,
+    pub create: bool,
+    pub options: OpenOptions,
+}
+
+impl<'a> Paths<'a> {
+    /// Starts again whenever something that it has looked up turns out to have been deleted since.
+    pub fn run<T>(client: &'a Client, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
+        let paths = Self { client, identity: Identity::current()? };
+        loop {
+            match call(&paths) {
+                Err(error) if error.errno() == libc::ESTALE => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub fn stat(&self, path: &[u8], follow: bool) -> Result<Attributes> {
+        self.client.getattr(self.walk(path, follow)?.existing()?.inode)
+    }
+
+    pub fn list(&self, path: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let directory = self.walk(path, true)?.existing()?;
+        check_is_directory(&directory)?;
+        self.identity.check(&directory, READ)?;
+        let (handle, mut names) = (self.client.opendir(directory.inode)?, Vec::new());
+        let listed = self.client.readdir(handle, 0, |entry| {
+            names.extend((!matches!(entry.name, b"." | b"..")).then(|| entry.name.to_vec()));
+            true
+        });
+        listed.and(self.client.release(handle)).map(|()| names)
+    }
+
+    pub fn open(&self, path: &[u8], opening: Opening) -> Result<(Attributes, Handle)> {
+        let Opening { read, create, options } = opening;
+        let entry = self.walk(path, !options.exclusive)?;
+        let Some(file) = entry.found else {
+            return if create { self.create(&entry, options) } else { Err(Errno::NOENT.into()) };
+        };
+        match file.kind {
+            _ if options.exclusive => return Err(Errno::EXIST.into()),
+            Kind::Directory if options.write => return Err(Errno::ISDIR.into()),
+            Kind::File | Kind::Directory => {}
+            _ => return Err(Errno::NXIO.into()),
+        }
+        self.identity.check(&file, (READ * u16::from(read)) | (WRITE * u16::from(options.write)))?;
+        if options.truncate && file.permissions_without_privileges().is_some() {
+            clear_privileges(self.client, file.inode)?;
+        }
+        Ok((file, self.client.open(file.inode, options)?))
+    }
+
+    fn create(&self, entry: &Entry, options: OpenOptions) -> Result<(Attributes, Handle)> {
+        let (creator, only_new) = (self.creator(entry, 0o666)?, OpenOptions { exclusive: true, ..options });
+        match self.client.create(entry.directory.inode, &entry.name, creator, only_new) {
+            // Another host was first, and its file has permissions of its own.
+            Err(error) if error.errno() == libc::EEXIST && !options.exclusive => Err(Errno::STALE.into()),
+            outcome => outcome,
+        }
+    }
+
+    pub fn mkdir(&self, path: &[u8], permissions: u16) -> Result<()> {
+        let entry = self.walk(path, false)?;
+        let creator = self.creator(&entry, permissions & 0o1777)?;
+        self.client.mkdir(entry.directory.inode, &entry.name, creator).map(drop)
+    }
+
+    pub fn symlink(&self, target: &[u8], path: &[u8]) -> Result<()> {
+        let entry = self.walk(path, false)?;
+        let creator = Creator { permissions: 0o777, ..self.creator(&entry, 0)? };
+        self.client.symlink(entry.directory.inode, &entry.name, target, creator).map(drop)
+    }
+
+    pub fn readlink(&self, path: &[u8]) -> Result<Vec<u8>> {
+        self.client.readlink(self.walk(path, false)?.existing()?.inode)
+    }
+
+    pub fn unlink(&self, path: &[u8]) -> Result<()> {
+        let entry = self.removable(path, Errno::ISDIR)?;
+        self.client.unlink(entry.directory.inode, &entry.name)
+    }
+
+    pub fn rmdir(&self, path: &[u8]) -> Result<()> {
+        let entry = self.removable(path, Errno::INVAL)?;
+        self.client.rmdir(entry.directory.inode, &entry.name)
+    }
+
+    pub fn rename(&self, source: &[u8], target: &[u8], mode: RenameMode) -> Result<()> {
+        let (source, target) = (self.walk(source, false)?, self.walk(target, false)?);
+        if source.is_dot() || target.is_dot() {
+            return Err(Errno::BUSY.into());
+        }
+        let moved = source.existing()?;
+        match target.found {
+            Some(_) if mode == RenameMode::NoReplace => return Err(Errno::EXIST.into()),
+            Some(same) if same.inode == moved.inode => return Ok(()),
+            _ if target.lies_in(&moved) => return Err(Errno::INVAL.into()),
+            Some(replaced) if source.lies_in(&replaced) => return Err(Errno::NOTEMPTY.into()),
+            _ => self.identity.check_may_remove(&source.directory, &moved)?,
+        }
+        match &target.found {
+            Some(replaced) => self.identity.check_may_remove(&target.directory, replaced)?,
+            None => self.identity.check(&target.directory, WRITE | SEARCH)?,
+        }
+        let (from, to) = (source.directory.inode, target.directory.inode);
+        if moved.kind == Kind::Directory && from != to {
+            target.found.as_ref().map_or(Ok(()), check_is_directory)?;
+            self.identity.check(&moved, WRITE)?;
+        }
+        self.client.rename(from, &source.name, to, &target.name, mode)
+    }
+
+    pub fn chmod(&self, path: &[u8], permissions: u16) -> Result<()> {
+        let inode = self.walk(path, true)?.existing()?;
+        self.identity.check_owns(&inode)?;
+        let permissions = Some(self.identity.grantable(permissions & 0o7777, inode.gid));
+        self.client
+            .setattr(inode.inode, None, AttributeChanges { permissions, ..Default::default() })
+            .map(drop)
+    }
+
+    pub fn touch(&self, path: &[u8]) -> Result<()> {
+        let (inode, now) = (self.walk(path, true)?.existing()?, Some(NewTime::Now));
+        self.identity.check_owns(&inode).or_else(|_| self.identity.check(&inode, WRITE))?;
+        let changes = AttributeChanges { accessed: now, modified: now, ..Default::default() };
+        self.client.setattr(inode.inode, None, changes).map(drop)
+    }
+
+    fn creator(&self, entry: &Entry, permissions: u16) -> Result<Creator> {
+        if entry.found.is_some() {
+            return Err(Errno::EXIST.into());
+        }
+        self.identity.check(&entry.directory, WRITE | SEARCH)?;
+        self.identity.creator(permissions)
+    }
+
+    fn removable(&self, path: &[u8], if_dot: Errno) -> Result<Entry> {
+        let entry = self.walk(path, false)?;
+        if entry.is_dot() {
+            return Err(if_dot.into());
+        }
+        self.identity.check_may_remove(&entry.directory, &entry.existing()?)?;
+        Ok(entry)
+    }
+
+    /// `follow` is about a link at the very end. Trailing slashes mean nothing, as everywhere in fsspec.
+    fn walk(&self, path: &[u8], follow: bool) -> Result<Entry> {
+        if path.contains(&0) {
+            return Err(Errno::INVAL.into());
+        }
+        let mut ancestors = vec![self.client.getattr(ROOT)?];
+        let (mut ahead, mut links): (Vec<_>, _) = (names_backwards(path).collect(), 0);
+        loop {
+            let name = ahead.pop().unwrap_or_else(|| b".".into());
+            let directory = *ancestors.last().expect("the root stays");
+            check_is_directory(&directory)?;
+            self.identity.check(&directory, SEARCH)?;
+            let found = self.step(&mut ancestors, &name)?;
+            match found {
+                Some(link) if link.kind == Kind::Symlink && (follow || !ahead.is_empty()) => {
+                    links += 1;
+                    if links > MOST_LINKS {
+                        return Err(Errno::LOOP.into());
+                    }
+                    let target = self.client.readlink(link.inode)?;
+                    ancestors.truncate(if target.starts_with(b"/") { 1 } else { ancestors.len() - 1 });
+                    ahead.extend(names_backwards(&target));
+                }
+                _ if ahead.is_empty() => return Ok(Entry { directory, name, found, ancestors }),
+                Some(_) => {}
+                None => return Err(Errno::NOENT.into()),
+            }
+        }
+    }
+
+    /// Leaves what it finds as the last of the `ancestors`.
+    fn step(&self, ancestors: &mut Vec<Attributes>, name: &[u8]) -> Result<Option<Attributes>> {
+        match name {
+            b"." => {}
+            b".." => ancestors.truncate((ancestors.len() - 1).max(1)),
+            _ => match self.client.lookup(ancestors[ancestors.len() - 1].inode, name) {
+                Err(error) if error.errno() == libc::ENOENT => return Ok(None),
+                found => ancestors.push(found?),
+            },
+        }
+        Ok(ancestors.last().copied())
+    }
+}
+
+/// Before a change to a file's bytes.
+pub fn clear_privileges(client: &Client, inode: InodeId) -> Result<()> {
+    if !Identity::current()?.keeps_privileges()
+        && let permissions @ Some(_) = client.getattr(inode)?.permissions_without_privileges()
+    {
+        client.setattr(inode, None, AttributeChanges { permissions, ..Default::default() })?;
+    }
+    Ok(())
+}
+
+fn names_backwards(path: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    path.rsplit(|&byte| byte == b'/').filter(|name| !name.is_empty()).map(<[u8]>::to_vec)
+}
+
+fn check_is_directory(inode: &Attributes) -> Result<()> {
+    if inode.kind == Kind::Directory { Ok(()) } else { Err(Errno::NOTDIR.into()) }
+}

@@ -1,0 +1,174 @@
+//! One client of the cluster, and its calls by path.
+
+use std::ffi::{OsStr, OsString};
+use std::net::SocketAddr;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use catena_client::{Client, Config, InodeId, Interrupt, OpenOptions, RenameMode, Result};
+use pyo3::exceptions::{PyOSError, PyValueError};
+use pyo3::prelude::*;
+
+use crate::batch::in_parallel;
+use crate::call::{call, detached, os_error};
+use crate::handle::Handle;
+use crate::paths::{Opening, Paths};
+use crate::process::LocalClient;
+use crate::status::Status;
+
+/// Each `stat` of a name that is not cached is a round trip, and little else.
+const STAT_THREADS: usize = 16;
+
+#[derive(FromPyObject)]
+struct Settings {
+    managers: Vec<String>,
+    credentials: PathBuf,
+    encrypt_bulk: bool,
+    write_behind_mib: Option<usize>,
+    read_ahead_mib: Option<usize>,
+}
+
+impl Settings {
+    fn config(self) -> PyResult<Config> {
+        let parse = |address: &String| {
+            address.parse::<SocketAddr>().map_err(|_| {
+                PyValueError::new_err(format!("a manager's address is IP:PORT, which {address:?} is not"))
+            })
+        };
+        let mut config =
+            Config::new(self.credentials, self.managers.iter().map(parse).collect::<PyResult<_>>()?);
+        config.encrypt_bulk = self.encrypt_bulk;
+        config.write_behind_mib = self.write_behind_mib.unwrap_or(config.write_behind_mib);
+        config.read_ahead_mib = self.read_ahead_mib.unwrap_or(config.read_ahead_mib);
+        Ok(config)
+    }
+}
+
+#[pyclass(frozen, module = "catena._native")]
+pub struct Session(Arc<LocalClient>);
+
+#[pymethods]
+impl Session {
+    #[new]
+    fn connect(python: Python<'_>, settings: Settings, limit_seconds: Option<f64>) -> PyResult<Self> {
+        let limit = limit_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds.max(0.0)).ok());
+        let (limit, managers) = (limit.unwrap_or(Duration::MAX), settings.managers.join(","));
+        let config = settings.config()?;
+        let connect = |interrupt: &Interrupt| within(limit, interrupt, || Client::connect(config));
+        match detached(python, |interrupt| connect(interrupt).map(LocalClient::new))? {
+            Ok(client) => Ok(Self(client.into())),
+            Err(error) if error.errno() == libc::EINTR => {
+                let advice = "check the managers' addresses, and what `catena status` says";
+                let message = format!("no working cluster answered at {managers} within {limit:?}; {advice}");
+                Err(PyOSError::new_err((libc::ETIMEDOUT, message)))
+            }
+            Err(error) => Err(os_error(&error, OsStr::new(""))),
+        }
+    }
+
+    fn close(&self, python: Python<'_>) -> PyResult<()> {
+        call(python, OsStr::new(""), || self.0.close())
+    }
+
+    /// With the flags of `os.open`.
+    fn open(&self, python: Python<'_>, path: OsString, flags: i32) -> PyResult<Handle> {
+        let opening = Opening {
+            read: flags & libc::O_ACCMODE != libc::O_WRONLY,
+            create: flags & libc::O_CREAT != 0,
+            options: OpenOptions::from_flags(flags),
+        };
+        let (file, handle) = self.by_path(python, &path, |paths, path| paths.open(path, opening))?;
+        let may_have_privileges = file.permissions_without_privileges().is_some();
+        Ok(Handle::new(self.0.clone(), handle, file.inode, path, may_have_privileges))
+    }
+
+    /// Opens for reading what an ancestor of this process had open, whatever has become of its name.
+    fn reopen(&self, python: Python<'_>, path: OsString, inode: u64) -> PyResult<Handle> {
+        let handle = call(python, &path, || self.0.open(InodeId(inode), OpenOptions::default()))?;
+        Ok(Handle::new(self.0.clone(), handle, InodeId(inode), path, false))
+    }
+
+    fn stat(&self, python: Python<'_>, path: OsString, follow: bool) -> PyResult<Status> {
+        self.by_path(python, &path, |paths, path| paths.stat(path, follow)).map(Status)
+    }
+
+    fn names(&self, python: Python<'_>, path: OsString) -> PyResult<Vec<OsString>> {
+        let names = self.by_path(python, &path, |paths, path| paths.list(path))?;
+        Ok(names.into_iter().map(OsString::from_vec).collect())
+    }
+
+    /// Leaves out the names that vanish meanwhile.
+    fn scan(&self, python: Python<'_>, path: OsString) -> PyResult<Vec<(OsString, Status)>> {
+        let names = self.by_path(python, &path, |paths, path| paths.list(path))?;
+        let mut entries: Vec<_> = names.into_iter().map(|name| (name, None)).collect();
+        let stat = |(name, found): &mut (Vec<u8>, _)| {
+            let entry = [path.as_bytes(), name].join(&b'/');
+            match Paths::run(&self.0, |paths| paths.stat(&entry, false)) {
+                Err(error) if error.errno() == libc::ENOENT => Ok(()),
+                outcome => outcome.map(|attributes| *found = Some(attributes)),
+            }
+        };
+        detached(python, |interrupt| in_parallel(&mut entries, STAT_THREADS, interrupt, stat))?
+            .map_err(|(_, error)| os_error(&error, &path))?;
+        let named = |(name, found)| Option::map(found, |found| (OsString::from_vec(name), Status(found)));
+        Ok(entries.into_iter().filter_map(named).collect())
+    }
+
+    fn mkdir(&self, python: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.mkdir(path, mode))
+    }
+
+    fn rmdir(&self, python: Python<'_>, path: OsString) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.rmdir(path))
+    }
+
+    fn unlink(&self, python: Python<'_>, path: OsString) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.unlink(path))
+    }
+
+    fn rename(&self, python: Python<'_>, source: OsString, target: OsString, replace: bool) -> PyResult<()> {
+        let mode = if replace { RenameMode::Replace } else { RenameMode::NoReplace };
+        self.by_path(python, &source, |paths, source| paths.rename(source, target.as_bytes(), mode))
+    }
+
+    fn symlink(&self, python: Python<'_>, target: OsString, path: OsString) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.symlink(target.as_bytes(), path))
+    }
+
+    fn readlink(&self, python: Python<'_>, path: OsString) -> PyResult<OsString> {
+        self.by_path(python, &path, |paths, path| paths.readlink(path)).map(OsString::from_vec)
+    }
+
+    fn chmod(&self, python: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.chmod(path, mode))
+    }
+
+    fn touch(&self, python: Python<'_>, path: OsString) -> PyResult<()> {
+        self.by_path(python, &path, |paths, path| paths.touch(path))
+    }
+}
+
+impl Session {
+    fn by_path<T: Send>(
+        &self,
+        python: Python<'_>,
+        path: &OsStr,
+        work: impl Fn(&Paths<'_>, &[u8]) -> Result<T> + Sync,
+    ) -> PyResult<T> {
+        call(python, path, || Paths::run(&self.0, |paths| work(paths, path.as_bytes())))
+    }
+}
+
+fn within<T>(limit: Duration, interrupt: &Interrupt, work: impl FnOnce() -> T) -> T {
+    std::thread::scope(|scope| {
+        let (_working, ended) = mpsc::sync_channel::<()>(0);
+        let _ = std::thread::Builder::new().spawn_scoped(scope, move || {
+            if ended.recv_timeout(limit) == Err(mpsc::RecvTimeoutError::Timeout) {
+                interrupt.raise();
+            }
+        });
+        work()
+    })
+}

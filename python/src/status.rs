@@ -1,0 +1,43 @@
+//! Attributes as an `os.stat_result`.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use catena_client::Attributes;
+use catena_types::CHUNK_BYTES;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyType};
+
+const NANOSECONDS: i128 = 1_000_000_000;
+
+pub struct Status(pub Attributes);
+
+impl<'py> IntoPyObject<'py> for Status {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, python: Python<'py>) -> PyResult<Self::Output> {
+        static STAT_RESULT: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        let Self(inode) = self;
+        let times = [inode.accessed, inode.modified, inode.changed].map(since_epoch_ns);
+        let named = PyDict::new(python);
+        for (name, time_ns) in ["st_atime", "st_mtime", "st_ctime"].into_iter().zip(times) {
+            named.set_item(name, time_ns as f64 / NANOSECONDS as f64)?;
+            named.set_item(format!("{name}_ns"), time_ns)?;
+        }
+        named.set_item("st_blksize", CHUNK_BYTES)?;
+        named.set_item("st_blocks", inode.allocated_bytes.div_ceil(512))?;
+        named.set_item("st_rdev", inode.device)?;
+        let [accessed, modified, changed] = times.map(|time_ns| time_ns.div_euclid(NANOSECONDS));
+        let Attributes { links, uid, gid, size, .. } = inode;
+        let mode = inode.kind.mode_bits() | u32::from(inode.permissions);
+        let listed = (mode, inode.inode.0, 0, links, uid, gid, size, accessed, modified, changed);
+        STAT_RESULT.import(python, "os", "stat_result")?.call1((listed, named))
+    }
+}
+
+fn since_epoch_ns(time: SystemTime) -> i128 {
+    time.duration_since(UNIX_EPOCH)
+        .map_or_else(|before| -(before.duration().as_nanos() as i128), |after| after.as_nanos() as i128)
+}

@@ -1,0 +1,66 @@
+"""Data that can be checked at any offset, and child processes that cannot hang a test."""
+
+import os
+import pickle
+import random
+import select
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+import traceback
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parents[2]
+MIB = 1 << 20
+#: A client that vanishes without a word holds its files for at least this long.
+LEASE_SECONDS = 7
+
+
+def noise(length, seed=0):
+    return random.Random(seed).randbytes(length)
+
+
+def eventually(condition, limit_seconds=60):
+    deadline = time.monotonic() + limit_seconds
+    while not condition():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.02)
+
+
+class Child:
+    """Runs a function in a forked process."""
+
+    def __init__(self, work):
+        self.reader, writer = os.pipe()
+        self.pid = os.fork()
+        if self.pid == 0:
+            try:
+                os.write(writer, pickle.dumps((True, work())))
+            except BaseException:
+                os.write(writer, pickle.dumps((False, traceback.format_exc())))
+            finally:
+                os._exit(0)
+        os.close(writer)
+
+    def result(self, limit_seconds=60):
+        with open(self.reader, "rb") as pipe:
+            if not select.select([pipe], [], [], limit_seconds)[0]:
+                os.kill(self.pid, signal.SIGKILL)
+            message = pipe.read()
+        assert os.waitpid(self.pid, 0)[1] == 0, "the child hung or crashed"
+        succeeded, value = pickle.loads(message)
+        assert succeeded, value
+        return value
+
+
+def interpreter(program, *arguments):
+    """Starts a fresh Python, with `client` and `path` ready."""
+    prelude = """
+        import catena, os, signal, sys
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client, path = catena.Client(), sys.argv[1]
+    """
+    command = [sys.executable, "-uc", textwrap.dedent(prelude) + textwrap.dedent(program), *arguments]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)

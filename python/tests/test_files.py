@@ -1,0 +1,229 @@
+"""Files and batches, and the mount's promises as they apply to them."""
+
+import errno
+import io
+import os
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy
+import pytest
+from support import MIB, Child, eventually, interpreter, noise
+
+import catena
+
+
+def test_a_file_behaves_as_a_local_one(client, home, tmp_path):
+    chance = random.Random(1)
+    with client.open(f"{home}/f", "w+b") as ours, open(tmp_path / "f", "w+b") as local:
+        for _ in range(1500):
+            size = chance.choice([0, 1, 300, 5000, 70_000])
+            name, *arguments = chance.choice(
+                [
+                    ("write", chance.randbytes(size)),
+                    ("write", b"x" * size),
+                    ("read", size),
+                    ("read",),
+                    ("readline",),
+                    ("readline", size),
+                    ("readlines",),
+                    ("readinto", bytearray(size)),
+                    ("seek", chance.randrange(200_000)),
+                    ("seek", size, os.SEEK_CUR),
+                    ("seek", 0, os.SEEK_END),
+                    ("truncate", chance.randrange(600_000)),
+                ]
+            )
+            assert getattr(ours, name)(*arguments) == getattr(local, name)(*arguments), name
+            assert ours.tell() == local.tell()
+            local.flush()
+
+
+def test_iterating_keeps_the_position(client, home):
+    with client.open(f"{home}/f", "w+b") as file:
+        file.write(b"one\nskipped\n" + b"long" * MIB + b"\nlast")
+        file.seek(0)
+        lines = iter(file)
+        assert next(lines) == b"one\n" and file.read(8) == b"skipped\n"
+        assert list(lines) == [b"long" * MIB + b"\n", b"last"]
+
+
+def test_misuse_is_refused_as_for_a_local_file(client, home):
+    with client.open(f"{home}/f", "wb") as writer, client.open(f"{home}/f") as reader:
+        pytest.raises(io.UnsupportedOperation, writer.read, 1)
+        pytest.raises(io.UnsupportedOperation, reader.write, b"x")
+        pytest.raises(TypeError, reader.readinto, b"immutable")
+        pytest.raises(TypeError, reader.readinto, 4)
+        assert pytest.raises(OSError, reader.seek, -1).value.errno == errno.EINVAL
+        assert pytest.raises(OSError, writer.pwrite, b"xx", (1 << 63) - 1).value.errno == errno.EFBIG
+        assert reader.read(1 << 60) == b""
+    pytest.raises(ValueError, reader.read)
+    pytest.raises(ValueError, client.open, f"{home}/f", "r")
+    assert pytest.raises(FileNotFoundError, client.open, f"{home}/no").value.filename == f"{home}/no"
+
+
+def test_a_write_is_visible_everywhere_once_it_returns(client, other, home, mounted):
+    with client.open(f"{home}/f", "w+b") as ours, other.open(f"{home}/f", "r+b") as theirs:
+        with open(mounted[0] / "f", "r+b", buffering=0) as mount:
+            writers = [ours.pwrite, theirs.pwrite, lambda data, at: os.pwrite(mount.fileno(), data, at)]
+            for step in range(60):
+                data = noise(100 + step, step)
+                writers[step % 3](data, 0)
+                assert ours.pread(999, 0) == theirs.pread(999, 0) == os.pread(mount.fileno(), 999, 0) == data
+                assert ours.size == other.stat(f"{home}/f").st_size == len(data)
+
+
+@pytest.mark.parametrize("finish", ["file.close()", "file.fsync()", "client.rename(path, path + '2')"])
+def test_what_was_made_durable_outlives_its_writer(home, mounted, finish):
+    program = (
+        f"file = client.open(path, 'wb'); file.write(b'x' * 5_000_000); {finish}; os.kill(os.getpid(), 9)"
+    )
+    assert interpreter(program, f"{home}/f").wait(60) == -signal.SIGKILL
+    assert [path.read_bytes() for path in mounted[0].iterdir()] == [b"x" * 5_000_000]
+
+
+def test_appends_from_many_hosts_land_once_whole_and_where_they_say(client, home):
+    def append(writer):
+        with catena.Client() as host, host.open(f"{home}/log", "ab") as log:
+            records = [noise(1 + number * 37, (writer << 16) + number) for number in range(100)]
+            return [(log.append(record), record) for record in records]
+
+    with ThreadPoolExecutor() as pool:
+        landed = list(pool.map(append, range(4)))
+    assert all(records == sorted(records) for records in landed)
+    with client.open(f"{home}/log") as log:
+        for offset, record in sorted(sum(landed, [])):
+            assert (log.tell(), log.read(len(record))) == (offset, record)
+        assert log.read() == b""
+
+
+def test_a_writer_that_lost_its_lease_is_told_by_every_later_call(home, mounted):
+    program = """
+        file = client.open(path, "wb")
+        file.write(b"never synced")
+        os.kill(os.getpid(), signal.SIGSTOP)
+        for call in (file.fsync, lambda: file.write(b"more"), lambda: file.truncate(0), file.close):
+            try:
+                call()
+            except OSError as error:
+                print(error.errno)
+    """
+    writer = interpreter(program, f"{home}/f")
+    os.waitpid(writer.pid, os.WUNTRACED)
+    (mounted[0] / "f").write_bytes(b"newer")
+    writer.send_signal(signal.SIGCONT)
+    assert writer.communicate(timeout=60)[0].split() == [str(errno.EIO)] * 4
+    assert (mounted[1] / "f").read_bytes() == b"newer"
+
+
+def test_a_batch_fills_every_kind_of_buffer(client, home, mounted):
+    data, path = noise(41 * MIB + 3), f"{home}/f"
+    (mounted[0] / "f").write_bytes(data)
+    rows, floats, whole = numpy.zeros((3, MIB), "u1"), numpy.zeros((7, 11), "f4"), bytearray(80 * MIB)
+    with client.open(path) as file:
+        ranges = [(file, 4 * MIB - 5 + number, row) for number, row in enumerate(rows)]
+        ranges += [(path, 9, floats), (f"catena:/{path}", 1, whole), (file, 3, bytearray())]
+        ranges += [(file, len(data) - 2, memoryview(bytearray(9))), (file, 1 << 50, bytearray(9))]
+        filled = client.read_into(ranges)
+    assert filled == [MIB] * 3 + [floats.nbytes, len(data) - 1, 0, 2, 0]
+    for (_, offset, buffer), length in zip(ranges, filled, strict=True):
+        assert bytes(buffer)[:length] == data[offset : offset + length]
+    assert not any(whole[len(data) :])
+    assert client.read_ranges([(path, 5, 1), (path, 0, 0), (path, 7, 99 * MIB)]) == [data[5:6], b"", data[7:]]
+
+
+def test_a_batch_refuses_buffers_that_it_could_not_fill_rightly(client, home, mounted):
+    (mounted[0] / "f").write_bytes(bytes(100))
+    array = numpy.zeros(100, "u1")
+    for buffers in ([array[:60], array[59:]], [array[::2]]):
+        with pytest.raises(ValueError):
+            client.read_into((f"{home}/f", 0, buffer) for buffer in buffers)
+
+
+def test_python_runs_while_a_batch_waits_and_cannot_move_its_buffer(lab, client, home, mounted):
+    (mounted[0] / "f").write_bytes(noise(MIB))
+    buffer = bytearray(MIB)
+
+    def is_pinned():
+        try:
+            buffer.append(0)
+        except BufferError:
+            return True
+
+    with client.open(f"{home}/f") as file, ThreadPoolExecutor() as pool:
+        lab.storage("pause")
+        try:
+            batch = pool.submit(client.read_into, [(file, 0, buffer)])
+            eventually(is_pinned)
+            assert not batch.done()
+        finally:
+            lab.storage("resume")
+        assert batch.result() == [MIB] and buffer[:MIB] == noise(MIB)
+    lab.run("wait")
+
+
+def test_losing_a_server_gives_no_error_and_no_wrong_byte(lab, client, other, home):
+    data, stop = noise(48 * MIB), threading.Event()
+    with client.open(f"{home}/corpus", "wb") as file:
+        file.write(data)
+    progress = [0, 0]
+
+    def read():
+        buffers = [bytearray(3 * MIB) for _ in range(8)]
+        while not stop.is_set():
+            ranges = [(f"{home}/corpus", random.randrange(45 * MIB), buffer) for buffer in buffers]
+            client.read_into(ranges)
+            assert all(buffer == data[at : at + 3 * MIB] for _, at, buffer in ranges)
+            progress[0] += 1
+
+    def checkpoint():
+        while not stop.is_set():
+            with client.open(f"{home}/new", "wb") as file:
+                file.write(contents := data[progress[1] :][: 20 * MIB])
+            client.rename(f"{home}/new", f"{home}/latest")
+            assert other.read_ranges([(f"{home}/latest", 0, 21 * MIB)]) == [contents]
+            progress[1] += 1
+
+    def advance():
+        goal = [count + 3 for count in progress]
+        eventually(lambda: any(job.done() for job in jobs) or all(map(int.__ge__, progress, goal)))
+
+    with ThreadPoolExecutor() as pool:
+        jobs = [pool.submit(read), pool.submit(checkpoint)]
+        try:
+            advance()
+            lab.run("kill", "storage-1")
+            advance()
+        finally:
+            stop.set()
+            lab.run("start", "storage-1")
+        for job in jobs:
+            job.result()
+    lab.run("wait")
+
+
+def test_signals_that_are_handled_disturb_no_call(client, home):
+    def work():
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+        for round in range(5):
+            with client.open(f"{home}/{round}", "wb") as file:
+                file.write(data := noise(9 * MIB, round))
+            assert client.read_ranges([(f"{home}/{round}", 0, 9 * MIB)]) == [data]
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+    Child(work).result()
+
+
+def test_a_wrong_setting_says_what_to_do(lab, monkeypatch, tmp_path):
+    with pytest.raises(TimeoutError, match="127.0.0.1:1 .*check the managers"):
+        catena.Client("127.0.0.1:1", connect_seconds=0.2).stat("/")
+    with pytest.raises(ValueError, match="IP:PORT"):
+        catena.Client("nowhere").stat("/")
+    with pytest.raises(OSError, match="cannot use the credentials"):
+        catena.Client(credentials=tmp_path / "absent.pem").stat("/")
+    monkeypatch.delenv("CATENA_MANAGERS")
+    with pytest.raises(ValueError, match="CATENA_MANAGERS"):
+        catena.Client()

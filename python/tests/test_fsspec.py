@@ -1,0 +1,129 @@
+"""fsspec's own suite for file systems, and what it leaves out."""
+
+import gzip
+import pickle
+import shutil
+
+import fsspec
+import pytest
+from fsspec.tests import abstract
+from support import MIB, interpreter, noise
+
+
+class Fixtures(abstract.AbstractFixtures):
+    @pytest.fixture
+    def fs(self, lab):
+        return fsspec.filesystem("catena")
+
+    @pytest.fixture
+    def fs_path(self, home):
+        return home
+
+
+class TestCopy(abstract.AbstractCopyTests, Fixtures):
+    pass
+
+
+class TestGet(abstract.AbstractGetTests, Fixtures):
+    pass
+
+
+class TestPut(abstract.AbstractPutTests, Fixtures):
+    pass
+
+
+class TestPipe(abstract.AbstractPipeTests, Fixtures):
+    pass
+
+
+class TestOpen(abstract.AbstractOpenTests, Fixtures):
+    pass
+
+
+def test_urls_work_without_importing_the_package_first(home, mounted):
+    program = (
+        "import fsspec, sys\nwith fsspec.open(sys.argv[1], 'wt', compression='infer') as f: f.write('é')"
+    )
+    child = interpreter(
+        f"os.execv(sys.executable, [sys.executable, '-c', {program!r}, path])", f"catena:/{home}/a/b.gz"
+    )
+    assert child.wait(60) == 0
+    assert gzip.decompress((mounted[0] / "a/b.gz").read_bytes()).decode() == "é"
+
+
+def test_file_systems_clients_and_readers_can_be_pickled(fs, home):
+    fs.pipe(f"{home}/f", b"0123456789")
+    with fs.open(f"{home}/f") as file:
+        file.seek(4)
+        fs_again, client, file_again = pickle.loads(pickle.dumps((fs, fs.client, file)))
+    assert fs_again.cat(f"{home}/f") == b"0123456789"
+    assert client is fs.client
+    assert file_again.read() == b"456789"
+    with fs.open(f"{home}/f", "ab") as file, pytest.raises(TypeError):
+        pickle.dumps(file)
+
+
+def test_listings_are_never_stale(fs, home, mounted):
+    assert fs.ls(home) == [] and not fs.exists(f"{home}/f")
+    for size in (3, 5):
+        (mounted[0] / "f").write_bytes(bytes(size))
+        assert [(entry["name"], entry["size"]) for entry in fs.ls(home, detail=True)] == [(f"{home}/f", size)]
+
+
+def test_ranges_are_as_slices_and_errors_stay_with_their_own(fs, home):
+    data, path = noise(5 * MIB), f"{home}/f"
+    fs.pipe(path, data)
+    starts, ends = [0, 7, -9, None, 4 * MIB - 1, 9, 6 * MIB], [5, None, None, -3, 9 * MIB, 2, 7 * MIB]
+    expected = [data[start:end] for start, end in zip(starts, ends, strict=True)]
+    assert fs.cat_ranges([path] * 7, starts, ends) == expected
+    assert [fs.cat_file(path, *bounds) for bounds in zip(starts, ends, strict=True)] == expected
+    found, missing = fs.cat_ranges([path, f"{home}/missing"], 0, 4)
+    assert found == data[:4] and isinstance(missing, FileNotFoundError)
+    with pytest.raises(FileNotFoundError):
+        fs.cat_ranges([f"{home}/missing"], 0, 4, on_error="raise")
+
+
+def test_a_move_is_a_rename(fs, home):
+    fs.makedirs(f"{home}/a/b")
+    fs.makedirs(f"{home}/into")
+    fs.pipe({f"{home}/a/b/f": b"f", f"{home}/1.x": b"1", f"{home}/2.x": b"2"})
+    inode = fs.info(f"{home}/a/b/f")["ino"]
+    fs.mv(f"{home}/a", f"{home}/c", recursive=True)
+    fs.mv(f"{home}/c/b/f", f"{home}/into")
+    fs.mv(f"{home}/*.x", f"{home}/into")
+    assert fs.find(home) == [f"{home}/into/{name}" for name in ("1.x", "2.x", "f")]
+    assert fs.info(f"{home}/into/f")["ino"] == inode
+
+
+def test_removing_and_walking_do_not_go_through_links(fs, home):
+    fs.makedirs(f"{home}/kept")
+    fs.makedirs(f"{home}/tree")
+    fs.pipe(f"{home}/kept/f", b"f")
+    for link, target in {
+        "tree/out": "../kept",
+        "tree/loop": ".",
+        "tree/dangling": "no",
+        "top": "kept",
+    }.items():
+        fs.symlink(target, f"{home}/{link}")
+    assert len(fs.find(f"{home}/tree")) == 3
+    fs.rm([f"{home}/tree", f"{home}/top"], recursive=True)
+    assert fs.find(home) == [f"{home}/kept/f"]
+
+
+def test_a_file_is_not_copied_over_itself(fs, home):
+    fs.pipe(f"{home}/f", b"kept")
+    with pytest.raises(shutil.SameFileError):
+        fs.cp_file(f"{home}/f", f"{home}/./f")
+    assert fs.cat(f"{home}/f") == b"kept"
+
+
+def test_a_transaction_shows_its_files_only_when_it_commits(fs, home):
+    with fs.transaction:
+        fs.pipe(f"{home}/f", b"first")
+        assert not fs.exists(f"{home}/f")
+    with pytest.raises(ZeroDivisionError), fs.transaction:
+        fs.pipe(f"{home}/f", b"second")
+        raise ZeroDivisionError
+    assert fs.cat(f"{home}/*") == {f"{home}/f": b"first"}
+    assert fs.ls(home) == [f"{home}/f"]
