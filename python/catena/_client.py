@@ -25,14 +25,14 @@ class Settings:
     encrypt_bulk: bool
     write_behind_mib: int | None
     read_ahead_mib: int | None
-    connect_seconds: float | None
+    wait_seconds: int | None
 
 
 class Client:
     """A client of the cluster, as a mount is. It connects at its first call, and again in each forked child.
 
     `managers` are `IP:PORT`, and default to $CATENA_MANAGERS. `credentials` is the path of `client.pem`, and
-    defaults to $CATENA_CREDENTIALS. `connect_seconds` limits the first connection, so that a wrong address is
+    defaults to $CATENA_CREDENTIALS. `wait_seconds` limits the first connection, so that a wrong address is
     an error; from then on an outage only makes calls wait. The rest are as for `catena mount`.
     """
 
@@ -44,7 +44,7 @@ class Client:
         encrypt_bulk: bool = False,
         write_behind_mib: int | None = None,
         read_ahead_mib: int | None = None,
-        connect_seconds: float | None = 30,
+        wait_seconds: int | None = 30,
     ) -> None:
         managers = managers or os.environ.get("CATENA_MANAGERS")
         credentials = credentials or os.environ.get("CATENA_CREDENTIALS")
@@ -60,7 +60,7 @@ class Client:
             encrypt_bulk,
             write_behind_mib,
             read_ahead_mib,
-            connect_seconds,
+            wait_seconds,
         )
         self._has_connected = False
         self._sessions: PerProcess[Session] = PerProcess()
@@ -153,8 +153,8 @@ class Client:
         return self._sessions.here().fill(self._connect)
 
     def _connect(self) -> Session:
-        limit_seconds = None if self._has_connected else self._settings.connect_seconds
-        session: Session = native().Session(self._settings, limit_seconds)
+        wait_seconds = None if self._has_connected else self._settings.wait_seconds
+        session: Session = native().Session(self._settings, wait_seconds)
         self._has_connected = True
         return session
 

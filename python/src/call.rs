@@ -54,8 +54,7 @@ pub fn detached<T: Send, E: Send>(
 
 /// Python picks the subclass from the number.
 pub fn os_error(error: &Error, path: &OsStr) -> PyErr {
-    let message = error.to_string();
-    let message = message.split(" (os error").next().unwrap_or_default().to_owned();
+    let message = error.to_string().replace(&format!(" (os error {})", error.errno()), "");
     PyOSError::new_err((error.errno(), message, (!path.is_empty()).then(|| path.to_owned())))
 }
 

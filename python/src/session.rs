@@ -4,11 +4,10 @@ use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::Arc;
 
-use catena_client::{Client, Config, InodeId, Interrupt, OpenOptions, RenameMode, Result};
-use pyo3::exceptions::{PyOSError, PyValueError};
+use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::batch::in_parallel;
@@ -52,20 +51,9 @@ pub struct Session(Arc<LocalClient>);
 #[pymethods]
 impl Session {
     #[new]
-    fn connect(python: Python<'_>, settings: Settings, limit_seconds: Option<f64>) -> PyResult<Self> {
-        let limit = limit_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds.max(0.0)).ok());
-        let (limit, managers) = (limit.unwrap_or(Duration::MAX), settings.managers.join(","));
-        let config = settings.config()?;
-        let connect = |interrupt: &Interrupt| within(limit, interrupt, || Client::connect(config));
-        match detached(python, |interrupt| connect(interrupt).map(LocalClient::new))? {
-            Ok(client) => Ok(Self(client.into())),
-            Err(error) if error.errno() == libc::EINTR => {
-                let advice = "check the managers' addresses, and what `catena status` says";
-                let message = format!("no working cluster answered at {managers} within {limit:?}; {advice}");
-                Err(PyOSError::new_err((libc::ETIMEDOUT, message)))
-            }
-            Err(error) => Err(os_error(&error, OsStr::new(""))),
-        }
+    fn connect(python: Python<'_>, settings: Settings, wait_seconds: Option<u32>) -> PyResult<Self> {
+        let config = Config { wait_seconds: wait_seconds.unwrap_or(u32::MAX), ..settings.config()? };
+        call(python, OsStr::new(""), || Ok(Self(LocalClient::new(Client::connect(config)?).into())))
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -159,16 +147,4 @@ impl Session {
     ) -> PyResult<T> {
         call(python, path, || Paths::run(&self.0, |paths| work(paths, path.as_bytes())))
     }
-}
-
-fn within<T>(limit: Duration, interrupt: &Interrupt, work: impl FnOnce() -> T) -> T {
-    std::thread::scope(|scope| {
-        let (_working, ended) = mpsc::sync_channel::<()>(0);
-        let _ = std::thread::Builder::new().spawn_scoped(scope, move || {
-            if ended.recv_timeout(limit) == Err(mpsc::RecvTimeoutError::Timeout) {
-                interrupt.raise();
-            }
-        });
-        work()
-    })
 }

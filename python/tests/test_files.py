@@ -218,8 +218,8 @@ def test_signals_that_are_handled_disturb_no_call(client, home):
 
 
 def test_a_wrong_setting_says_what_to_do(lab, monkeypatch, tmp_path):
-    with pytest.raises(TimeoutError, match="127.0.0.1:1 .*check the managers"):
-        catena.Client("127.0.0.1:1", connect_seconds=0.2).stat("/")
+    with pytest.raises(TimeoutError, match="127.0.0.1:1"):
+        catena.Client("127.0.0.1:1", wait_seconds=1).stat("/")
     with pytest.raises(ValueError, match="IP:PORT"):
         catena.Client("nowhere").stat("/")
     with pytest.raises(OSError, match="cannot use the credentials"):

@@ -174,7 +174,7 @@ STALLS = {
     "batch": "client.read_ranges([(reader, number, 9) for number in range(99)])",
     "write": "writer.write(bytes(400 << 20))",
     "fsync": "writer.write(b'x'); writer.fsync()",
-    "connect": "catena.Client('127.0.0.1:1', connect_seconds=None).stat('/')",
+    "connect": "catena.Client('127.0.0.1:1', wait_seconds=None).stat('/')",
 }
 
 

@@ -26,7 +26,7 @@ pub(crate) fn await_service(managers: &Leader<Manager>, limit: Duration) -> Resu
             Err(error) => format!("{error}; {}", catena_wire::manager::CHECK_ADDRESSES),
         };
         if began.elapsed() >= limit {
-            return Err(Error::io(format!("gave up after {} s: {obstacle}", limit.as_secs())));
+            return Err(Error::timed_out(format!("gave up after {} s: {obstacle}", limit.as_secs())));
         }
         interrupt::check()?;
         std::thread::sleep(pause);

@@ -33,6 +33,10 @@ impl Error {
         Self::new(Errno::IO, reason)
     }
 
+    pub(crate) fn timed_out(reason: String) -> Self {
+        Self::new(Errno::TIMEDOUT, reason)
+    }
+
     pub fn errno(&self) -> i32 {
         self.errno.raw_os_error()
     }
