@@ -110,6 +110,9 @@ pub struct Options {
     /// Seconds from the start of one checkpoint to the start of the next
     #[arg(long, help_heading = "Train", default_value_t = 10.0, value_parser = positive)]
     pub checkpoint_every: f64,
+    /// Seconds between each host's appends to the shared log
+    #[arg(long, help_heading = "Train", default_value_t = 0.1, value_parser = positive)]
+    pub append_every: f64,
 
     /// Size of a whole checkpoint; 0 trains without [default: half of the data set; a quarter in train]
     #[arg(long, help_heading = "Checkpoints", value_parser = bytes)]

@@ -19,7 +19,6 @@ use crate::tally::{Tally, gibps};
 use crate::workload::append::Log;
 use crate::workload::checkpoint::{Series, Times};
 
-const APPEND_INTERVAL: Duration = Duration::from_millis(100);
 /// Fewer steps than this say little about a slow file system, however long they take.
 const LEAST_STEPS: usize = 4;
 
@@ -77,7 +76,8 @@ impl<'job> Training<'job> {
         let train =
             || job.both(|| take_steps(job, &feeds, compute, duration, &saving), || load(job, corpus, &feeds));
         let save = || checkpoint(job, &mut self.series, scale).inspect(|_| saving.store(false, SeqCst));
-        let beside = || job.both(save, || log.append(duration, APPEND_INTERVAL));
+        let append = || log.append(duration, Duration::from_secs_f64(plan.options.append_every));
+        let beside = || job.both(save, append);
         let (((steps, reads), ((checkpoints, saves), appended)), cost) =
             Cost::of(job, || job.both(train, beside))?;
 
