@@ -24,3 +24,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Chaos on Linux 7.3: **a stale size from `stat`** | The kernel drops an answer that arrives during a truncate on the same host | The answer waits for the truncate. [Narrowed, not closed](separate-machines.md) | `mount/stale_size.rs` |
 | Review: **a drive restored from a very recent copy lost acknowledged writes** | Its mark was no lower than the manager's record. Back first after an outage, it took its chains over, and the true copies were made to match it | [The other holders are heard first](rolled-back-drives.md) | `a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first`, and the simulator's `RecentCopyTrusted` |
 | Simulator: a chain stayed short of a copy for ten minutes with room to spare | It waited for a former member whose failure domain a spare had taken meanwhile | It waits only for those that could join | `a_former_member_whose_failure_domain_is_taken_is_not_waited_for` |
+| Review: `EIO` though a good copy was only out of reach | A chain's last member found a block corrupt, asked the other *members*, of which there were none, and called it lost | The read waits while the chain has heirs. They were never overwritten: a joiner keeps a version that it has | `a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it` |

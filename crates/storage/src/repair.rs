@@ -84,11 +84,14 @@ impl Slot {
         let _turn = self.repair_turn.lock();
         // The reader may be one of many, and the copy mended since.
         let pinned = self.pin(chunk, version).ok_or(Refusal::Unavailable)?;
+        let chain = self.chain();
         pinned.read(range.clone()).or_else(|_| {
             let Salvage { payload, lost_blocks } =
                 self.repair(chunk, version, &pinned).ok_or(Refusal::Unavailable)?;
             if lost_blocks.iter().any(|block| range.contains(&(block * BLOCK_BYTES))) {
-                return Err(Refusal::Corrupt);
+                // An heir or a witness may have the block, and will be asked once it has joined.
+                let is_everywhere = chain.heirs.is_empty() && chain.witnesses.is_empty();
+                return Err(if is_everywhere { Refusal::Corrupt } else { Refusal::Unavailable });
             }
             Ok(Payload::seal(range.start, payload.bytes().slice(range.start as usize..range.end as usize)))
         })
