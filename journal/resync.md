@@ -81,4 +81,3 @@ would remember which files were hit. So `catena abandon` closes the chain for ev
 - **Heads are skewed after a rolling restart:** from 23, 25, 31, 26, 23 to 67, 35, 21, 5, 0 chains on five servers. Rotating a head means
   dropping to two copies with nothing wrong, or copying the whole chain. Every member writes the same bytes either way; the cost is in the
   network and in the head's write memory, and we have not measured it.
-- Damage to the index or the log is found when that part is read from the disk, so for a small, cached index only after a restart.

@@ -97,6 +97,11 @@ impl DiskFile {
         self.file.read_exact_at(bytes, offset).map_err(at(&self.path))
     }
 
+    /// Fewer bytes than asked for at the end of the file.
+    pub fn read_some(&self, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(bytes, offset).map_err(at(&self.path))
+    }
+
     /// Reads the whole file into zeroed memory. Reading its holes would fill the page cache with zeros.
     pub fn read_around_holes(&self, bytes: &mut [u8]) -> io::Result<()> {
         let mut end = 0;

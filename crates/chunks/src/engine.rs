@@ -173,6 +173,23 @@ impl Engine {
         self.health()
     }
 
+    pub fn between_checkpoints(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let _filing = self.filing.lock();
+        self.vital(self.health().and_then(|()| work()))
+    }
+
+    /// Runs `work` while the index has all that the log holds, and neither is being written.
+    pub fn with_log_filed(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let mut catalog = self.catalog.lock();
+        self.batch_written.wait_while(&mut catalog, |catalog| catalog.logging);
+        catalog.logging = true;
+        let filed_work = || self.checkpoint_beyond(0).and_then(|()| self.between_checkpoints(work));
+        let outcome = MutexGuard::unlocked(&mut catalog, filed_work);
+        catalog.logging = false;
+        self.batch_written.notify_all();
+        outcome
+    }
+
     fn write_batches(&self, mut changes: Vec<(Key, Change)>) -> Result<()> {
         let mut cargo = self.loading.lock().take();
         if matches!(cargo, Cargo::Synced) {

@@ -34,6 +34,7 @@ mod pinned;
 mod record;
 mod residence;
 mod runs;
+mod scrub;
 mod sector;
 mod space;
 mod throttle;
@@ -45,6 +46,7 @@ pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
 pub use hot::KEPT_BYTES;
 pub use pinned::{Pinned, Plan, Span};
+pub use scrub::Scrubbed;
 pub use throttle::THROTTLE_FILE;
 
 #[cfg(test)]

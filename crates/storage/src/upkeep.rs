@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use catena_chunks::Error;
-use catena_types::{ChainId, ChunkId, ChunkState, Version};
+use catena_chunks::{Error, Scrubbed};
+use catena_types::{Chain, ChainId, ChunkId, ChunkState, Version};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
@@ -54,6 +54,7 @@ pub fn run(target: &Target) {
     let mut pause = FIRST_SCRUB_AFTER;
     while rest(target, pause).is_some() {
         let began = Instant::now();
+        scrub_records(target);
         let mut slots = target.slots();
         // So that a server that is restarted often does not scrub the same few chains each time.
         slots.shuffle(&mut rand::rng());
@@ -61,6 +62,26 @@ pub fn run(target: &Target) {
             scrub_chain(&slot);
         }
         pause = (began.elapsed() * 10).clamp(SHORTEST_REST, LONGEST_REST);
+    }
+}
+
+fn scrub_records(target: &Target) {
+    let (mut began, mut is_beyond_repair) = (Instant::now(), false);
+    target.check(target.drive.scrub_records(|Scrubbed { bytes, mended_sectors, lost_sectors }| {
+        if mended_sectors + lost_sectors > 0 {
+            tracing::warn!(target = %target.id, mended_sectors, lost_sectors, "found damage in the index or the log");
+            target.meter.count(|counters| counters.repaired_chunks += u64::from(mended_sectors));
+        }
+        is_beyond_repair |= lost_sectors > 0;
+        let goes_on = pace(target, bytes, began, began.elapsed()).is_some();
+        began = Instant::now();
+        goes_on
+    }));
+    // While it works from its caches it is better than nothing. The next scrub will find the same.
+    let is_needed =
+        |chain: &Chain| names(chain, target.id) && (chain.members.len() < 2 || !chain.takes_writes());
+    if is_beyond_repair && !target.slots().iter().any(|slot| is_needed(&slot.chain())) {
+        target.drive.condemn();
     }
 }
 
@@ -94,7 +115,12 @@ fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
     }
     drop(pinned);
     target.meter.count(|counters| counters.scrubbed_bytes += u64::from(state.length));
-    while let Some(left) = interval(target, state.length, took).checked_sub(began.elapsed()) {
+    pace(target, state.length, began, took)
+}
+
+/// Rests after the scrub of so many bytes. Nothing, if the target has failed.
+fn pace(target: &Target, bytes: u32, began: Instant, took: Duration) -> Option<()> {
+    while let Some(left) = interval(target, bytes, took).checked_sub(began.elapsed()) {
         rest(target, left.min(REST_STEP))?;
     }
     Some(())

@@ -341,6 +341,23 @@ fn a_block_that_was_copied_as_lost_is_an_error_until_a_good_copy_turns_up() {
 }
 
 #[test]
+fn a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it() {
+    let cluster = Cluster::up();
+    let bytes = pattern(1, 3 * BLOCK);
+    store(&cluster.client(), "0", &bytes);
+    cluster.flip(0, &bytes[BLOCK..]);
+    [1, 2].iter().for_each(|&index| cluster.kill(server(index)).unwrap());
+    eventually("both have left", || [1, 2].iter().all(|&index| cluster.drives(index)[0].chains == 0));
+    let stalled = read_in_background(&cluster.client(), "0");
+    std::thread::sleep(WATCH);
+    cluster.start_all(&[1, 2]);
+    assert_same(&stalled.join().unwrap().unwrap(), &bytes);
+    cluster.whole();
+    cluster.wipe_all(&[0]);
+    cluster.assert_holds(&[bytes]);
+}
+
+#[test]
 fn a_drive_with_flipped_bits_in_its_index_or_log_is_refilled_and_its_neighbour_is_not() {
     let cluster = Cluster::of(3, 2);
     let files = populate(&cluster.client(), 1);
@@ -359,6 +376,21 @@ fn a_drive_with_flipped_bits_in_its_index_or_log_is_refilled_and_its_neighbour_i
     }
     cluster.wipe_all(&[1, 2]);
     cluster.assert_holds(&files);
+}
+
+#[test]
+fn a_running_drive_mends_one_flipped_bit_in_its_index_and_is_refilled_after_more() {
+    let cluster = Cluster::up();
+    for (index, bits) in [(0, 1), (1, 7)] {
+        let path = cluster.directory().drive(server(index), 0).join("index");
+        let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+        file.read_exact_at(&mut byte, 5000).unwrap();
+        file.write_all_at(&[byte[0] ^ bits], 5000).unwrap();
+    }
+    let ids = || [0, 1].map(|index| cluster.drives(index)[0].id);
+    let before = ids();
+    eventually("the scrubber has found both", || cluster.has_mended(0) && ids()[1] != before[1]);
+    assert_eq!(ids()[0], before[0]);
 }
 
 #[test]

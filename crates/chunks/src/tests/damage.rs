@@ -12,7 +12,7 @@ use super::model::{Contents, Workload, follow};
 use super::power::{Image, Recorder};
 use super::*;
 use crate::sector::SECTOR_BYTES;
-use crate::{Error, Pinned, Span};
+use crate::{Error, Pinned, Scrubbed, Span};
 
 fn flip(file: &File, offset: u64, bit: u8) {
     let mut byte = [0];
@@ -190,4 +190,55 @@ fn a_patch_does_not_launder_a_corrupt_block() {
         write(&drive, index, 4, Patch::overwrite(0, BLOCK_BYTES)).unwrap();
         assert_eq!(read(4), Ok(payload(4, 0, BLOCK_BYTES)));
     }
+}
+
+fn scrub_records(drive: &Drive) -> (u32, u32) {
+    let (mut mended, mut lost) = (0, 0);
+    let count = |step: Scrubbed| {
+        (mended, lost) = (mended + step.mended_sectors, lost + step.lost_sectors);
+        true
+    };
+    drive.scrub_records(count).unwrap();
+    (mended, lost)
+}
+
+#[test]
+fn the_scrubber_mends_a_log_and_an_index_whose_damage_the_caches_hide() {
+    let (directory, crashed) = (scratch(), scratch());
+    let drive = open(directory.path()).unwrap();
+    (0..300).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    drive.engine.checkpoint_beyond(0).unwrap();
+    (0..9).for_each(|index| write(&drive, index, 2, Patch::replace(20)).unwrap());
+    drive.engine.flush().unwrap();
+    let expected = Contents::of(&drive);
+    assert_eq!(scrub_records(&drive), (0, 0));
+
+    for (name, bits) in [("index", 1), ("log", 8)] {
+        let file = writable(&directory.path().join(name));
+        let offsets = (100..file.metadata().unwrap().len().min(2 << 20)).step_by(5 * SECTOR_BYTES);
+        offsets.for_each(|offset| (0..bits).for_each(|bit| flip(&file, offset, bit)));
+    }
+    assert!(matches!(scrub_records(&drive), (1.., 0)));
+    assert_eq!(scrub_records(&drive), (0, 0));
+    for name in ["identity", "index", "log", "data-0"] {
+        fs::copy(directory.path().join(name), crashed.path().join(name)).unwrap();
+    }
+    assert_eq!(Contents::of(&open(crashed.path()).unwrap()), expected);
+
+    let index = writable(&directory.path().join("index"));
+    (0..2).for_each(|bit| flip(&index, 5000, bit));
+    assert_eq!(scrub_records(&drive), (0, 1));
+}
+
+#[test]
+fn the_scrubber_finds_nothing_in_records_that_are_being_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let drive = open_on(Arc::new(HostDisk), directory.path()).unwrap();
+    std::thread::scope(|scope| {
+        let writer =
+            scope.spawn(|| (0..30).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap()));
+        while !writer.is_finished() {
+            assert_eq!(scrub_records(&drive), (0, 0));
+        }
+    });
 }
