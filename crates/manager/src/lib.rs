@@ -80,6 +80,9 @@ impl Config {
 
 /// Stands by or leads until the process is stopped.
 pub fn run(config: Config) -> anyhow::Result<()> {
+    // Heartbeats share one lock with all else that the manager does, so none of that may be left waiting with it.
+    catena_wire::make_connections_urgent();
+    catena_wire::be_urgent();
     let settings = config.settings()?;
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?);
     catena_wire::runtime().block_on(async {

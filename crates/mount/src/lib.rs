@@ -55,6 +55,7 @@ enum Ending {
 
 /// Calls `on_ready` once the mount works.
 pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
+    catena_wire::make_connections_urgent();
     let mount_point = MountPoint::prepare(&config.mount_point)?;
     let call_bytes = (config.call_memory_mib as usize) << 20;
     let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);

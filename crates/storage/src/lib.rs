@@ -81,6 +81,7 @@ fn parse_gib(text: &str) -> anyhow::Result<f64> {
 
 /// Serves until the process is killed, which is always safe.
 pub fn run(config: Config) -> anyhow::Result<()> {
+    catena_wire::make_connections_urgent();
     let listen = config.listen;
     ensure!(
         !listen.ip().is_unspecified(),

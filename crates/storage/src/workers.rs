@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use catena_wire::be_usual;
 use tokio::runtime::{Builder, Runtime};
 
 const IDLE_LIFE: Duration = Duration::from_secs(1);
@@ -13,6 +14,7 @@ pub struct Workers(Option<Runtime>);
 impl Workers {
     pub fn new(name: &str, most: usize) -> Self {
         let mut builder = Builder::new_current_thread();
+        builder.on_thread_start(be_usual);
         let runtime =
             builder.thread_name(name).max_blocking_threads(most).thread_keep_alive(IDLE_LIFE).build();
         Self(Some(runtime.expect("a runtime with no drivers needs nothing from the system")))
@@ -33,5 +35,9 @@ impl Drop for Workers {
 }
 
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    let work = || {
+        be_usual();
+        work();
+    };
     std::thread::Builder::new().name(name.into()).spawn(work).expect("the process can start threads");
 }

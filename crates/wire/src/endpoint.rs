@@ -25,7 +25,7 @@ pub fn runtime() -> &'static Runtime {
         builder
             .worker_threads(cores.clamp(2, 4))
             .thread_name("wire")
-            .on_thread_start(crate::be_urgent)
+            .on_thread_start(crate::priority::start_runtime_thread)
             .enable_all();
         builder.build().expect("the process can start threads")
     });

@@ -23,6 +23,7 @@ const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 /// Renews until the leader is deposed or dropped.
 pub fn start(lane: Lane, renewal: Transaction, standing: watch::Sender<Standing>) {
     let run = move || {
+        catena_wire::be_urgent();
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime.block_on(renew(&lane, &renewal, &standing)),
             Err(error) => tracing::error!("cannot lead, for want of a runtime to renew on: {error}"),
