@@ -71,6 +71,8 @@ pub struct Probe {
     pub number: u64,
     pub is_finished: bool,
     pub took_us: u64,
+    /// How long its thread has waited for a processor.
+    pub starved_us: u64,
     /// All that the drive moved meanwhile, and so the probe's own bytes too once it has finished.
     pub moved_bytes: u64,
 }

@@ -31,6 +31,8 @@ const LAG_OVER_USUAL: u64 = 3;
 const WORST_LAG_MEMORY_US: u64 = 10_000_000;
 /// Nobody minds a drive that takes less than this over a probe, whatever its peers do.
 const HARMLESS_PROBE_US: u64 = 10_000;
+/// A probe is excused this many times its wait for a processor: the threads ahead of it at the drive wait too.
+const STARVATION_EXCUSE: u64 = 2;
 /// A drive's usual pace is that of about this much of its latest work.
 const REMEMBERED_US: u64 = 1_000_000;
 
@@ -266,6 +268,8 @@ impl Planner {
     }
 
     fn judge_probe(&mut self, id: TargetId, probe: Probe, usual_pace: u64) {
+        let excused_us = probe.starved_us.saturating_mul(STARVATION_EXCUSE);
+        let probe = Probe { took_us: probe.took_us.saturating_sub(excused_us), ..probe };
         let slowness = Work::of(probe).pace() / usual_pace;
         let is_slow = slowness >= DOUBTFUL_SLOWNESS && probe.took_us >= HARMLESS_PROBE_US;
         let may_demote = slowness >= DEMOTED_SLOWNESS

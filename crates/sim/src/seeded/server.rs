@@ -69,7 +69,8 @@ impl Bay {
 
     fn make_probe(&mut self, number: u64) {
         let took_us = PROBE_US * u64::from(self.slowness());
-        self.probe = Probe { number, is_finished: true, took_us, moved_bytes: PROBE_BYTES.into() };
+        self.probe =
+            Probe { number, is_finished: true, took_us, starved_us: 0, moved_bytes: PROBE_BYTES.into() };
     }
 
     fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {

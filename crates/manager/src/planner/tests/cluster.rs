@@ -36,6 +36,8 @@ pub struct Node {
     pub is_ahead: bool,
     /// The speed of each of its drives, which zero stalls.
     pub mibps: [u64; 4],
+    /// Its probes spend most of their time waiting for a processor.
+    pub is_starved: bool,
     /// Whether clients keep its drives busy.
     pub is_writing: bool,
     /// Repeated until the chain changes.
@@ -130,6 +132,7 @@ impl Cluster {
             highest: Version::default(),
             is_ahead: false,
             mibps: [100; 4],
+            is_starved: false,
             is_writing: false,
             notes: Vec::new(),
             held: BTreeSet::new(),
@@ -407,6 +410,7 @@ impl Cluster {
             drive.mark += u64::from(node.heartbeat.applied.is_some());
             let order = probes.iter().find(|(target, _)| *target == drive.id).map(|&(_, number)| number);
             work(drive, node.mibps[usize::from(drive.slot) % 4], node.is_writing, order);
+            drive.probe.starved_us = if node.is_starved { drive.probe.took_us * 3 / 5 } else { 0 };
         }
         let node = &self.nodes[index];
         let mut heartbeat = node.heartbeat.clone();

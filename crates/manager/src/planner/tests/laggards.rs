@@ -105,3 +105,14 @@ fn nothing_is_demoted_when_all_slow_down_even_if_only_one_is_writing() {
         assert_eq!(cluster.chains(), before);
     }
 }
+
+#[test]
+fn a_server_that_is_starved_of_processor_time_keeps_its_chains() {
+    let mut cluster = writing(Cluster::of(6));
+    let before = cluster.chains();
+    (cluster.nodes[3].mibps, cluster.nodes[3].is_starved) = ([10; 4], true);
+    cluster.run(seconds(20));
+    assert_eq!(cluster.chains(), before);
+    cluster.nodes[3].is_starved = false;
+    cluster.until(seconds(5), |cluster| cluster.chains() != before);
+}
