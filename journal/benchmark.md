@@ -28,7 +28,8 @@ conservative: a late wake-up still delays the refill of the prefetch queue.
 
 ## The search
 
-A flat-out run gives the first demand; quarter-length trials raise it by 12% until one fails, then bisect to 4%.
+A flat-out run gives the first demand; quarter-length trials raise it by 12%, 25%, 40% and so on until one fails, then bisect to 4%.
+(With steps of 12% alone, a first run on a cold cache once ended the search at 4 GiB/s with the accelerators 100% busy.)
 Only a full-length run counts, and if it falls below 90% the demand drops to what it delivered and it runs again.
 The JSON keeps every run. Each starts with empty prefetch queues, or a short trial would live off its head start.
 On tmpfs (`train --seconds 2 --hosts 2 --data 1G`), demands of 26.2, 29.3, 32.8, 31.1 and 30.2 GiB/s gave 97, 97,

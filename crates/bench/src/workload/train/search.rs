@@ -2,7 +2,7 @@
 
 /// MLPerf Storage's rule.
 pub const LEAST_USE: f64 = 0.9;
-const MOST_TRIALS: u32 = 8;
+const MOST_TRIALS: u32 = 10;
 /// The search ends when a demand that passed is this close to one that failed.
 const PRECISION: f64 = 1.04;
 const GROWTH: f64 = 1.12;
@@ -31,7 +31,8 @@ impl Search {
                 Next::Confirm(passed.unwrap_or(retreat(demand, accelerator_use)))
             }
             (Some(passed), Some(failed)) => Next::Try((passed + failed) / 2.0),
-            (Some(passed), None) => Next::Try(passed * GROWTH),
+            // Faster each time: the first demand may have been taken from a cold cache.
+            (Some(passed), None) => Next::Try(passed * GROWTH.powi(self.trials as i32)),
             (None, _) => Next::Try(retreat(demand, accelerator_use)),
         }
     }
@@ -59,7 +60,7 @@ mod tests {
     #[test]
     fn it_finds_the_limit_from_either_side() {
         let limit = 10.0 / LEAST_USE;
-        for first in [7.0, 10.0, 11.0, 12.0, 30.0] {
+        for first in [1.0, 2.0, 7.0, 10.0, 11.0, 12.0, 30.0] {
             let found = search(first, |demand| (10.0 / demand).min(1.0));
             assert!(found <= limit && found >= limit / PRECISION, "from {first}: {found}");
         }
