@@ -43,7 +43,10 @@ ignore any size that is on its way, which `lseek` to the end and `sendfile` rely
 | On that 7.3 | Holding back | Raising |
 |---|---|---|
 | `a_stat_overtaken_by_this_hosts_fallocate_does_not_give_the_size_last_seen`, 15 runs on three VMs | 15 failed | 0 failed |
-CHAOS
+| `catena lab chaos --workloads resize,append`, rounds of two minutes | 2 stale sizes in 6 rounds | 0 in 36 rounds (2.3 M calls) |
+
+In both stale sizes a truncate began during the `stat`, as the last row above predicts. One of the 36 rounds failed for another reason: the
+chaos runner waited for a mount to start while it had both managers paused itself.
 
 Our first form of that test raced a loop of `fallocate` calls that did not grow the file. It passed on the old code too, and was replaced.
 
