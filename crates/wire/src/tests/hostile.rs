@@ -98,7 +98,11 @@ fn garbage_before_the_handshake_harms_nothing() {
     for round in 0..100 {
         let mut garbage = vec![0; 70_000];
         random.fill_bytes(&mut garbage);
-        let prefix = [Vec::new(), greeting(&cluster, 1), [greeting(&cluster, 1), vec![22, 3, 3]].concat()];
+        let prefix = [
+            Vec::new(),
+            greeting(&cluster, PROTOCOL_VERSION),
+            [greeting(&cluster, PROTOCOL_VERSION), vec![22, 3, 3]].concat(),
+        ];
         let mut socket = TcpStream::connect(server.address()).unwrap();
         let _ = socket.write_all(&[&prefix[round % 3][..], &garbage].concat());
         assert_closed(socket);
