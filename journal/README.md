@@ -61,6 +61,14 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Large writes](large-writes.md) | Where a checkpoint's processor time went, and a slow disk that passed for a cut |
 | [Write-behind](write-behind.md) | Buffering whole calls, answering before copying, and going around a dead server |
 
+## Running it
+
+| | |
+|---|---|
+| [Credentials](credentials.md) | Renewing them under a training run, and what should happen when nobody did |
+| [Configuration and mistakes](configuration.md) | One definition of each setting, and a rollback that could have erased every drive |
+| [The install](install.md) | The guide and the runbook, followed on separate machines under load |
+
 ## How we know
 
 | | |

@@ -25,3 +25,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: **a drive restored from a very recent copy lost acknowledged writes** | Its mark was no lower than the manager's record. Back first after an outage, it took its chains over, and the true copies were made to match it | [The other holders are heard first](rolled-back-drives.md) | `a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first`, and the simulator's `RecentCopyTrusted` |
 | Simulator: a chain stayed short of a copy for ten minutes with room to spare | It waited for a former member whose failure domain a spare had taken meanwhile | It waits only for those that could join | `a_former_member_whose_failure_domain_is_taken_is_not_waited_for` |
 | Review: `EIO` though a good copy was only out of reach | A chain's last member found a block corrupt, asked the other *members*, of which there were none, and called it lost | The read waits while the chain has heirs. They were never overwritten: a joiner keeps a version that it has | `a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it` |
+| Listing an operator's mistakes: **a drive of a later format could be erased** | An identity file with a new layout read as damaged, and damaged drives are emptied | The format's number is read before all else | `a_drive_of_a_later_format_is_refused_and_never_taken_for_damaged` |
+| The same: a refused handshake failed a running mount's writes | A refusal was final, though an operator can cure it | It is final only at the start | `a_client_whose_credentials_expire_stalls_until_they_are_renewed_and_loses_nothing` |
