@@ -27,3 +27,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: `EIO` though a good copy was only out of reach | A chain's last member found a block corrupt, asked the other *members*, of which there were none, and called it lost | The read waits while the chain has heirs. They were never overwritten: a joiner keeps a version that it has | `a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it` |
 | Listing an operator's mistakes: **a drive of a later format could be erased** | An identity file with a new layout read as damaged, and damaged drives are emptied | The format's number is read before all else | `a_drive_of_a_later_format_is_refused_and_never_taken_for_damaged` |
 | The same: a refused handshake failed a running mount's writes | A refusal was final, though an operator can cure it | It is final only at the start | `a_client_whose_credentials_expire_stalls_until_they_are_renewed_and_loses_nothing` |
+| A test of the scrubber failed half the time | A drive that started over in a running server left its old target on record as present. It showed as failed for ever, and a new manager took it for healthy and gave it chains to join | Admitting the new target marks the old one as gone | `a_drive_that_starts_over_in_a_running_server_leaves_no_ghost` |

@@ -159,8 +159,21 @@ impl Planner {
         }
         for report in self.unrecorded(&heartbeat) {
             batch.put(Record::Target(self.next_life(report, id, heartbeat.incarnation)));
+            if let Some(before) = self.started_over_as(report, &heartbeat) {
+                batch.put(Record::Target(TargetRecord {
+                    incarnation: !heartbeat.incarnation,
+                    ..before.clone()
+                }));
+            }
         }
         batch.admitted.push((id, heartbeat));
+    }
+
+    /// The target that this same process had in the drive's slot. It must not count as present any longer.
+    fn started_over_as(&self, report: &TargetReport, heartbeat: &Heartbeat) -> Option<&TargetRecord> {
+        let mut records =
+            self.holder_of(&heartbeat.server)?.targets.iter().map(|id| &self.fleet.targets[id].record);
+        records.find(|record| (record.slot, record.incarnation) == (report.slot, heartbeat.incarnation))
     }
 
     fn unused_server_id(&self, batch: &Batch) -> ServerId {

@@ -183,6 +183,10 @@ impl Cluster {
         self.restart(index);
     }
 
+    pub fn start_drive_over(&mut self, index: usize, slot: u16) {
+        self.nodes[index].heartbeat.targets[usize::from(slot)] = self.new_drive(index, slot);
+    }
+
     /// The leader dies. A commit that it had begun lands or not.
     pub fn fail_over(&mut self, commit_lands: bool) {
         if let Some((_, changes)) = self.in_flight.take().filter(|_| commit_lands) {

@@ -193,3 +193,17 @@ fn a_former_member_whose_failure_domain_is_taken_is_not_waited_for() {
     cluster.add("rack-3", 1);
     cluster.until_whole(seconds(15));
 }
+
+#[test]
+fn a_drive_that_starts_over_in_a_running_server_leaves_no_ghost() {
+    let mut cluster = Cluster::of(3);
+    cluster.nodes[0].heartbeat.targets[0].failure = Some("its index is damaged".into());
+    cluster.run(seconds(1));
+    cluster.start_drive_over(0, 0);
+    cluster.run(ms(300));
+    cluster.fail_over(true);
+    cluster.run(seconds(15));
+    let shown: Vec<_> = cluster.drives(0).iter().map(|drive| drive.id).collect();
+    assert!(shown.iter().eq(cluster.nodes[0].heartbeat.targets.iter().map(|drive| &drive.id)));
+    cluster.until_whole(seconds(1));
+}
