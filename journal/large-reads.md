@@ -65,7 +65,51 @@ cores that are idle (eight for each read in progress) and a step waits for its s
 into the caller's buffer, which takes a lock twice for every page and cannot be shared out without splitting the call,
 and a split call is not atomic.
 
-## Not tried
+## What is left, and three ways not to get it
 
-FUSE over io_uring is switched off on the kernels at hand. Splicing from the socket to the kernel would save a copy, but then
-nobody would check the bytes.
+With 16 readers, `perf` puts 22% of the busy time in the copy from the socket, 18% in the copy to the caller, 8% in checksums, and 22% in the
+servers, nearly all of it the kernel's TCP. No function of ours reaches 1%. Figures below are from an 8-core EPYC VM on Linux 7.3, 2 s each.
+
+| Guess | 8 readers, GiB/s | 1 reader | |
+|---|---|---|---|
+| As it is | 9.6, 11.0 | 3.6, 3.4 | |
+| Checking every 128 KiB or 64 KiB, not 256 | 11.3, 11.3; 9.5, 10.9 | | Within the noise |
+| The servers' cache in 2 MiB pages | 8.9, 11.7 | 3.4, 3.5 | 0.63 CPU-s/GiB for 0.66. Not worth reading 2 MiB for each miss |
+| Eight threads for a lone read, not four | | 3.3, 3.4 | Worse |
+
+### FUSE over io_uring, and zero-copy
+
+A prototype (`5bddeff`) answers the same reads in several ways. The kernel needs `fuse.enable_uring=1`, and zero-copy needs 7.3 and root.
+
+| Three runs, in turn | 8 readers, GiB/s | p99, ms | 1 reader, GiB/s |
+|---|---|---|---|
+| `/dev/fuse`, as we do | 14.2, 8.8, 9.2 | 6.9, 10.2, 9.8 | 4.1, 2.5, 2.3 |
+| io_uring | 14.3, 9.8, 9.8 | 6.8, 9.4, 8.8 | 3.9, 3.5, 2.4 |
+| Zero-copy, socket to caller, **unchecked** | 21.1, 24.1, 22.0 | 4.8, 4.0, 4.7 | 4.9, 4.8, 5.0 |
+| Zero-copy, checked in 128 KiB steps and passed on through a `memfd` | 9.7, 10.4, 9.6 | 7.8, 7.2, 8.0 | 1.0, 1.0, 0.9 |
+
+| A second series | | | |
+|---|---|---|---|
+| `/dev/fuse` | 9.2, 9.6, 10.0 | 9.8, 9.6, 9.1 | 2.4, 2.3, 2.2 |
+| Zero-copy, checked and passed on through a pipe | 10.2, 12.0, 10.8 | 7.1, 7.0, 6.7 | 3.6, 3.1, 3.1 |
+| Zero-copy, checked by peeking at the socket | 11.0, 10.6, 11.9 | 6.8, 6.9, 6.9 | 3.3, 2.6, 2.7 |
+
+Zero-copy doubles the rate only if nobody checks the bytes: the daemon cannot read the caller's pages. Checked, it gains 8-26%, and 33-49% for a lone
+reader. We have not built it into the mount. It is off by default on every kernel that we have, its queues are for each processor and a
+call that waits for a lock would hold a place in one, and a read that must start over would already have written to its caller. It is the next thing to try
+once such kernels are common. Programs that cannot wait can use [the Python package](../docs/python.md), which copies once and checks.
+
+Splicing the socket's pages to `/dev/fuse`, with a `tee` to check them, needs a pipe that holds a whole reply. Our machines refuse pipes over 1 MiB, so it was not measured.
+
+### Mapped files
+
+A fault reads 128 KiB around itself. One thread on a busy machine, three runs each, with `read_ahead_kb` of the mount changed:
+
+| KiB | In order, GiB/s | 4 MiB at random, GiB/s | 8 KiB at random, a second |
+|---|---|---|---|
+| **128** | 1.2, 1.4, 1.2 | 0.60, 0.65, 0.53 | 3,106, 2,784, 3,032 |
+| 512 | 1.9, 1.7, 1.8 | 0.75, 0.67, 0.76 | 1,811, 1,496, 1,669 |
+| 4,096 | 2.1, 2.0, 2.2 | 0.48, 0.55, 0.50 | 893, 1,003, 987 |
+
+What loading weights gains, sampling tokens loses, so the default stays. Keeping pages from one `open` to the next while the lease lasts would not help:
+the kernel drops them at each `mmap` of a file that is open for direct I/O.
