@@ -19,7 +19,8 @@ use crate::file::Handles;
 use crate::inode::Inode;
 use crate::pool::Pool;
 use crate::session::{Keeper, Session};
-use crate::write::{Hedging, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
+use crate::upkeep::{CHORE_THREADS, RECALL_THREADS};
+use crate::write::{Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
 use crate::{Error, ROOT, Result, arrival, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
@@ -108,6 +109,7 @@ pub(crate) struct Core {
     pub write_budget: Arc<Budget>,
     /// The part of the write budget that is on its way to the chains.
     pub sending_bytes: AtomicUsize,
+    pub append_budget: Arc<Budget>,
     pub read_budget: Arc<Budget>,
     pub hedging: Mutex<Hedging>,
     /// Locked after an inode's state, never before.
@@ -177,6 +179,7 @@ impl Client {
         for inode in self.core.watched_inodes() {
             let mut state = inode.state.lock();
             let faults = state.faults.clone();
+            self.core.await_appends(&inode, &mut state)?;
             self.core.surrender(&inode, &mut state, Tenure::Release)?;
             outcome = outcome.and(state.faults.check_writes_since(&faults));
         }
@@ -204,14 +207,15 @@ impl Core {
                 config.write_behind_mib.saturating_mul(1 << 20).max(LEAST_BUDGET_BYTES),
             ),
             sending_bytes: AtomicUsize::new(0),
+            append_budget: Budget::new(KEPT_BYTES_MAX),
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
             hedging: Mutex::default(),
             pages: OnceLock::new(),
             senders: Pool::new("sender", SENDERS),
             overwrites: Mutex::default(),
             prefetchers: Pool::new("prefetcher", 32),
-            recalls: Pool::new("recall", 256),
-            chores: Pool::new("chore", 32),
+            recalls: Pool::new("recall", RECALL_THREADS),
+            chores: Pool::new("chore", CHORE_THREADS),
             invalidations: Pool::new("invalidation", 16),
             stopped: AtomicBool::new(false),
         }

@@ -245,6 +245,7 @@ impl Core {
         let steps_down = state.owner.as_ref().is_some_and(|owner| is_last || owner.has_changes());
         if steps_down && state.writable_opens == 1 {
             self.step_down(&file.inode, &mut state)?;
+            self.await_appends(&file.inode, &mut state)?;
         } else {
             self.sync(&file.inode, &mut state)?;
         }

@@ -20,7 +20,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::locks::HeldLocks;
 use crate::session::Session;
-use crate::write::Owner;
+use crate::write::{Kept, Owner};
 use crate::{Error, Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
@@ -88,6 +88,8 @@ pub(crate) struct State {
     /// Someone is giving the mode up. Nobody else may start to use it, or to give it up.
     pub surrendering: bool,
     pub shared: SharedUse,
+    /// Appends that have returned and may not be durable. They outlast any mode.
+    pub kept: Kept,
 
     /// Calls in progress.
     pub readers: u32,
@@ -200,6 +202,7 @@ impl State {
             retired: Epoch(0),
             surrendering: false,
             shared: SharedUse::default(),
+            kept: Kept::default(),
             readers: 0,
             shared_writers: 0,
             acquirers: 0,
@@ -244,12 +247,16 @@ impl State {
     }
 
     pub fn is_in_use(&self) -> bool {
-        self.opens > 0 || self.mode.epoch().is_some() || self.surrendering
+        self.opens > 0 || self.mode.epoch().is_some() || self.surrendering || !self.kept.is_empty()
     }
 
     /// Whether a background chore may fall due.
     pub fn needs_watching(&self) -> bool {
-        self.is_shared() || self.owner.is_some() || self.surrendering || (self.unlinked && self.held)
+        self.is_shared()
+            || self.owner.is_some()
+            || self.surrendering
+            || !self.kept.is_empty()
+            || (self.unlinked && self.held)
     }
 
     pub fn lacks(&self, name: &[u8]) -> bool {

@@ -65,7 +65,7 @@ impl Core {
         adopted
     }
 
-    fn watch(&self, inode: &Arc<Inode>, state: &State) {
+    pub fn watch(&self, inode: &Arc<Inode>, state: &State) {
         if state.needs_watching() {
             self.watched.lock().entry(inode.id).or_insert_with(|| inode.clone());
         }
@@ -167,6 +167,15 @@ impl Core {
         if state.mode.epoch().is_none() {
             state.end_mode();
             self.drop_pages(inode.id, &state);
+        }
+    }
+
+    /// The session has ended, and with it all that meta knew of this client.
+    pub fn expire(&self, inode: &Inode) {
+        self.void(inode, true);
+        let mut state = inode.state.lock();
+        if !std::mem::take(&mut state.kept).is_empty() {
+            state.faults.lose();
         }
     }
 

@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(1);
+const STUCK_AFTER: Duration = Duration::from_millis(250);
+const SPARE_THREADS_MAX: usize = 1024;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -24,6 +26,8 @@ struct State {
     queue: VecDeque<Job>,
     threads: usize,
     most_threads: usize,
+    /// When each running job began, earliest first.
+    began: Vec<Instant>,
 }
 
 impl Pool {
@@ -52,6 +56,13 @@ impl Pool {
         }
     }
 
+    /// For a pool whose jobs can wait without end for one file's chain, which must hold up no other file's. Adding
+    /// two threads for each that is stuck gets past a long run of such jobs in a few calls.
+    pub fn make_up_for_stuck_jobs(self: &Arc<Self>, usual_threads: usize) {
+        let stuck = self.state.lock().began.partition_point(|began| began.elapsed() >= STUCK_AFTER);
+        self.resize(usual_threads + SPARE_THREADS_MAX.min(2 * stuck));
+    }
+
     fn add_thread(self: &Arc<Self>, state: &mut State) {
         let pool = self.clone();
         match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
@@ -64,7 +75,11 @@ impl Pool {
         let mut state = self.state.lock();
         loop {
             if let Some(job) = state.queue.pop_front() {
+                let began = Instant::now();
+                state.began.push(began);
                 MutexGuard::unlocked(&mut state, job);
+                let position = state.began.partition_point(|&earlier| earlier < began);
+                state.began.remove(position);
             } else if state.threads > state.most_threads
                 || self.work.wait_for(&mut state, IDLE_LIMIT).timed_out() && state.queue.is_empty()
             {

@@ -9,6 +9,8 @@ use catena_wire::meta::{self, Release, Tenure, VolumeId};
 use crate::client::Core;
 use crate::inode::{Inode, State};
 
+pub(crate) const CHORE_THREADS: usize = 32;
+pub(crate) const RECALL_THREADS: usize = 256;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Writes that nobody syncs are made durable after this long.
 const UNSYNCED_LIMIT: Duration = Duration::from_secs(5);
@@ -16,6 +18,7 @@ const UNSYNCED_LIMIT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy)]
 enum Chore {
     Sync,
+    AwaitAppends,
     StepDown,
     LeaveSharing,
     Forget,
@@ -27,6 +30,8 @@ impl Core {
             std::thread::sleep(INTERVAL);
             let now = Moment::now();
             self.tend_stalls(now);
+            self.chores.make_up_for_stuck_jobs(CHORE_THREADS);
+            self.recalls.make_up_for_stuck_jobs(RECALL_THREADS);
             self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
             self.handles.all().iter().for_each(|file| file.stream.lock().trim(now));
             self.give_back(self.cache.sweep());
@@ -54,6 +59,7 @@ impl Core {
         let mut state = inode.state.lock();
         let release = match due_chore(&state, Moment::now()) {
             Some(Chore::Sync) => self.sync(inode, &mut state).ok().and(None),
+            Some(Chore::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
             Some(Chore::StepDown) => self.step_down(inode, &mut state).ok().and(None),
             Some(Chore::LeaveSharing) => {
                 let release = self.surrender(inode, &mut state, Tenure::Release).ok();
@@ -83,6 +89,10 @@ impl Core {
 fn due_chore(state: &State, now: Moment) -> Option<Chore> {
     if state.surrendering {
         return None;
+    }
+    // A writer that goes on appending hears of its earlier records as it goes.
+    if state.kept.since().is_some_and(|since| now - since > INTERVAL) {
+        return Some(Chore::AwaitAppends);
     }
     match &state.owner {
         Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Chore::StepDown),

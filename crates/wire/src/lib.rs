@@ -24,7 +24,10 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use control::{Caller, Handler, Leader, MAX_CALLS, Service, control_bytes_sent};
+pub use control::{
+    Caller, Handler, LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, Leader, MAX_CALLS, Service,
+    control_bytes_sent,
+};
 pub use credentials::{
     Authority, Claims, Credentials, CredentialsError, DAY, EtcdAuthority, Expiry, RENEW, Reminder, Role,
 };

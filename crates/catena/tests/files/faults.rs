@@ -144,6 +144,26 @@ fn overwrites_that_wait_for_dead_chains_hold_up_no_other_file() {
     [other, more].into_iter().for_each(|thread| thread.join().unwrap());
 }
 
+#[test]
+fn more_stuck_files_than_threads_hold_up_no_other_files_sync() {
+    let flags = vec![Flag { kind: Kind::Manager, argument: "--copies=1".into() }];
+    let cluster = Cluster::with(Options { servers: Some(3), drives: Some(1), flags, ..Options::default() });
+    let [client, other] = cluster.clients();
+    let files = Vec::from_iter((0..180).map(|number| File::open(&client, &number.to_string())));
+    files.iter().for_each(|file| file.write(0, b"old"));
+    files.iter().for_each(File::sync);
+    // A third of them are on its chains.
+    cluster.kill(Kind::Storage.node(0)).unwrap();
+    files.iter().for_each(|file| file.write(0, b"new"));
+    // Nobody syncs any of them, so background chores do, this one in a later round than the others.
+    std::thread::sleep(std::time::Duration::from_millis(600));
+    File::open(&client, "healthy").write(0, b"unsynced");
+    eventually("the healthy file is committed", || {
+        cluster.client().lookup(ROOT, b"healthy").unwrap().size == 8
+    });
+    assert_eq!(load(&other, "healthy"), b"unsynced");
+}
+
 fn may_cut() -> bool {
     let is_root = rustix::process::geteuid().is_root();
     if !is_root {

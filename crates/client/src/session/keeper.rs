@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use catena_types::{ClientId, Moment};
 use catena_wire::manager::{self, Manager};
-use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, VolumeId};
+use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, Unwritten, VolumeId};
 use catena_wire::{Caller, Leader, runtime};
 
 use super::{Joined, Link, Session};
@@ -17,6 +17,7 @@ use crate::client::Core;
 const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
 const POLL_LIMIT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
 const JOIN_LIMIT: Duration = Duration::from_secs(5);
+const PAGE_BYTES_MAX: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 const DISCOVERY_LIMIT: Duration = Duration::from_secs(1);
@@ -70,7 +71,7 @@ impl Keeper {
             meta::Error::Expired => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
-                self.core.cache.of(self.session.volume).iter().for_each(|inode| self.core.void(inode, true));
+                self.core.cache.of(self.session.volume).iter().for_each(|inode| self.core.expire(inode));
                 self.client = ClientId(rand::random());
                 Step::Join(None)
             }
@@ -103,8 +104,10 @@ impl Keeper {
         let inodes = self.core.cache.of(self.session.volume);
         let claims: Vec<Claim> =
             inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)).collect();
+        let mut appends = Vec::new();
+        inodes.iter().for_each(|inode| appends.extend(inode.state.lock().kept.unwritten(inode.id)));
         let sent = Moment::now();
-        let joined = self.send_claims(floor, &claims)?;
+        let joined = self.send_claims(floor, &claims, &appends)?;
         // An earlier answer that told of a lapse may have been lost, so our own clock counts too.
         if joined.lapsed || !self.session.is_valid() {
             inodes.iter().for_each(|inode| self.core.lapse(inode));
@@ -119,18 +122,31 @@ impl Keeper {
         Ok(Step::Poll(joined.joined))
     }
 
-    fn send_claims(&self, floor: Option<Serial>, mut claims: &[Claim]) -> Result<meta::Joined, meta::Error> {
+    fn send_claims(
+        &self,
+        floor: Option<Serial>,
+        mut claims: &[Claim],
+        mut appends: &[Unwritten],
+    ) -> Result<meta::Joined, meta::Error> {
         let (mut lost, mut unlocked) = (Vec::new(), Vec::new());
         loop {
-            let page;
-            (page, claims) = claims.split_at(claims.len().min(meta::PAGE_ITEMS_MAX));
-            let join = Join { client: self.client, floor, claims: page.to_vec(), last: claims.is_empty() };
+            let (claim_page, append_page);
+            (claim_page, claims) = claims.split_at(claims.len().min(meta::PAGE_ITEMS_MAX));
+            (append_page, appends) = appends.split_at(page_length(appends));
+            let last = claims.is_empty() && appends.is_empty();
+            let join = Join {
+                client: self.client,
+                floor,
+                claims: claim_page.to_vec(),
+                appends: append_page.to_vec(),
+                last,
+            };
             let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_LIMIT)? else {
                 return Err(meta::Error::Invalid);
             };
             lost.extend(joined.lost);
             unlocked.extend(joined.unlocked);
-            if claims.is_empty() {
+            if last {
                 return Ok(meta::Joined { lost, unlocked, ..joined });
             }
         }
@@ -188,6 +204,15 @@ impl Keeper {
             is_news
         })
     }
+}
+
+fn page_length(appends: &[Unwritten]) -> usize {
+    let mut bytes = 0;
+    let fits = |append: &&Unwritten| {
+        bytes += append.bytes.len();
+        bytes <= PAGE_BYTES_MAX
+    };
+    appends.iter().take(meta::PAGE_ITEMS_MAX).take_while(fits).count()
 }
 
 async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: Leader<Meta>) {

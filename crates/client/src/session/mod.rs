@@ -7,6 +7,7 @@
 mod keeper;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use crate::{Error, Result, interrupt};
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(60);
 const LEAVE_LIMIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const RETRY_PAUSE_BYTES: usize = 128 << 10;
 
 pub(crate) struct Session {
     pub volume: VolumeId,
@@ -34,7 +36,7 @@ pub(crate) struct Session {
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
     holds_max: AtomicU32,
-    calls: Mutex<Calls>,
+    calls: Arc<Mutex<Calls>>,
 }
 
 #[derive(Clone)]
@@ -58,15 +60,15 @@ struct Calls {
 }
 
 /// Keeps a call in flight, as far as [`Session::settled`] can tell, while its reply is being adopted.
-pub(crate) struct Ticket<'a> {
-    session: &'a Session,
-    sequence: u64,
+pub(crate) struct Ticket {
+    calls: Arc<Mutex<Calls>>,
+    pub sequence: u64,
     pub sent: Moment,
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Ticket {
     fn drop(&mut self) {
-        self.session.calls.lock().in_flight.remove(&self.sequence);
+        self.calls.lock().in_flight.remove(&self.sequence);
     }
 }
 
@@ -78,7 +80,7 @@ impl Session {
             valid_until: AtomicU64::new(0),
             floor: AtomicU64::new(0),
             holds_max: AtomicU32::new(u32::MAX),
-            calls: Mutex::default(),
+            calls: Arc::default(),
         }
     }
 
@@ -159,15 +161,22 @@ impl Session {
         }
     }
 
-    pub fn call_releasing(
+    pub fn call_releasing(&self, releases: Vec<Release>, operation: Operation) -> Result<(Reply, Ticket)> {
+        let ticket = self.ticket();
+        Ok((self.call_until(&ticket, releases, operation, |_| true)?, ticket))
+    }
+
+    /// Retries the call for as long as its reply is not one to `believe`.
+    pub fn call_until(
         &self,
+        ticket: &Ticket,
         releases: Vec<Release>,
         operation: Operation,
-    ) -> Result<(Reply, Ticket<'_>)> {
-        let ticket = self.ticket();
+        believe: impl Fn(&Reply) -> bool,
+    ) -> Result<Reply> {
         let (client, joined) = Default::default();
         let call = Call { client, joined, sequence: ticket.sequence, settled: 0, releases, operation };
-        Ok((runtime().block_on(self.deliver(call))?, ticket))
+        runtime().block_on(self.deliver(call, believe))
     }
 
     /// Asks the leader something that needs no session.
@@ -183,15 +192,15 @@ impl Session {
         })
     }
 
-    fn ticket(&self) -> Ticket<'_> {
+    pub fn ticket(&self) -> Ticket {
         let mut calls = self.calls.lock();
         calls.latest += 1;
         let sequence = calls.latest;
         calls.in_flight.insert(sequence);
-        Ticket { session: self, sequence, sent: Moment::now() }
+        Ticket { calls: self.calls.clone(), sequence, sent: Moment::now() }
     }
 
-    async fn deliver(&self, mut call: Call) -> Result<Reply> {
+    async fn deliver(&self, mut call: Call, believe: impl Fn(&Reply) -> bool) -> Result<Reply> {
         let changes_nothing = changes_nothing(&call.operation);
         let mut links = self.link.subscribe();
         let mut in_doubt = false;
@@ -204,6 +213,7 @@ impl Session {
             in_doubt = !changes_nothing;
             if let Some(response) =
                 attempt(&joined, &Request::Call(call.clone()), &mut links, !in_doubt).await?
+                && response.as_ref().map_or(true, &believe)
             {
                 return Ok(response?);
             }
@@ -222,6 +232,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | GetXattr { .. }
             | ListXattrs { .. }
             | TestLock { .. }
+            | AwaitAppends { .. }
     )
 }
 
@@ -258,11 +269,17 @@ async fn attempt(
         Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | Expired)) => {}
         Ok(response) => return Ok(Some(response)),
     }
-    let _ = timeout(RETRY_PAUSE, links.changed()).await;
+    let _ = timeout(retry_pause(request), links.changed()).await;
     if interruptible {
         interrupt::check()?;
     }
     Ok(None)
+}
+
+/// A large record that meta has no room to keep waiting must not fill the network instead.
+fn retry_pause(request: &Request) -> Duration {
+    let Request::Call(call) = request else { return RETRY_PAUSE };
+    RETRY_PAUSE * (1 + call.operation.record().map_or(0, |record| record.len() / RETRY_PAUSE_BYTES)) as u32
 }
 
 async fn interruption() -> Error {

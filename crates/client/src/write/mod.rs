@@ -5,6 +5,7 @@
 //! any two calls.
 
 mod allowance;
+mod appends;
 mod dirty;
 pub mod outbox;
 mod owner;
@@ -17,6 +18,7 @@ mod stalls;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX, Patch, Payload, Place};
 use catena_wire::meta::{self, Want};
 pub(crate) use owner::Owner;
@@ -43,6 +45,8 @@ enum Position<'caller> {
     /// What lies past the end of the file is dropped.
     Inside(u64),
     End,
+    /// The end, for a caller that need not learn where that is.
+    AnyEnd,
     Aimed(Aim<'caller>),
 }
 
@@ -50,7 +54,7 @@ impl Position<'_> {
     fn offset(self) -> Option<u64> {
         match self {
             Self::At(offset) | Self::Inside(offset) | Self::Aimed(Aim { offset, .. }) => Some(offset),
-            Self::End => None,
+            Self::End | Self::AnyEnd => None,
         }
     }
 }
@@ -174,7 +178,7 @@ fn range_of(offset: u64, length: u64) -> Result<Range<u64>> {
 }
 
 impl Core {
-    /// Returns where the bytes went.
+    /// Returns where the bytes went, except at [`Position::AnyEnd`].
     fn write(
         self: &Arc<Self>,
         file: &OpenFile,
@@ -194,7 +198,7 @@ impl Core {
                 && !aim.is_certain(&state)
             {
                 let is_append = Guard::unlocked(&mut state, aim.is_append);
-                position = if is_append { Position::End } else { Position::At(aim.offset) };
+                position = if is_append { Position::AnyEnd } else { Position::At(aim.offset) };
                 continue;
             }
             let room = |offset| state.attributes.size.saturating_sub(offset).min(bytes.len() as u64) as usize;
@@ -204,7 +208,10 @@ impl Core {
                     // Only an owner knows for certain where the file ends.
                     _ if inside.len() < bytes.len() => Err(meta::Error::NeedsOwnership.into()),
                     Some(offset) => self.write_shared(inode, &mut state, offset, bytes, &mut progress),
-                    None => self.append_shared(inode, &mut state, bytes),
+                    None => {
+                        let may_hurry = matches!(position, Position::AnyEnd) && !file.options.sync;
+                        self.append_shared(inode, &mut state, bytes, may_hurry)
+                    }
                 };
                 match outcome {
                     Err(error) if error.is(meta::Error::NeedsOwnership) => want = Want::Own,

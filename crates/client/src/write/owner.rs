@@ -237,7 +237,7 @@ impl Core {
             })?;
         }
         self.report_overwrites(inode, state);
-        Ok(())
+        self.await_appends(inode, state)
     }
 
     fn commit_and_keep(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
@@ -354,7 +354,7 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
     Ok(())
 }
 
-fn note_failure(inode: &Inode, state: &mut State, error: Error) {
+pub(super) fn note_failure(inode: &Inode, state: &mut State, error: Error) {
     tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
     if error.is(meta::Error::Revoked) || error.is(meta::Error::Expired) || error.is_refusal(&Refusal::Fenced)
     {

@@ -1,10 +1,9 @@
 //! Writes to a file that other hosts are using too. Nothing is buffered: the bytes are on their chains
-//! before the call returns, and meta hears only of holes, growth and appends.
+//! before the call returns, and meta hears only of holes and growth. Appends go [another way](super::appends).
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Place, Refusal};
 use catena_wire::meta::{self, Mode, Operation, Reply, Tenure};
 
@@ -100,20 +99,6 @@ impl Core {
         let (chunk, patch) =
             (place.chunk(inode.id, piece.index), Patch::overwrite(piece.offset, piece.length));
         self.patiently(|patience| self.patch(place, chunk, epoch, patch, &payload, patience))
-    }
-
-    pub(super) fn append_shared(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
-        if bytes.len() > meta::APPEND_BYTES_MAX {
-            return Err(meta::Error::NeedsOwnership.into());
-        }
-        state.shared.last_used = Moment::now();
-        let append = || {
-            inode.session.call(Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) })
-        };
-        match Guard::unlocked(state, append)? {
-            Reply::Appended { offset } => Ok(offset),
-            _ => Err(Error::unexpected_reply()),
-        }
     }
 
     /// Gives up a shared lease that meta or a chain no longer honours.

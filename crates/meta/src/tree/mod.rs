@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, InodeId, Layout};
-use catena_wire::meta::{Name, Quota};
+use catena_wire::meta::{Name, Quota, Serial};
 pub use records::*;
 pub use rewrite::Rewrite;
 pub use totals::Totals;
@@ -39,6 +39,7 @@ pub struct Tree {
     pub periods: BTreeMap<InodeId, Period>,
     pub writers: BTreeSet<(InodeId, ClientId)>,
     pub reservations: BTreeMap<(InodeId, u64), (u64, ClientId)>,
+    pub appending: BTreeMap<InodeId, Serial>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub sessions: BTreeMap<ClientId, Standing>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
@@ -75,6 +76,7 @@ impl Tree {
             Change::Reservation { inode, start, reservation } => {
                 set(&mut self.reservations, (inode, start), reservation);
             }
+            Change::Appending { inode, from } => set(&mut self.appending, inode, from),
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, Epoch, InodeId, Layout};
-use catena_wire::meta::{Kind, Lock, Name, Quota, Timestamp};
+use catena_wire::meta::{Kind, Lock, Name, Quota, Serial, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// An inode but for its layout.
@@ -103,6 +103,16 @@ pub enum Outcome {
     Created(InodeId),
     Appended { offset: u64 },
     Reserved { extends: bool },
+    Lost(Loss),
+}
+
+/// Why an append that had its place was never written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    NoSpace,
+    Damaged,
+    /// Its leader died, and the next went on while its writer was silent.
+    Overtaken,
 }
 
 /// Chunks that no layout names, or ever will.
@@ -171,4 +181,9 @@ pub enum Change {
         garbage: Option<Garbage>,
     },
     Quota(Quota),
+    /// Writers may keep appends that have their places, and those with serials `from` here on may yet be written.
+    Appending {
+        inode: InodeId,
+        from: Option<Serial>,
+    },
 }

@@ -66,6 +66,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(inode, start), &reservation) in &tree.reservations {
         changes.push(Change::Reservation { inode, start, reservation: Some(reservation) });
     }
+    for (&inode, &from) in &tree.appending {
+        changes.push(Change::Appending { inode, from: Some(from) });
+    }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });
     }

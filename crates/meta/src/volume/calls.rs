@@ -13,6 +13,8 @@ use crate::tree::{Change, Outcome};
 /// Only calls that have to wait count against this, and they leave the client's connection room for the rest.
 /// Otherwise the commit or the unlock that they are waiting for could be stuck behind them.
 pub const WAITING_CALLS_MAX: usize = catena_wire::MAX_CALLS / 2;
+/// A large call holds its share of the server's memory for such calls while it waits, and must leave others some.
+pub const WAITING_BYTES_MAX: usize = catena_wire::LARGE_FRAME_BUDGET_BYTES / 2;
 /// Calls are turned away while this much waits for the store.
 const OPEN_GROUP_BYTES_MAX: usize = 32 << 20;
 
@@ -27,6 +29,12 @@ pub struct Waiter {
 }
 
 impl Waiter {
+    pub fn bulk_bytes(&self) -> usize {
+        // Its envelope may take a shorter one over the threshold.
+        let is_large = |length: &usize| *length > catena_wire::LARGE_FRAME_BYTES / 2;
+        self.operation.record().map(|record| record.len()).filter(is_large).unwrap_or(0)
+    }
+
     fn asker(&self) -> Asker {
         let reads_only = matches!(self.operation, Operation::Lookup { .. } | Operation::Acquire { .. });
         Asker { client: self.client, arrived: self.arrived, reads_only }
@@ -68,24 +76,27 @@ impl Volume {
     }
 
     pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
+        let bulk_bytes = waiter.bulk_bytes();
+        let may_wait = may_wait && self.waiting_bytes + bulk_bytes <= WAITING_BYTES_MAX;
         match self.resume(&waiter).map_err(|halt| self.await_room(halt, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
-            Err(Halt::Wait(inode)) => self.waiters.entry(inode).or_default().push(waiter),
-            Err(Halt::Gathered) => self.gather_append(waiter),
+            Err(Halt::Wait(inode)) => {
+                self.waiting_bytes += bulk_bytes;
+                self.waiters.entry(inode).or_default().push(waiter);
+            }
         }
     }
 
     /// Stores a call's outcome beside its effect.
-    pub(super) fn conclude(&mut self, waiter: &Waiter, outcome: Outcome) {
-        if let Some(session) = self.sessions.get(&waiter.client) {
-            let Waiter { client, sequence, .. } = *waiter;
+    pub(super) fn conclude(&mut self, client: ClientId, sequence: u64, outcome: Outcome) {
+        if let Some(session) = self.sessions.get(&client) {
             self.change(Change::Outcome { client, sequence, settled: session.settled, outcome });
         }
     }
 
-    pub(super) fn answer(&mut self, waiter: &Waiter, response: Response) {
+    fn answer(&mut self, waiter: &Waiter, response: Response) {
         let gate = self.gate(waiter, &response);
         let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Err(error) = response
@@ -113,6 +124,7 @@ impl Volume {
                 if durable { Gate::default() } else { self.journal.gate_of_inode(node.inode) }
             }
             (Operation::Allow { .. }, Ok(_)) => Gate::default(),
+            (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
             _ => self.journal.gate(),
         }
     }
@@ -150,7 +162,13 @@ impl Volume {
             Operation::Allow { inode, epoch, allocated_bytes } => {
                 return Ok(Reply::Allowance(self.allow(client, *inode, *epoch, *allocated_bytes)?));
             }
-            Operation::Append { inode, bytes } => return Err(self.append(client, *inode, bytes)),
+            Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
+            Operation::Order { inode, bytes, oldest } => return self.order(waiter, *inode, bytes, *oldest),
+            Operation::AwaitAppends { inode, oldest } => {
+                self.await_appends(*inode, waiter.arrived)?;
+                self.check_none_lost(client, *inode, Some(*oldest))?;
+                return Ok(Reply::Done);
+            }
 
             Operation::Create { parent, name, inode } => {
                 self.create(client, *parent, name, inode).map(Outcome::Created)
@@ -177,7 +195,7 @@ impl Volume {
         }?;
         // A reservation inside the file changes nothing, and is worth no commit.
         if outcome != (Outcome::Reserved { extends: false }) {
-            self.conclude(waiter, outcome);
+            self.conclude(client, waiter.sequence, outcome);
         }
         self.explain(waiter, outcome)
     }
@@ -215,6 +233,7 @@ impl Volume {
                     allowance => Ok(Reply::Allowance(allowance)),
                 }
             }
+            (_, Outcome::Lost(loss)) => Err(Error::from(loss).into()),
             (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),
             _ => Ok(Reply::Done),
         }

@@ -134,7 +134,7 @@ impl Volume {
             let Some((_, inode)) = self.doomed.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE) else {
                 break;
             };
-            if self.is_busy(inode) {
+            if self.is_busy(inode) || self.has_backlog(inode) {
                 self.doom_if_unused(inode);
             } else if self.is_unused(inode) {
                 self.remove_inode(inode);
@@ -154,6 +154,7 @@ impl Volume {
         if self.tree.periods.contains_key(&inode) {
             self.change(Change::Period { inode, period: None });
         }
+        self.unmark(inode);
         self.set_locks(inode, Vec::new());
         self.change(Change::Inode { inode, record: None });
     }

@@ -58,6 +58,9 @@ impl Volume {
     pub(super) fn acquire(&mut self, asker: Asker, inode: InodeId, want: Want) -> Attempt<Node> {
         let client = asker.client;
         self.inode(inode)?;
+        if matches!(want, Want::Status | Want::Read) {
+            self.await_appends(inode, asker.arrived)?;
+        }
         let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
@@ -132,7 +135,7 @@ impl Volume {
         let idle =
             |(&inode, &appended): (&InodeId, &Moment)| (inode, self.now.moment - appended >= SHARED_IDLE);
         for (inode, idle) in self.shared.iter().map(idle).collect::<Vec<_>>() {
-            if idle && !self.is_busy(inode) {
+            if idle && !self.is_busy(inode) && !self.has_backlog(inode) {
                 self.stop_sequencing(inode);
             }
             let holders = |right| self.leases.holders_of(inode, right);
@@ -204,6 +207,7 @@ impl Volume {
             && !self.barred.contains(&inode)
             && !self.is_being_written(inode)
             && !self.is_busy(inode)
+            && !self.has_backlog(inode)
             && self.taint(inode) < Taint::Suspect
             && !self.is_contended(inode)
             && self.may_cache(inode)
@@ -242,7 +246,10 @@ impl Volume {
         self.note_conflict(inode, client, &[Right::Owned]);
         self.recall(inode, &[Right::Owned], None)?;
         self.repair(inode, Taint::Suspect)?;
-        let shared = self.is_being_written(inode) || self.is_busy(inode) || self.is_contended(inode);
+        let shared = self.is_being_written(inode)
+            || self.is_busy(inode)
+            || self.has_backlog(inode)
+            || self.is_contended(inode);
         Ok(if shared { Mode::SharedRead } else { Mode::Cached })
     }
 

@@ -8,14 +8,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, ChainId, Epoch, InodeId, Layout, Place, Stripe};
-use catena_wire::meta::{Error, Operation, Reply};
+use catena_wire::meta::Error;
 
-use super::calls::Waiter;
 use super::writing::indexes;
 use super::{Attempt, Halt, Output, Time, Volume};
-use crate::tree::{Change, Outcome, Taint};
-
-const APPEND_BATCH_BYTES: usize = 16 << 20;
+use crate::tree::{Change, Taint};
 
 #[derive(Clone, Debug)]
 pub struct Job {
@@ -42,25 +39,13 @@ pub enum JobError {
     Damaged,
 }
 
-/// A file's next job.
-#[derive(Debug, Default)]
-pub struct Gathered {
-    appends: Vec<Waiter>,
-    bytes: usize,
-    holes: BTreeSet<u64>,
-}
-
 #[derive(Debug)]
 pub enum Running {
-    Write { appends: Vec<Waiter> },
+    /// Writes this many records from the front of the file's backlog.
+    Write {
+        appends: usize,
+    },
     Repair,
-}
-
-fn record(waiter: &Waiter) -> (InodeId, &Bytes) {
-    let Operation::Append { inode, bytes } = &waiter.operation else {
-        unreachable!("only appends are gathered")
-    };
-    (*inode, bytes)
 }
 
 impl Volume {
@@ -82,26 +67,6 @@ impl Volume {
         self.running.contains_key(&inode) || self.gathered.contains_key(&inode)
     }
 
-    pub(super) fn is_appending(&self, inode: InodeId) -> bool {
-        matches!(self.running.get(&inode), Some(Running::Write { appends }) if !appends.is_empty())
-            || self.gathered.get(&inode).is_some_and(|gathered| !gathered.appends.is_empty())
-    }
-
-    pub(super) fn gathered_bytes(&self, inode: InodeId) -> usize {
-        self.gathered.get(&inode).map_or(0, |gathered| gathered.bytes)
-    }
-
-    pub(super) fn has_room_for_append(&self, inode: InodeId) -> bool {
-        !self.running.contains_key(&inode) && self.gathered_bytes(inode) < APPEND_BATCH_BYTES
-    }
-
-    pub(super) fn gather_append(&mut self, waiter: Waiter) {
-        let (inode, bytes) = record(&waiter);
-        let gathered = self.gathered.entry(inode).or_default();
-        gathered.bytes += bytes.len();
-        gathered.appends.push(waiter);
-    }
-
     pub(super) fn gather_holes(&mut self, inode: InodeId, indexes: Range<u64>) -> Halt {
         if let Err(error) = self.last_failure(inode) {
             return error.into();
@@ -109,23 +74,29 @@ impl Volume {
         if !self.running.contains_key(&inode) {
             let layout = &self.tree.inodes[&inode].layout;
             let holes = indexes.filter(|&index| layout.place(index).is_none());
-            self.gathered.entry(inode).or_default().holes.extend(holes);
+            self.gathered.entry(inode).or_default().extend(holes);
         }
         Halt::Wait(inode)
     }
 
     pub(super) fn start_gathered(&mut self) {
-        for (inode, Gathered { appends, bytes, holes }) in std::mem::take(&mut self.gathered) {
-            let epoch = self.tree.periods[&inode].epoch;
-            let file = &self.tree.inodes[&inode];
-            let offset = file.record.size;
-            let bound = file.layout.slice(indexes(&(offset..offset + bytes as u64)));
-            let own_runs = file.layout.runs().iter().rev().filter(|run| run.generation == epoch.0);
-            let stripe = own_runs.map(|run| run.stripe.clone()).next();
-            let records = appends.iter().map(|waiter| record(waiter).1.clone()).collect();
-            let work = Work::Write { offset, records, holes, bound, stripe };
-            self.start(Job { inode, epoch, work }, Running::Write { appends });
+        for (inode, holes) in std::mem::take(&mut self.gathered) {
+            self.start_write(inode, Vec::new(), holes);
         }
+    }
+
+    pub(super) fn start_write(&mut self, inode: InodeId, records: Vec<Bytes>, holes: BTreeSet<u64>) {
+        let epoch = self.tree.periods[&inode].epoch;
+        let file = &self.tree.inodes[&inode];
+        let (offset, length) = (file.record.size, records.iter().map(Bytes::len).sum::<usize>());
+        let bound = file.layout.slice(indexes(&(offset..offset + length as u64)));
+        let own_runs = file.layout.runs().iter().rev().filter(|run| run.generation == epoch.0);
+        let stripe = own_runs.map(|run| run.stripe.clone()).next();
+        let running = Running::Write { appends: records.len() };
+        self.start(
+            Job { inode, epoch, work: Work::Write { offset, records, holes, bound, stripe } },
+            running,
+        );
     }
 
     /// Succeeds once the file's taint is below `intolerable`.
@@ -134,7 +105,7 @@ impl Volume {
             return Ok(());
         }
         self.last_failure(inode)?;
-        self.quiesce(inode, None)?;
+        self.stop_writers(inode, None)?;
         let size = self.tree.inodes[&inode].record.size;
         // Now, while nobody holds the layout: readers may come back before the job ends.
         self.cut(inode, size);
@@ -168,34 +139,21 @@ impl Volume {
         self.journal.send(gate, Output::Job(job));
     }
 
-    fn finish_write(&mut self, inode: InodeId, appends: Vec<Waiter>, result: Result<Layout, JobError>) {
-        let created = match result {
-            Ok(created) => created,
-            Err(error) => return self.fail_write(inode, appends, error),
-        };
-        self.bind(inode, created);
-        let mut offset = self.tree.inodes[&inode].record.size;
-        if !appends.is_empty() {
-            self.grow(
-                inode,
-                offset + appends.iter().map(|waiter| record(waiter).1.len() as u64).sum::<u64>(),
-            );
-        }
-        for waiter in appends {
-            self.conclude(&waiter, Outcome::Appended { offset });
-            self.answer(&waiter, Ok(Reply::Appended { offset }));
-            offset += record(&waiter).1.len() as u64;
-        }
-    }
-
-    fn fail_write(&mut self, inode: InodeId, appends: Vec<Waiter>, error: JobError) {
-        self.littered.insert(inode);
-        if !appends.is_empty() {
-            self.add_taint(inode, Taint::Ragged);
-        }
-        match reported(error) {
-            Some(error) => appends.iter().for_each(|waiter| self.answer(waiter, Err(error))),
-            None => _ = self.waiters.entry(inode).or_default().splice(..0, appends),
+    fn finish_write(&mut self, inode: InodeId, appends: usize, result: Result<Layout, JobError>) {
+        match result {
+            Ok(created) => {
+                self.bind(inode, created);
+                if appends > 0 {
+                    self.publish_batch(inode, appends);
+                }
+            }
+            Err(error) => {
+                self.littered.insert(inode);
+                if appends > 0 {
+                    self.add_taint(inode, Taint::Ragged);
+                    reported(error).inspect(|&error| self.lose_backlog(inode, error));
+                }
+            }
         }
     }
 

@@ -42,6 +42,7 @@ impl Journal {
             Change::Inode { inode, .. }
             | Change::Layout { inode, .. }
             | Change::Period { inode, .. }
+            | Change::Appending { inode, .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
                 self.open.inodes.entry(inode).or_insert_with(before);

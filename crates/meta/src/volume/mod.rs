@@ -6,13 +6,15 @@
 //! waits, and none can deadlock with another.
 //!
 //! Invariants:
-//! - Nothing leaves that depends on a change that is not durable (`journal`).
+//! - Nothing leaves that depends on a change that is not durable (`journal`), but for an append's place,
+//!   which its writer remembers (`appends`).
 //! - Nothing changes that a lease covers, unless its session has lapsed in an earlier change (`leases`).
 //! - A call's outcome is stored in the same group as its effect, so it takes effect once (`calls`).
 //! - A file with no period has no bytes past its size, and no write in flight (`writing`).
 //!
 //! The caller must prove that it still leads *after* taking a reply, and before sending it.
 
+mod appends;
 mod attributes;
 mod calls;
 mod garbage;
@@ -38,9 +40,10 @@ use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
 
+use self::appends::Backlog;
 use self::calls::Waiter;
 use self::grants::Heat;
-use self::jobs::{Gathered, Running};
+use self::jobs::Running;
 use self::journal::{Gate, Journal};
 use self::leases::Leases;
 use self::room::Room;
@@ -92,8 +95,6 @@ pub enum Output {
 enum Halt {
     Fail(Error),
     Wait(InodeId),
-    /// The call has joined a job, whose end answers it.
-    Gathered,
 }
 
 impl From<Error> for Halt {
@@ -133,12 +134,20 @@ pub struct Volume {
     shared: BTreeMap<InodeId, Moment>,
 
     waiters: BTreeMap<InodeId, Vec<Waiter>>,
+    /// The large records that waiters carry.
+    waiting_bytes: usize,
     /// Inodes whose waiters are due another attempt.
     woken: BTreeSet<InodeId>,
     /// Files on which a call waits for others to finish, so that later calls must queue behind it.
     barred: BTreeSet<InodeId>,
 
-    gathered: BTreeMap<InodeId, Gathered>,
+    /// Exactly the files in the tree's `appending`.
+    backlogs: BTreeMap<InodeId, Backlog>,
+    backlog_bytes: usize,
+    /// Files whose backlogs may be ready for a job.
+    unwritten: BTreeSet<InodeId>,
+    /// The holes that each file's next job is to bind.
+    gathered: BTreeMap<InodeId, BTreeSet<u64>>,
     running: BTreeMap<InodeId, Running>,
     /// Why a file's last job failed, for the calls that were waiting on it.
     failure: Option<(InodeId, Error)>,
@@ -174,8 +183,12 @@ impl Volume {
             heat: BTreeMap::new(),
             shared: BTreeMap::new(),
             waiters: BTreeMap::new(),
+            waiting_bytes: 0,
             woken: BTreeSet::new(),
             barred: BTreeSet::new(),
+            backlogs: BTreeMap::new(),
+            backlog_bytes: 0,
+            unwritten: BTreeSet::new(),
             gathered: BTreeMap::new(),
             running: BTreeMap::new(),
             failure: None,
@@ -187,6 +200,7 @@ impl Volume {
         }
         volume.inherit_sessions();
         volume.inherit_periods();
+        volume.inherit_backlogs();
         volume
     }
 
@@ -217,6 +231,7 @@ impl Volume {
         self.tick_sessions();
         self.ration_holds();
         self.heat.retain(|_, heat| heat.is_warm(now.moment));
+        self.tick_backlogs();
         self.drift();
         self.remind_of_orphans();
         self.reap();
@@ -255,17 +270,24 @@ impl Volume {
         self.journal.take_ready()
     }
 
-    /// Attempts the calls that were woken, then starts the jobs that they gathered.
+    /// Attempts the calls that were woken, then starts the jobs that they call for.
     fn run(&mut self) {
-        while let Some(inode) = self.woken.pop_first() {
-            self.barred.remove(&inode);
-            for waiter in self.waiters.remove(&inode).unwrap_or_default() {
-                self.attempt(waiter, true);
+        while !(self.woken.is_empty() && self.gathered.is_empty() && self.unwritten.is_empty()) {
+            while let Some(inode) = self.woken.pop_first() {
+                self.barred.remove(&inode);
+                for waiter in self.waiters.remove(&inode).unwrap_or_default() {
+                    self.waiting_bytes -= waiter.bulk_bytes();
+                    self.attempt(waiter, true);
+                }
+                self.unwritten.extend(self.has_backlog(inode).then_some(inode));
+            }
+            self.start_gathered();
+            while let Some(inode) = self.unwritten.pop_first() {
+                self.write_backlog(inode);
             }
         }
         self.failure = None;
         self.leases.report = None;
-        self.start_gathered();
     }
 
     fn change(&mut self, change: Change) {

@@ -11,6 +11,7 @@ use catena_wire::meta::{
     Claim, Error, Join, Joined, Mode, Notice, PAGE_ITEMS_MAX, POLL_WAIT, Poll, Reply, SESSION_LEASE, Serial,
 };
 
+use super::appends::LostAppend;
 use super::journal::Gate;
 use super::{Ticket, Volume};
 use crate::tree::{Change, Standing};
@@ -38,6 +39,9 @@ pub struct Session {
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
     pub failed: BTreeMap<u64, Error>,
+    /// The calls whose records are in a backlog.
+    pub backlogged: BTreeSet<u64>,
+    pub lost_appends: BTreeMap<InodeId, LostAppend>,
     pub settled: u64,
 }
 
@@ -50,6 +54,7 @@ impl Session {
     pub fn settle(&mut self, settled: u64) {
         self.settled = self.settled.max(settled);
         self.failed.extract_if(..self.settled, |_, _| true).for_each(drop);
+        self.lost_appends.retain(|_, lost| lost.sequence >= self.settled);
     }
 
     /// The answer to the waiting poll, if it is due.
@@ -70,6 +75,11 @@ impl Volume {
         matches!(self.tree.sessions.get(&client), Some(Standing::Lapsed { .. }))
     }
 
+    /// Lapsed sessions count.
+    pub(super) fn awaits_any_join(&self) -> bool {
+        self.sessions.values().any(|session| session.joining.is_some())
+    }
+
     pub(super) fn inherit_sessions(&mut self) {
         let floor = self.next_serial();
         for (client, standing) in self.tree.sessions.clone() {
@@ -87,7 +97,7 @@ impl Volume {
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
-        let Join { client, floor, claims, last } = join;
+        let Join { client, floor, claims, appends, last } = join;
         if floor.is_none() && !self.sessions.contains_key(&client) {
             self.open_session(client)?;
         }
@@ -112,6 +122,7 @@ impl Volume {
         let unlocked = locked.filter(|&inode| !self.has_locks(inode, client)).collect();
         if claiming {
             claims.into_iter().for_each(|claim| self.reclaim(client, claim, lapsed));
+            appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| last) {
             self.drop_unclaimed(client, &claimed);

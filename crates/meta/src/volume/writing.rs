@@ -10,9 +10,8 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, ClientId, Epoch, FILE_BYTES_MAX, InodeId, Layout, Place, Run};
-use catena_wire::meta::{APPEND_BYTES_MAX, Commit, Error, Mode, RESERVE_BYTES_MAX, Reply, Reserved, Tenure};
+use catena_wire::meta::{Commit, Error, Mode, RESERVE_BYTES_MAX, Reply, Reserved, Tenure};
 
 use super::leases::Right;
 use super::{Attempt, Halt, Volume};
@@ -98,6 +97,13 @@ impl Volume {
 
     /// Succeeds once nobody reads or writes the file, except that `spared` may keep it cached.
     pub(super) fn quiesce(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
+        let drained = self.drain_backlog(inode);
+        self.recall(inode, Right::MODES, spared).and(drained)?;
+        self.stop_writers(inode, spared)
+    }
+
+    /// As [`Self::quiesce`], but appends may remain to be written afterwards.
+    pub(super) fn stop_writers(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
         self.recall(inode, Right::MODES, spared)?;
         if self.is_busy(inode) {
             return Err(self.bar(inode));
@@ -252,9 +258,10 @@ impl Volume {
         self.check_room_to_grow(inode, &bytes)?;
         if extends && bytes.start < size {
             return Err(Error::NeedsOwnership.into());
-        } else if extends && (self.barred.contains(&inode) || self.is_appending(inode)) {
-            return Err(self.bar(inode));
+        } else if extends && self.barred.contains(&inode) {
+            return Err(Halt::Wait(inode));
         } else if extends {
+            self.drain_backlog(inode)?;
             self.await_reservations(inode, bytes.clone())?;
             // That may have taken a lapsed writer's reservation.
             self.check_shared_writer(client, inode, epoch)?;
@@ -308,33 +315,6 @@ impl Volume {
         });
     }
 
-    /// An append never ends with its attempt.
-    pub(super) fn append(&mut self, client: ClientId, inode: InodeId, bytes: &Bytes) -> Halt {
-        self.admit_append(client, inode, bytes).err().unwrap_or(Halt::Gathered)
-    }
-
-    fn admit_append(&mut self, client: ClientId, inode: InodeId, bytes: &Bytes) -> Attempt {
-        let size = self.file(inode)?.record.size;
-        if bytes.len() > APPEND_BYTES_MAX {
-            return Err(Error::Invalid.into());
-        } else if size + (self.gathered_bytes(inode) + bytes.len()) as u64 > FILE_BYTES_MAX {
-            return Err(Error::FileTooLarge.into());
-        }
-        self.note_shared_use(inode, client);
-        if self.barred.contains(&inode) || !self.has_room_for_append(inode) {
-            return Err(Halt::Wait(inode));
-        }
-        self.check_room_to_grow(inode, &(size..size + (self.gathered_bytes(inode) + bytes.len()) as u64))?;
-        self.await_reservations(inode, 0..u64::MAX).inspect_err(|_| _ = self.barred.insert(inode))?;
-        self.share(inode)?;
-        let period = self.tree.periods[&inode];
-        if !period.sequenced {
-            self.set_period(inode, Period { sequenced: true, ..period });
-        }
-        self.shared.insert(inode, self.now.moment);
-        Ok(())
-    }
-
     fn check_shared_writer(&mut self, client: ClientId, inode: InodeId, epoch: Epoch) -> Result<(), Error> {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         if hold.mode != Mode::SharedWrite(epoch) || hold.mode_recalled {
@@ -348,7 +328,7 @@ impl Volume {
         Ok(())
     }
 
-    fn await_reservations(&mut self, inode: InodeId, bytes: Range<u64>) -> Attempt {
+    pub(super) fn await_reservations(&mut self, inode: InodeId, bytes: Range<u64>) -> Attempt {
         loop {
             let holder = self.tree.reservations_in(inode, bytes.clone()).next().map(|(_, holder)| holder);
             match holder {
@@ -364,7 +344,7 @@ impl Volume {
         Halt::Wait(inode)
     }
 
-    fn set_period(&mut self, inode: InodeId, period: Period) {
+    pub(super) fn set_period(&mut self, inode: InodeId, period: Period) {
         self.change(Change::Period { inode, period: Some(period) });
     }
 }

@@ -29,7 +29,7 @@ impl Meta {
         let (volume, parent) = (Volume::new(settings, 1, tree, log, Time::default()), settings.volume.root());
         let mut meta =
             Self { inode: parent, volume, joined: Serial::default(), calls: 0, condemned: BTreeSet::new() };
-        let join = Join { client: CLIENT, floor: None, claims: Vec::new(), last: true };
+        let join = Join { client: CLIENT, floor: None, claims: Vec::new(), appends: Vec::new(), last: true };
         let Reply::Joined(joined) = meta.ask(Request::Join(join)) else {
             panic!("a join is answered in kind")
         };

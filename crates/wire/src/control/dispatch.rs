@@ -19,8 +19,8 @@ use crate::error::malformed;
 use crate::handshake::Stream;
 
 /// Frames above this size draw on a budget that all connections share, until they have been handled.
-const LARGE_FRAME_BYTES: usize = 64 << 10;
-const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
+pub const LARGE_FRAME_BYTES: usize = 64 << 10;
+pub const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
 const REASSURE_INTERVAL: Duration = Duration::from_millis(200);
 

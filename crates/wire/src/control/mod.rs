@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 pub use caller::Caller;
 pub(crate) use dispatch::Dispatcher;
+pub use dispatch::{LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES};
 pub use frame::control_bytes_sent;
 pub use leader::Leader;
 use serde::Serialize;

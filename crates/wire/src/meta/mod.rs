@@ -31,6 +31,9 @@
 //! `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
 //! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
 //!
+//! The exception is [`Operation::Order`], which is answered before it is durable. Its client keeps the record,
+//! and counts the call as in flight, until it hears that it is; meanwhile every `Join` lists it.
+//!
 //! Meta sets owners and inherits groups. Checking permissions is the client's job.
 
 mod inode;
@@ -103,8 +106,20 @@ pub struct Join {
     pub floor: Option<Serial>,
     /// Every inode that the client has open, locked, or holds a right on.
     pub claims: Vec<Claim>,
-    /// False if another page of claims follows. Polls and calls are refused until the last.
+    /// Every record that the client keeps, each file's in the order of their serials.
+    pub appends: Vec<Unwritten>,
+    /// False if another page follows. Polls and calls are refused until the last.
     pub last: bool,
+}
+
+/// A record that was [`Ordered`], and is not known to be durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unwritten {
+    pub inode: InodeId,
+    /// Of the call that brought it.
+    pub sequence: u64,
+    pub serial: Serial,
+    pub bytes: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,6 +281,20 @@ pub enum Operation {
         inode: InodeId,
         bytes: Bytes,
     },
+    /// As `Append`, but usually answered with [`Reply::Ordered`], as soon as the record has its place. Whoever
+    /// asks for the file's size from then on waits until it is written. `oldest` is the first record of this file
+    /// that the client keeps: if one from there on has been lost, this call fails as that one did.
+    Order {
+        inode: InodeId,
+        bytes: Bytes,
+        oldest: Option<Serial>,
+    },
+    /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest` on,
+    /// has been lost.
+    AwaitAppends {
+        inode: InodeId,
+        oldest: Serial,
+    },
 
     /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`]: at once, or with `wait` after
     /// about a second, when the client checks for signals and calls again.
@@ -279,6 +308,16 @@ pub enum Operation {
         inode: InodeId,
         lock: Lock,
     },
+}
+
+impl Operation {
+    /// The bytes of an append.
+    pub fn record(&self) -> Option<&Bytes> {
+        match self {
+            Self::Append { bytes, .. } | Self::Order { bytes, .. } => Some(bytes),
+            _ => None,
+        }
+    }
 }
 
 /// Publishes an owner's work in one durable step. An owner has one commit in flight for each file.
@@ -336,6 +375,7 @@ pub enum Reply {
     Appended {
         offset: u64,
     },
+    Ordered(Ordered),
     Conflict(Option<Lock>),
     Usage(Usage),
     /// Paths from the volume's root. Ask again from `next`, if there is one.
@@ -345,6 +385,14 @@ pub enum Reply {
     },
     /// Replaces [`Node::allowance`].
     Allowance(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ordered {
+    /// The record's place. If it is below the client's floor it counts for nothing, and the call is retried.
+    pub serial: Serial,
+    /// The client's records from `oldest` up to this one are durable.
+    pub durable_below: Serial,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

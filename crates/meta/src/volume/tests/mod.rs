@@ -1,5 +1,6 @@
 //! Scenarios and a seeded simulation, on a volume with a store in memory and a clock of its own.
 
+mod appends;
 mod leases;
 mod namespace;
 mod recovery;
@@ -186,7 +187,8 @@ impl Rig {
     }
 
     fn join(&mut self, client: ClientId, floor: Option<Serial>, claims: Vec<Claim>) -> Joined {
-        let Ok(Reply::Joined(joined)) = self.ask(Request::Join(Join { client, floor, claims, last: true }))
+        let Ok(Reply::Joined(joined)) =
+            self.ask(Request::Join(Join { client, floor, claims, appends: Vec::new(), last: true }))
         else {
             panic!("{client} cannot join")
         };

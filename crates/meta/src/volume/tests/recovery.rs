@@ -99,7 +99,14 @@ fn a_lapse_is_repeated_until_the_client_has_heard_of_it() {
     rig.peer(C).manner = Manner::Silent;
     rig.pass(LAPSE_AFTER + TICK);
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
-    rig.ask(Request::Join(Join { client: C, floor: Some(floor), claims: vec![], last: true })).unwrap();
+    rig.ask(Request::Join(Join {
+        client: C,
+        floor: Some(floor),
+        claims: vec![],
+        appends: Vec::new(),
+        last: true,
+    }))
+    .unwrap();
     rig.fail_over();
     assert!(rig.rejoin(C, vec![]).lapsed);
 }
@@ -222,7 +229,7 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
     [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
     let claims = vec![Claim { inode, serial, names: true, mode: Mode::Cached, locked: false }];
-    rig.post(Request::Join(Join { client: C, floor: Some(floor), claims, last: true }));
+    rig.post(Request::Join(Join { client: C, floor: Some(floor), claims, appends: Vec::new(), last: true }));
     let cut = rig.send(A, truncate(inode, 0));
     assert_eq!(rig.wait(cut, Duration::from_secs(1)), None);
     rig.peer(C).joined = floor;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use bytes::Bytes;
 use catena_types::{Moment, Place};
 
 use super::chains::Contents;
@@ -38,6 +39,16 @@ struct Writing {
 }
 
 #[derive(Debug)]
+struct Appended {
+    bytes: Bytes,
+    /// In steps, from the call to its answer.
+    during: Range<u64>,
+    offset: Option<u64>,
+    /// Its client has reported that it may be lost.
+    is_doubted: bool,
+}
+
+#[derive(Debug)]
 pub struct Client {
     index: usize,
     id: ClientId,
@@ -56,7 +67,17 @@ pub struct Client {
     known: BTreeMap<InodeId, Known>,
     log: Option<InodeId>,
     writing: Option<Writing>,
-    appended: Vec<(u64, Vec<u8>)>,
+    /// Every append to the log that was acknowledged.
+    appended: Vec<Appended>,
+    /// Appends that have their places, by file and serial, each with its sequence number.
+    kept: BTreeMap<(InodeId, Serial), (u64, Bytes)>,
+    /// When each call in flight was first sent.
+    began: BTreeMap<u64, u64>,
+    /// When each question about the log's size was asked, and its answer.
+    looks: Vec<(u64, u64)>,
+    /// The number of the world's current step.
+    pub step: u64,
+    was_lapsed: bool,
     pub outbox: Vec<Event>,
 }
 
@@ -80,12 +101,17 @@ impl Client {
             log: None,
             writing: None,
             appended: Vec::new(),
+            kept: BTreeMap::new(),
+            began: BTreeMap::new(),
+            looks: Vec::new(),
+            step: 0,
+            was_lapsed: false,
             outbox: Vec::new(),
         }
     }
 
     pub fn is_at_rest(&self) -> bool {
-        self.joined.is_some() && self.calls.is_empty() && self.writing.is_none()
+        self.joined.is_some() && self.calls.is_empty() && self.writing.is_none() && self.kept.is_empty()
     }
 
     pub fn is_writing(&self) -> bool {
@@ -110,7 +136,11 @@ impl Client {
             .map(|(inode, _)| *inode)
             .collect();
         let file = files.get(self.random.random_range(0..files.len().max(1))).copied();
-        if !busy {
+        if let Some(&(inode, oldest)) = self.kept.keys().next()
+            && (!busy && self.calls.is_empty() || self.random.random_ratio(1, 50))
+        {
+            self.call(vec![], Operation::AwaitAppends { inode, oldest });
+        } else if !busy {
             file.into_iter().for_each(|inode| self.give_up(inode, true, true, true));
         } else if self.calls.len() < 4 {
             self.start(action.unwrap(), file, now);
@@ -141,10 +171,10 @@ impl Client {
                 }
             }
             (2, _, Some(inode)) if flip => acquire(inode, want),
-            (2, _, Some(inode)) => Operation::Append { inode, bytes: self.record().into() },
+            (2, _, Some(inode)) => self.append(inode),
             (3, Some(inode), _) => acquire(inode, want),
             (4, Some(inode), _) if flip => truncate(inode, offset),
-            (4, Some(inode), _) => Operation::Append { inode, bytes: self.record().into() },
+            (4, Some(inode), _) => self.append(inode),
             (5, Some(inode), _) if flip => Operation::Link { inode, parent: ROOT, name: name.into() },
             (5, Some(inode), _) => {
                 let changes = AttributeChanges { permissions: Some(offset as u16), ..Default::default() };
@@ -156,6 +186,18 @@ impl Client {
             (_, Some(inode), _) => return self.write(inode, offset..offset + 10, now),
         };
         self.call(vec![], operation);
+    }
+
+    fn append(&mut self, inode: InodeId) -> Operation {
+        let bytes = self.record().into();
+        if self.random.random_ratio(1, 4) {
+            return Operation::Append { inode, bytes };
+        }
+        Operation::Order {
+            inode,
+            bytes,
+            oldest: self.kept.keys().find(|key| key.0 == inode).map(|key| key.1),
+        }
     }
 
     /// Never holds a zero.
@@ -282,6 +324,7 @@ impl Client {
             operation,
         };
         self.calls.insert(self.sequence, call);
+        self.began.insert(self.sequence, self.step);
         self.transmit(self.sequence);
     }
 
@@ -289,7 +332,8 @@ impl Client {
         let Some((call, joined)) = self.calls.get(&sequence).zip(self.joined) else {
             return self.unsent.push(sequence);
         };
-        let settled = *self.calls.keys().next().unwrap();
+        let settled =
+            *self.calls.keys().chain(self.kept.values().map(|(sequence, _)| sequence)).min().unwrap();
         self.outbox.push(Event::Request(self.index, Request::Call(Call { joined, settled, ..call.clone() })));
     }
 
@@ -312,6 +356,9 @@ impl Client {
                 client: self.id,
                 floor: self.floor,
                 claims: self.known.iter().filter_map(claim).collect(),
+                appends: Vec::from_iter(self.kept.iter().map(|(&(inode, serial), (sequence, bytes))| {
+                    Unwritten { inode, sequence: *sequence, serial, bytes: bytes.clone() }
+                })),
                 last: true,
             }),
         };
@@ -332,7 +379,11 @@ impl Client {
                     self.unsent.push(call.sequence);
                 }
             }
+            (Request::Call(call), Ok(Reply::Ordered(ordered))) if Some(ordered.serial) < self.floor => {
+                self.unsent.push(call.sequence);
+            }
             (Request::Call(call), response) => {
+                self.note_appends(&call, &response);
                 self.calls.remove(&call.sequence);
                 self.unsent.retain(|&sequence| sequence != call.sequence);
                 self.answered(call.operation, response);
@@ -352,6 +403,7 @@ impl Client {
             Reply::Notices { notices, .. } => notices.into_iter().for_each(|notice| self.notice(notice)),
             Reply::Joined(Joined { joined, lapsed, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
+                self.was_lapsed |= lapsed;
                 for (inode, known) in &mut self.known {
                     known.names.take_if(|_| lapsed || lost.contains(inode));
                     if lost.contains(inode) || lapsed && known.mode.epoch().is_none() {
@@ -383,13 +435,47 @@ impl Client {
         }
     }
 
-    fn answered(&mut self, operation: Operation, response: Response) {
-        match (operation, response) {
-            (Operation::Append { inode, bytes }, Ok(Reply::Appended { offset }))
+    fn note_appends(&mut self, call: &Call, response: &Response) {
+        let during = self.began.remove(&call.sequence).unwrap()..self.step;
+        let mut forget = |inode, serials: Range<Serial>| {
+            Vec::from_iter(self.kept.extract_if(.., |key, _| key.0 == inode && serials.contains(&key.1)))
+        };
+        match (&call.operation, response) {
+            (&Operation::Order { inode, ref bytes, oldest }, Ok(Reply::Ordered(ordered))) => {
+                oldest.map(|oldest| forget(inode, oldest..ordered.durable_below));
+                self.kept.insert((inode, ordered.serial), (call.sequence, bytes.clone()));
+            }
+            // Later ones may have come since.
+            (&Operation::AwaitAppends { inode, oldest }, Ok(_)) => {
+                _ = forget(inode, oldest..Serial(oldest.0 + 1))
+            }
+            (&Operation::AwaitAppends { inode, .. }, Err(_)) => {
+                assert!(self.was_lapsed, "only a silent host loses its appends");
+                for (_, (_, bytes)) in forget(inode, Serial(0)..Serial(u64::MAX)) {
+                    self.appended
+                        .iter_mut()
+                        .filter(|it| it.bytes == bytes)
+                        .for_each(|it| it.is_doubted = true);
+                }
+            }
+            (&Operation::Acquire { inode, want: Want::Status | Want::Read }, Ok(Reply::Node(node)))
                 if Some(inode) == self.log =>
             {
-                self.appended.push((offset, bytes.to_vec()));
+                self.looks.push((during.start, node.attributes.size));
             }
+            _ => {}
+        }
+        if let (Operation::Append { inode, bytes } | Operation::Order { inode, bytes, .. }, Ok(reply)) =
+            (&call.operation, response)
+            && Some(*inode) == self.log
+        {
+            let offset = if let Reply::Appended { offset } = reply { Some(*offset) } else { None };
+            self.appended.push(Appended { bytes: bytes.clone(), during, offset, is_doubted: false });
+        }
+    }
+
+    fn answered(&mut self, operation: Operation, response: Response) {
+        match (operation, response) {
             (Operation::Reserve { bytes, .. }, Ok(Reply::Reserved(reserved))) => {
                 let writing = Writing { extends: reserved.extends, ..self.writing.take().unwrap() };
                 self.patch(
@@ -494,14 +580,27 @@ impl Client {
     }
 }
 
-/// The log holds each acknowledged record where its writer was told, and nothing else.
+/// The log holds each acknowledged record once, unless its writer said otherwise, and nothing else. Each lies where
+/// its writer was told, after all that had returned before it began, and within every size that was asked for later.
 pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
     let Some((_, link)) = tree.find(ROOT, LOG.as_bytes()) else { return };
     let file = &tree.inodes[&link.inode];
-    let records: Vec<_> = clients.iter().flat_map(|client| &client.appended).collect();
-    let expected: Contents =
-        records.iter().flat_map(|(offset, bytes)| (*offset..).zip(bytes.iter().copied())).collect();
     let mut contents = chains.contents(link.inode, &file.layout);
     contents.retain(|&offset, _| offset < file.record.size);
-    assert_eq!((file.record.size, contents), ((records.len() * RECORD_BYTES) as u64, expected));
+    assert_eq!(contents.len() as u64, file.record.size, "the log has a hole");
+    let appended = clients.iter().flat_map(|client| &client.appended);
+    let mut missing = BTreeMap::from_iter(appended.map(|append| (&append.bytes[..], append)));
+    let (contents, mut latest_start) = (Vec::from_iter(contents.into_values()), 0);
+    for (offset, bytes) in (0..).step_by(RECORD_BYTES).zip(contents.chunks(RECORD_BYTES)) {
+        let append = missing.remove(bytes).expect("a record was acknowledged, and lands once");
+        assert!(append.offset.is_none_or(|told| told == offset));
+        assert!(append.during.end >= latest_start, "{append:?} lies after a later append");
+        latest_start = latest_start.max(append.during.start);
+        let mut looks = clients.iter().flat_map(|client| &client.looks);
+        assert!(
+            looks.all(|&(asked, size)| asked <= append.during.end || size > offset),
+            "{append:?} was missed"
+        );
+    }
+    assert!(missing.values().all(|append| append.is_doubted), "lost in silence: {missing:?}");
 }

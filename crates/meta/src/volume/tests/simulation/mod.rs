@@ -109,6 +109,7 @@ impl World {
         }
         for client in &mut self.clients {
             self.events.append(&mut client.outbox);
+            client.step += 1;
         }
         self.check();
     }

@@ -1,0 +1,142 @@
+//! Appends to a file that other hosts are using too.
+//!
+//! Meta orders them, and an append returns once it has its place. From then until it is durable its record is
+//! *kept* here, to be handed to the next leader should this one die, and its call stays unsettled, so that meta
+//! remembers whether it was written. A kept record goes only with word that it is durable, or with a fault.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catena_types::{InodeId, Moment};
+use catena_wire::meta::{self, Operation, Ordered, Reply, Serial, Unwritten};
+use rustix::io::Errno;
+
+use crate::budget::Credit;
+use crate::client::Core;
+use crate::inode::{Guard, Inode};
+use crate::session::Ticket;
+use crate::{Error, Result};
+
+/// Apart from write-behind's memory, which a checkpoint keeps full.
+pub(crate) const KEPT_BYTES_MAX: usize = 32 << 20;
+/// What a record costs besides its bytes.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Kept(BTreeMap<Serial, Record>);
+
+struct Record {
+    bytes: Bytes,
+    ticket: Arc<Ticket>,
+    _credit: Arc<Credit>,
+}
+
+impl Kept {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn since(&self) -> Option<Moment> {
+        self.0.values().next().map(|record| record.ticket.sent)
+    }
+
+    pub fn unwritten(&self, inode: InodeId) -> impl Iterator<Item = Unwritten> {
+        self.0.iter().map(move |(&serial, record)| Unwritten {
+            inode,
+            sequence: record.ticket.sequence,
+            serial,
+            bytes: record.bytes.clone(),
+        })
+    }
+
+    pub fn forget(&mut self, serials: impl RangeBounds<Serial>) {
+        self.0.extract_if(serials, |_, _| true).for_each(drop);
+    }
+
+    fn oldest(&self) -> Option<Serial> {
+        self.0.keys().next().copied()
+    }
+}
+
+impl Core {
+    /// A caller that `may_hurry` does not learn where its record went.
+    pub(super) fn append_shared(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        bytes: &[u8],
+        may_hurry: bool,
+    ) -> Result<u64> {
+        if bytes.len() > meta::APPEND_BYTES_MAX {
+            return Err(meta::Error::NeedsOwnership.into());
+        }
+        state.shared.last_used = Moment::now();
+        match may_hurry.then(|| self.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
+            Some(credit) => self.append_promptly(inode, state, bytes, Arc::new(credit)).map(|()| 0),
+            None => self.append_durably(inode, state, bytes),
+        }
+    }
+
+    fn append_durably(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
+        // It must not land if one of its writer's earlier records is lost.
+        let faults = state.faults.clone();
+        self.await_appends(inode, state)?;
+        state.faults.check_writes_since(&faults)?;
+        let append = || {
+            inode.session.call(Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) })
+        };
+        match Guard::unlocked(state, append)? {
+            Reply::Appended { offset } => Ok(offset),
+            _ => Err(Error::unexpected_reply()),
+        }
+    }
+
+    fn append_promptly(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        bytes: &[u8],
+        credit: Arc<Credit>,
+    ) -> Result<()> {
+        let oldest = state.kept.oldest();
+        Guard::unlocked(state, || {
+            let (bytes, ticket) = (Bytes::copy_from_slice(bytes), Arc::new(inode.session.ticket()));
+            let keep = |reply: &Reply| {
+                let &Reply::Ordered(Ordered { serial, durable_below }) = reply else { return true };
+                let mut state = inode.state.lock();
+                // A join has listed the kept records without this one, so its place may be gone.
+                if serial < inode.session.floor() {
+                    return false;
+                }
+                let record = Record { bytes: bytes.clone(), ticket: ticket.clone(), _credit: credit.clone() };
+                state.kept.0.insert(serial, record);
+                oldest.inspect(|&oldest| state.kept.forget(oldest.min(durable_below)..durable_below));
+                self.watch(inode, &state);
+                true
+            };
+            let operation = Operation::Order { inode: inode.id, bytes: bytes.clone(), oldest };
+            inode.session.call_until(&ticket, Vec::new(), operation, keep).map(drop)
+        })
+    }
+
+    /// Returns once every record that is kept now is durable, or has been added to the inode's faults.
+    pub fn await_appends(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+        let Some((oldest, &newest)) = state.kept.oldest().zip(state.kept.0.keys().next_back()) else {
+            return Ok(());
+        };
+        let operation = Operation::AwaitAppends { inode: inode.id, oldest };
+        match Guard::unlocked(state, || inode.session.call(operation)) {
+            Ok(_) => state.kept.forget(oldest..=newest),
+            Err(error) if error.is_errno(Errno::INTR) => return Err(error),
+            // Another call has found the same, and a handle that was opened since has lost nothing.
+            Err(_) if state.kept.oldest().is_none_or(|kept| kept > newest) => {}
+            Err(error) => {
+                state.kept.forget(..);
+                super::owner::note_failure(inode, state, error);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,338 @@
+//! Appends to a shared file, which the leader puts in order at once and writes afterwards.
+//!
+//! An append tells its caller nothing, not even where it went. So it may return as soon as it has its place in
+//! the file's *backlog*, provided that nobody sees the file without it, and that only the loss of its writer's
+//! host can lose it. The writer therefore keeps its record until it is durable, and hands it to the next leader.
+//!
+//! Invariants:
+//! - Records are written in the order of their serials, each together with its call's outcome, and so once.
+//! - No size or layout is told, and nothing else moves the end, before the records that came earlier are written.
+//! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
+//!   takes such a file's backlog to be incomplete until every live session has joined.
+//! - A record that others have gone on without is never written. The mark says from which serial on one may be.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use catena_types::{ClientId, FILE_BYTES_MAX, InodeId, Moment};
+use catena_wire::meta::{APPEND_BYTES_MAX, Error, Operation, Ordered, Reply, SHARED_IDLE, Serial, Unwritten};
+
+use super::calls::Waiter;
+use super::journal::Gate;
+use super::{Attempt, Halt, Volume};
+use crate::tree::{Change, Loss, Outcome, Period};
+
+const BATCH_BYTES: usize = 16 << 20;
+const BACKLOG_BYTES_MAX: usize = 2 * BATCH_BYTES;
+/// Past this much in all, each file gets one record at a time, so that those which are stuck keep out no other.
+const CROWDED_BYTES: usize = 256 << 20;
+const ALL_BACKLOGS_BYTES_MAX: usize = 1 << 30;
+/// What a record costs besides its bytes.
+const OVERHEAD_BYTES: usize = 128;
+
+#[derive(Debug, Default)]
+pub struct Backlog {
+    /// In order. The first few may be in the file's job.
+    records: VecDeque<Record>,
+    cost_bytes: usize,
+    /// Writers may hold records that an earlier leader acknowledged.
+    is_incomplete: bool,
+    marked: Gate,
+    /// The first serial of each batch that has left `records`, while its outcomes may not be durable.
+    committing: VecDeque<(Gate, Serial)>,
+    last_used: Moment,
+}
+
+#[derive(Debug)]
+struct Record {
+    client: ClientId,
+    sequence: u64,
+    serial: Serial,
+    bytes: Bytes,
+    /// Its call may have returned already.
+    is_promised: bool,
+}
+
+impl Record {
+    fn cost_bytes(&self) -> usize {
+        self.bytes.len() + OVERHEAD_BYTES
+    }
+}
+
+impl From<Loss> for Error {
+    fn from(loss: Loss) -> Self {
+        match loss {
+            Loss::NoSpace => Self::NoSpace,
+            Loss::Damaged => Self::Damaged,
+            Loss::Overtaken => Self::Revoked,
+        }
+    }
+}
+
+impl Volume {
+    pub(super) fn inherit_backlogs(&mut self) {
+        for &inode in self.tree.appending.keys() {
+            self.backlogs.insert(inode, Backlog { is_incomplete: true, ..Backlog::default() });
+        }
+    }
+
+    /// Takes a record that a joining client was told had its place.
+    pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: Unwritten) {
+        let Unwritten { inode, sequence, serial, bytes } = unwritten;
+        let record = Record { client, sequence, serial, bytes, is_promised: true };
+        let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
+            && serial >= self.tree.appending[&inode]
+            && record.bytes.len() <= APPEND_BYTES_MAX;
+        let is_known = self.session(client).backlogged.contains(&sequence);
+        match self.tree.outcomes.get(&(client, sequence)) {
+            Some(&Outcome::Lost(loss)) => self.lose(inode, &record, loss),
+            Some(_) => {}
+            None if is_known => {}
+            None if is_awaited => self.enqueue(inode, record),
+            None => self.lose(inode, &record, Loss::Overtaken),
+        }
+    }
+
+    /// Answered from its outcome, once the record is written.
+    pub(super) fn append(&mut self, waiter: &Waiter, inode: InodeId, bytes: &Bytes) -> Halt {
+        self.order(waiter, inode, bytes, None).err().unwrap_or(Halt::Wait(inode))
+    }
+
+    /// Gives the record its place. A retry is not told the place again, as it may have missed a join.
+    pub(super) fn order(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        bytes: &Bytes,
+        oldest: Option<Serial>,
+    ) -> Attempt<Reply> {
+        let Waiter { client, sequence, .. } = *waiter;
+        if self.session(client).backlogged.contains(&sequence) {
+            return Err(Halt::Wait(inode));
+        }
+        self.check_none_lost(client, inode, oldest)?;
+        self.admit_append(client, inode, bytes.len())?;
+        let serial = self.next_serial();
+        if !self.backlogs.contains_key(&inode) {
+            self.mark(inode, serial);
+        }
+        let is_promised = matches!(waiter.operation, Operation::Order { .. });
+        self.enqueue(inode, Record { client, sequence, serial, bytes: bytes.clone(), is_promised });
+        self.unwritten.insert(inode);
+        Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
+    }
+
+    pub(super) fn gate_of_order(&self, inode: InodeId) -> Gate {
+        self.backlogs[&inode].marked
+    }
+
+    /// Fails if one of the client's records from `oldest` on will never be written.
+    pub(super) fn check_none_lost(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        oldest: Option<Serial>,
+    ) -> Result<(), Error> {
+        match self.session(client).lost_appends.get(&inode) {
+            Some(lost) if oldest.is_some_and(|oldest| oldest <= lost.serial) => Err(lost.loss.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Succeeds once the file holds every record that had been promised its place by `serial`.
+    pub(super) fn await_appends(&mut self, inode: InodeId, serial: Serial) -> Attempt {
+        self.complete_backlog(inode)?;
+        let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
+        let first = records.find(|record| record.is_promised);
+        if first.is_some_and(|first| first.serial <= serial) { Err(Halt::Wait(inode)) } else { Ok(()) }
+    }
+
+    /// Succeeds once no record is left to write, and keeps new ones out until then.
+    pub(super) fn drain_backlog(&mut self, inode: InodeId) -> Attempt {
+        if self.complete_backlog(inode).is_err() || self.has_backlog(inode) {
+            Err(self.bar(inode))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn has_backlog(&self, inode: InodeId) -> bool {
+        self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete || !backlog.records.is_empty())
+    }
+
+    /// Starts to write the file's next batch, if it has one and may.
+    pub(super) fn write_backlog(&mut self, inode: InodeId) {
+        let is_due = |backlog: &Backlog| !backlog.is_incomplete && !backlog.records.is_empty();
+        if self.is_busy(inode) || !self.backlogs.get(&inode).is_some_and(is_due) {
+            return;
+        }
+        match self.begin_sequencing(inode) {
+            Ok(()) => {
+                let mut cost_bytes = 0;
+                let fits = |record: &&Record| {
+                    cost_bytes += record.cost_bytes();
+                    cost_bytes <= BATCH_BYTES
+                };
+                let batch = self.backlogs[&inode].records.iter().take_while(fits);
+                let records = batch.map(|record| record.bytes.clone()).collect();
+                self.start_write(inode, records, Default::default());
+            }
+            Err(Halt::Fail(error)) => self.lose_backlog(inode, error),
+            Err(Halt::Wait(_)) => {}
+        }
+    }
+
+    /// The first `count` records are on their chains.
+    pub(super) fn publish_batch(&mut self, inode: InodeId, count: usize) {
+        let mut offset = self.tree.inodes[&inode].record.size;
+        self.conclude_batch(inode, count, |volume, record| {
+            volume.conclude(record.client, record.sequence, Outcome::Appended { offset });
+            offset += record.bytes.len() as u64;
+        });
+        self.grow(inode, offset);
+    }
+
+    /// All of it, so that no record is written after one of its writer's that was not.
+    pub(super) fn lose_backlog(&mut self, inode: InodeId, error: Error) {
+        let loss = if error == Error::NoSpace { Loss::NoSpace } else { Loss::Damaged };
+        let count = self.backlogs[&inode].records.len();
+        self.conclude_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
+    }
+
+    /// Tries again what could not be written, and takes the mark off files that are no longer appended to.
+    pub(super) fn tick_backlogs(&mut self) {
+        let is_awaited =
+            self.backlogs.values().any(|backlog| backlog.is_incomplete) && self.awaits_any_join();
+        for inode in Vec::from_iter(self.backlogs.keys().copied()) {
+            if !is_awaited {
+                let _ = self.complete_backlog(inode);
+            }
+            let backlog = &self.backlogs[&inode];
+            let is_durable = backlog.committing.back().is_none_or(|(gate, _)| *gate <= self.journal.passed());
+            if self.has_backlog(inode) {
+                self.unwritten.insert(inode);
+            } else if is_durable && self.now.moment - backlog.last_used >= SHARED_IDLE {
+                self.unmark(inode);
+            }
+        }
+    }
+
+    pub(super) fn unmark(&mut self, inode: InodeId) {
+        if self.backlogs.remove(&inode).is_some() {
+            self.change(Change::Appending { inode, from: None });
+        }
+    }
+
+    fn mark(&mut self, inode: InodeId, from: Serial) {
+        self.change(Change::Appending { inode, from: Some(from) });
+        self.backlogs.entry(inode).or_default().marked = self.journal.gate();
+    }
+
+    /// Done only when the file is wanted, since a writer that has lapsed loses its records by it.
+    fn complete_backlog(&mut self, inode: InodeId) -> Attempt {
+        let Some(backlog) = self.backlogs.get_mut(&inode).filter(|backlog| backlog.is_incomplete) else {
+            return Ok(());
+        };
+        if !self.unreclaimed.is_empty() {
+            return Err(Halt::Wait(inode));
+        }
+        backlog.is_incomplete = false;
+        let from = self.first_unwritten(inode);
+        self.mark(inode, from);
+        self.unwritten.insert(inode);
+        Ok(())
+    }
+
+    fn admit_append(&mut self, client: ClientId, inode: InodeId, length: usize) -> Attempt {
+        let size = self.file(inode)?.record.size;
+        let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
+        if length > APPEND_BYTES_MAX {
+            return Err(Error::Invalid.into());
+        } else if size + (cost_bytes + length) as u64 > FILE_BYTES_MAX {
+            return Err(Error::FileTooLarge.into());
+        }
+        self.check_room_to_grow(inode, &(size..size + (cost_bytes + length) as u64))?;
+        self.note_shared_use(inode, client);
+        self.complete_backlog(inode)?;
+        let all_bytes_max = if cost_bytes == 0 { ALL_BACKLOGS_BYTES_MAX } else { CROWDED_BYTES };
+        if self.barred.contains(&inode)
+            || cost_bytes >= BACKLOG_BYTES_MAX
+            || self.backlog_bytes >= all_bytes_max
+        {
+            return Err(Halt::Wait(inode));
+        }
+        self.begin_sequencing(inode)
+    }
+
+    /// Brings the file into a period in which the leader alone writes past the end.
+    fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
+        self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.bar(inode))?;
+        self.share(inode)?;
+        let period = self.tree.periods[&inode];
+        if !period.sequenced {
+            self.set_period(inode, Period { sequenced: true, ..period });
+        }
+        self.shared.insert(inode, self.now.moment);
+        Ok(())
+    }
+
+    fn enqueue(&mut self, inode: InodeId, record: Record) {
+        self.session(record.client).backlogged.insert(record.sequence);
+        let backlog = self.backlogs.get_mut(&inode).expect("the file is marked");
+        self.backlog_bytes += record.cost_bytes();
+        backlog.cost_bytes += record.cost_bytes();
+        backlog.last_used = self.now.moment;
+        let position = backlog.records.partition_point(|earlier| earlier.serial < record.serial);
+        backlog.records.insert(position, record);
+    }
+
+    fn conclude_batch(&mut self, inode: InodeId, count: usize, mut conclude: impl FnMut(&mut Self, &Record)) {
+        let backlog = self.backlogs.get_mut(&inode).expect("a file with records is marked");
+        let batch = Vec::from_iter(backlog.records.drain(..count));
+        let cost_bytes = batch.iter().map(Record::cost_bytes).sum::<usize>();
+        backlog.cost_bytes -= cost_bytes;
+        self.backlog_bytes -= cost_bytes;
+        for record in &batch {
+            self.sessions.entry(record.client).and_modify(|it| _ = it.backlogged.remove(&record.sequence));
+            conclude(self, record);
+        }
+        let from = Some(self.first_unwritten(inode));
+        self.change(Change::Appending { inode, from });
+        let committing = (self.journal.gate(), batch[0].serial);
+        self.backlogs.entry(inode).or_default().committing.push_back(committing);
+        self.woken.insert(inode);
+    }
+
+    fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
+        let Record { client, sequence, serial, .. } = *record;
+        self.conclude(client, sequence, Outcome::Lost(loss));
+        self.sessions.entry(client).and_modify(|session| {
+            let latest = session.lost_appends.entry(inode).or_insert(LostAppend { sequence, serial, loss });
+            *latest = LostAppend {
+                sequence: sequence.max(latest.sequence),
+                serial: serial.max(latest.serial),
+                loss,
+            };
+        });
+    }
+
+    fn first_unwritten(&mut self, inode: InodeId) -> Serial {
+        let first = self.backlogs[&inode].records.front().map(|record| record.serial);
+        first.unwrap_or_else(|| self.next_serial())
+    }
+
+    fn durable_below(&mut self, inode: InodeId) -> Serial {
+        let (committing, passed) =
+            (&mut self.backlogs.entry(inode).or_default().committing, self.journal.passed());
+        while committing.pop_front_if(|(gate, _)| *gate <= passed).is_some() {}
+        committing.front().map(|(_, serial)| *serial).unwrap_or_else(|| self.first_unwritten(inode))
+    }
+}
+
+/// The latest of a client's records to one file that will never be written.
+#[derive(Clone, Copy, Debug)]
+pub struct LostAppend {
+    pub sequence: u64,
+    serial: Serial,
+    loss: Loss,
+}

@@ -1,0 +1,112 @@
+use super::*;
+use crate::volume::Work;
+use crate::volume::calls::WAITING_BYTES_MAX;
+use crate::volume::sessions::LAPSE_AFTER;
+
+/// Appends one byte, and returns what its client must keep.
+fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> Unwritten {
+    let response = rig.call(client, Operation::Order { inode, bytes: vec![byte].into(), oldest: None });
+    let Ok(Reply::Ordered(Ordered { serial, .. })) = response else { panic!("{response:?}") };
+    Unwritten { inode, sequence: rig.peer(client).sequence, serial, bytes: vec![byte].into() }
+}
+
+fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<Unwritten>) {
+    let Err(Error::Rejoin { floor }) = rig.call(client, Operation::Release) else { panic!("still joined") };
+    rig.ask(Request::Join(Join { client, floor: Some(floor), claims: vec![], appends, last: false }))
+        .unwrap();
+    rig.join(client, Some(floor), vec![]);
+}
+
+/// Finishes every job, and returns what they appended.
+fn write_all(rig: &mut Rig) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    rig.pass(2 * TICK);
+    while let Some(job) = rig.jobs.first() {
+        if let Work::Write { records, .. } = &job.work {
+            bytes.extend(records.concat());
+        }
+        rig.finish(Ok(Layout::default()));
+    }
+    bytes
+}
+
+fn await_appends(kept: &Unwritten) -> Operation {
+    Operation::AwaitAppends { inode: kept.inode, oldest: kept.serial }
+}
+
+#[test]
+fn an_append_waits_for_no_disk_but_whoever_looks_at_the_file_does() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    order(&mut rig, A, inode, 1);
+    rig.store_is_up = false;
+    order(&mut rig, B, inode, 2);
+    let looks = [Want::Status, Want::Read].map(|want| rig.send(C, acquire(inode, want)));
+    assert_eq!(write_all(&mut rig), [1, 2]);
+    assert_eq!(looks.map(|look| rig.answer(look)), [None, None]);
+    rig.store_is_up = true;
+    assert_eq!(looks.map(|look| node(rig.answer(look).unwrap()).attributes.size), [12, 12]);
+}
+
+#[test]
+fn a_new_leader_writes_what_the_last_had_ordered_once_and_in_that_order() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let [written, second, third, fourth] =
+        [(A, 1), (B, 2), (A, 3), (B, 4)].map(|(client, byte)| order(&mut rig, client, inode, byte));
+    rig.finish(Ok(Layout::default()));
+    rig.fail_over();
+    rejoin_with(&mut rig, C, vec![]);
+    let look = rig.send(C, acquire(inode, Want::Status));
+    rejoin_with(&mut rig, A, vec![written, third]);
+    assert_eq!((write_all(&mut rig), rig.answer(look)), (vec![], None));
+    rejoin_with(&mut rig, B, vec![second, fourth]);
+    assert_eq!(write_all(&mut rig), [2, 3, 4]);
+    assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 14);
+}
+
+#[test]
+fn a_silent_writer_loses_its_appends_only_if_the_file_was_wanted_and_then_for_good() {
+    let mut rig = Rig::new();
+    let [quiet, wanted] = ["quiet", "wanted"].map(|name| rig.make_written(name, 10));
+    let kept = [(quiet, 1), (wanted, 2)].map(|(inode, byte)| order(&mut rig, A, inode, byte));
+    rig.fail_over();
+    [B, C].into_iter().for_each(|client| rejoin_with(&mut rig, client, vec![]));
+    rig.pass(LAPSE_AFTER + TICK);
+    assert_eq!(rig.stat(wanted).size, 10);
+    rig.fail_over();
+    rejoin_with(&mut rig, A, kept.to_vec());
+    [B, C].into_iter().for_each(|client| rejoin_with(&mut rig, client, vec![]));
+    assert_eq!(write_all(&mut rig), [1]);
+    assert_eq!(
+        kept.each_ref().map(|kept| rig.call(A, await_appends(kept))),
+        [Ok(Reply::Done), Err(Error::Revoked)]
+    );
+}
+
+#[test]
+fn an_append_that_has_returned_and_then_finds_no_space_fails_its_writers_next_calls() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let kept = [1, 2].map(|byte| order(&mut rig, A, inode, byte));
+    rig.finish(Err(JobError::NoSpace));
+    let next = Operation::Order { inode, bytes: vec![3].into(), oldest: Some(kept[0].serial) };
+    assert_eq!(rig.call(A, next), Err(Error::NoSpace));
+    rig.fail_over();
+    rejoin_with(&mut rig, A, kept.to_vec());
+    [B, C].into_iter().for_each(|client| rejoin_with(&mut rig, client, vec![]));
+    assert_eq!(rig.call(A, await_appends(&kept[1])), Err(Error::NoSpace));
+    assert_eq!(write_all(&mut rig), []);
+}
+
+#[test]
+fn large_appends_to_a_stuck_file_leave_room_for_other_large_calls() {
+    let mut rig = Rig::new();
+    let [stuck, healthy] = ["stuck", "healthy"].map(|name| rig.make_written(name, 10));
+    let bytes = bytes::Bytes::from(vec![1; APPEND_BYTES_MAX]);
+    let append = |inode| Operation::Order { inode, bytes: bytes.clone(), oldest: None };
+    let tickets = Vec::from_iter((0..300).map(|_| rig.send(A, append(stuck))));
+    let waiting = tickets.into_iter().filter(|&ticket| rig.answer(ticket).is_none()).count();
+    assert_eq!(waiting, WAITING_BYTES_MAX / APPEND_BYTES_MAX);
+    assert!(matches!(rig.call(B, append(healthy)), Ok(Reply::Ordered(_))));
+}
