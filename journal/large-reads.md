@@ -79,7 +79,7 @@ servers, nearly all of it the kernel's TCP. No function of ours reaches 1%. Figu
 
 ### FUSE over io_uring, and zero-copy
 
-A prototype (`5bddeff`) answers the same reads in several ways. The kernel needs `fuse.enable_uring=1`, and zero-copy needs 7.3 and root.
+A prototype (`7cb5cd2`) answers the same reads in several ways. The kernel needs `fuse.enable_uring=1`, and zero-copy needs 7.3 and root.
 
 | Three runs, in turn | 8 readers, GiB/s | p99, ms | 1 reader, GiB/s |
 |---|---|---|---|
