@@ -4,24 +4,34 @@
 //! request calls another before it serves, so no number of blocked calls holds up a new one, short of
 //! `MOST_THREADS`. Receivers are few, because the kernel takes them in turn and each keeps a large
 //! buffer warm; other idle threads rest, and exit if they are not called.
+//!
+//! A path is several small requests in a row, and waking a receiver for each would cost more than serving it. So
+//! after a small request a receiver *watches* for the next, without sleeping. That helps only if no receiver is
+//! asleep in the kernel, which would wake it all the same: during such a run, they are used up and not replaced.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use catena_wire::spin::{Spin, has_spare_cores};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
 use crate::Ending;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::abi::{InHeader, InterruptIn, opcode};
+use crate::fuse::abi::{InHeader, InterruptIn, TransferIn, opcode};
 use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
 
 pub const MOST_THREADS: usize = 4096;
 const MOST_RECEIVERS: usize = 6;
 const REST_LIMIT: Duration = Duration::from_secs(10);
+/// Long enough for a caller to wake, and come back with its next request.
+const WATCH_LIMIT: Duration = Duration::from_micros(150);
+/// Beside more bytes than this, a wake-up costs little.
+const SMALL_BYTES: usize = 256 << 10;
 
 pub struct Workers {
     device: Arc<Device>,
@@ -30,6 +40,10 @@ pub struct Workers {
     calls: Calls,
     crew: Mutex<Crew>,
     called: Condvar,
+    /// The receivers that are reading the device, or else the one that is looking at it.
+    readers: AtomicUsize,
+    /// The last request was a small one, and there are cores to spare.
+    expects_more: AtomicBool,
     end: SyncSender<Ending>,
 }
 
@@ -48,7 +62,9 @@ impl Workers {
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
         let (calls, called) = (Calls::default(), Condvar::new());
-        let workers = Arc::new(Self { device, adapter, memory, calls, crew, called, end });
+        let (readers, expects_more) = Default::default();
+        let workers =
+            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, expects_more, end });
         workers.spawn().map(|()| workers)
     }
 
@@ -68,17 +84,59 @@ impl Workers {
     }
 
     fn work(self: &Arc<Self>) -> Result<Option<Ending>> {
-        loop {
+        while self.await_request() {
             let mut inbox = self.memory.inboxes.take()?;
-            let Some(length) = self.device.receive(&mut inbox)? else { return Ok(Some(Ending::Unmounted)) };
-            let header = Request::parse(&inbox[..length])?.header;
+            let received = self.device.receive(&mut inbox);
+            self.readers.fetch_sub(1, SeqCst);
+            let Some(length) = received? else { return Ok(Some(Ending::Unmounted)) };
+            let request = Request::parse(&inbox[..length])?;
+            let header = request.header;
+            let is_small = length.max(bytes_asked(request)) <= SMALL_BYTES;
+            self.expects_more.store(is_small && has_spare_cores(), SeqCst);
             let held = self.memory.hold(inbox, length);
             self.stop_receiving();
             self.serve(header, held);
             if !self.await_turn() {
-                return Ok(None);
+                break;
             }
         }
+        Ok(None)
+    }
+
+    /// Returns once this receiver is among the readers, or false if it has rested until it may exit.
+    fn await_request(&self) -> bool {
+        while self.expects_more.load(SeqCst) {
+            if self.watch() {
+                return true;
+            }
+            let mut crew = self.crew.lock();
+            if crew.receivers == 1 {
+                break;
+            }
+            crew.receivers -= 1;
+            if !self.rest(&mut crew) {
+                return false;
+            }
+        }
+        self.readers.fetch_add(1, SeqCst);
+        true
+    }
+
+    /// Returns true, as the only reader, if a request has come.
+    fn watch(&self) -> bool {
+        let spin = Spin::up_to(WATCH_LIMIT);
+        while self.readers.compare_exchange(0, 1, SeqCst, SeqCst).is_err() {
+            if self.readers.load(SeqCst) > 1 || !spin.goes_on() {
+                return false;
+            }
+        }
+        while !self.device.is_ready() {
+            if !spin.goes_on() {
+                self.readers.fetch_sub(1, SeqCst);
+                return false;
+            }
+        }
+        true
     }
 
     fn serve(&self, header: InHeader, held: Held) {
@@ -121,13 +179,23 @@ impl Workers {
     /// Returns whether this thread is to receive again.
     fn await_turn(&self) -> bool {
         let mut crew = self.crew.lock();
-        if crew.receivers < MOST_RECEIVERS {
-            crew.receivers += 1;
-        } else if self.called.wait_for(&mut crew, REST_LIMIT).timed_out() {
-            // These waits never wake by chance, and one that `notify_one` counted does not time out.
-            crew.threads -= 1;
-            return false;
+        if crew.receivers >= MOST_RECEIVERS {
+            return self.rest(&mut crew);
         }
+        crew.receivers += 1;
         true
     }
+
+    /// Returns whether this thread was called to receive.
+    fn rest(&self, crew: &mut MutexGuard<'_, Crew>) -> bool {
+        // These waits never wake by chance, and one that `notify_one` counted does not time out.
+        let is_called = !self.called.wait_for(crew, REST_LIMIT).timed_out();
+        crew.threads -= usize::from(!is_called);
+        is_called
+    }
+}
+
+fn bytes_asked(Request { header, mut arguments }: Request) -> usize {
+    let read = (header.opcode == opcode::READ).then(|| arguments.take::<TransferIn>().ok()).flatten();
+    read.map_or(0, |read| read.size as usize)
 }

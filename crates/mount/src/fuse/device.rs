@@ -4,6 +4,7 @@ use std::io::IoSlice;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use anyhow::{Context, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, Result};
 use rustix::param::page_size;
 use zerocopy::IntoBytes;
@@ -85,6 +86,12 @@ impl Device {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Whether `receive` would return at once.
+    pub fn is_ready(&self) -> bool {
+        let mut wanted = [PollFd::new(&self.0, PollFlags::IN)];
+        poll(&mut wanted, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
     pub fn reply(&self, unique: u64, answer: Result<&[u8]>) {
