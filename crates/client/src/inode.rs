@@ -19,6 +19,7 @@ use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Ti
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::locks::HeldLocks;
+use crate::namespace::Walk;
 use crate::session::Session;
 use crate::write::{Kept, Owner};
 use crate::{Error, Result, interrupt};
@@ -79,6 +80,7 @@ pub(crate) struct State {
     /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
     expires: Moment,
     absent: HashSet<Name>,
+    pub walk: Walk,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
     /// The ownership whose last commit is in flight.
@@ -197,6 +199,7 @@ impl State {
             layout: Layout::default(),
             expires: Moment::ZERO,
             absent: HashSet::new(),
+            walk: Walk::default(),
             owner: None,
             leaving: None,
             retired: Epoch(0),

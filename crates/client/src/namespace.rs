@@ -7,13 +7,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::InodeId;
-use catena_wire::meta::{self, Kind, NewInode, Operation, Release, RenameMode, Reply, VolumeId, Want};
+use catena_wire::meta::{self, Kind, NewInode, Node, Operation, Release, RenameMode, Reply, VolumeId, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::inode::Inode;
 use crate::session::Session;
 use crate::{Attributes, Client, Creator, Error, Result};
+
+/// A walk that keeps to the order gets twice as many entries each time, so at most half go unused.
+const WALK_AHEAD_LEAST: u32 = 2;
+const WALK_AHEAD_MOST: u32 = 128;
 
 impl Client {
     /// Unless the file is open here, its size and times may be behind those of [`Client::getattr`].
@@ -132,6 +136,13 @@ fn check_same_volume(one: InodeId, other: InodeId) -> Result<()> {
     if VolumeId::of(one) == VolumeId::of(other) { Ok(()) } else { Err(meta::Error::CrossVolume.into()) }
 }
 
+/// How far this client has got through a directory, if it looks up the names in the order that they are listed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Walk {
+    expected: u64,
+    ahead: u32,
+}
+
 type Found = (Arc<Inode>, Attributes);
 
 impl Core {
@@ -147,9 +158,10 @@ impl Core {
         if state.lacks(name) && directory.session.is_valid() {
             return Err(meta::Error::NotFound.into());
         }
-        let tenure = state.tenure;
+        let (tenure, Walk { expected, ahead }) = (state.tenure, state.walk);
         drop(state);
-        let operation = Operation::Lookup { parent, name: name.to_vec(), want: Want::Name };
+        let operation =
+            Operation::Walk { parent, name: name.to_vec(), expected, ahead: ahead.max(WALK_AHEAD_LEAST) };
         self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
                 directory.state.lock().note_absent(name, tenure);
@@ -187,22 +199,34 @@ impl Core {
         parent: InodeId,
         name: &[u8],
     ) -> Result<Found> {
-        let (node, ticket) = match session.call_releasing(releases, operation)? {
-            (Reply::Node(node), ticket) => (node, ticket),
-            (Reply::Volume(volume), _) => {
-                self.cache.add_graft(parent, name, volume);
-                return self.root_of(volume);
+        let (reply, ticket) = session.call_releasing(releases, operation)?;
+        let adopt = |name: &[u8], node: &Node| {
+            let inode = self.cache.get_or_insert(node.inode, session);
+            let mut state = inode.state.lock();
+            if self.adopt(&inode, &mut state, node, ticket.sent)
+                && node.names
+                && !matches!(name, b"." | b"..")
+            {
+                self.cache.add_entry(inode.id, &mut state, parent, name);
             }
-            _ => return Err(Error::unexpected_reply()),
+            let attributes = Attributes::new(inode.id, &state.merged(node.attributes));
+            drop(state);
+            (inode, attributes)
         };
-        let inode = self.cache.get_or_insert(node.inode, session);
-        let mut state = inode.state.lock();
-        if self.adopt(&inode, &mut state, &node, ticket.sent) && node.names && !matches!(name, b"." | b"..") {
-            self.cache.add_entry(inode.id, &mut state, parent, name);
+        match reply {
+            Reply::Node(node) => Ok(adopt(name, &node)),
+            Reply::Found(found) => {
+                found.following.iter().for_each(|(name, node)| drop(adopt(name, node)));
+                let ahead = WALK_AHEAD_MOST.min(2 * found.following.len() as u32);
+                self.inode(parent)?.state.lock().walk = Walk { expected: found.next, ahead };
+                Ok(adopt(name, &found.node))
+            }
+            Reply::Volume(volume) => {
+                self.cache.add_graft(parent, name, volume);
+                self.root_of(volume)
+            }
+            _ => Err(Error::unexpected_reply()),
         }
-        let attributes = Attributes::new(inode.id, &state.merged(node.attributes));
-        drop(state);
-        Ok((inode, attributes))
     }
 
     fn offer_directory(&self, directory: InodeId) -> Option<Release> {

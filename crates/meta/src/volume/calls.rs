@@ -36,7 +36,10 @@ impl Waiter {
     }
 
     fn asker(&self) -> Asker {
-        let reads_only = matches!(self.operation, Operation::Lookup { .. } | Operation::Acquire { .. });
+        let reads_only = matches!(
+            self.operation,
+            Operation::Lookup { .. } | Operation::Walk { .. } | Operation::Acquire { .. }
+        );
         Asker { client: self.client, arrived: self.arrived, reads_only }
     }
 }
@@ -113,20 +116,26 @@ impl Volume {
     /// Lookups are most of the traffic, and wait only for changes to what they found.
     fn gate(&self, waiter: &Waiter, response: &Response) -> Gate {
         match (&waiter.operation, response) {
-            (Operation::Lookup { parent, name, .. }, Err(Error::NotFound))
-                if !self.tree.orphans.contains(parent) =>
-            {
-                self.journal.gate_of_absence(*parent, name)
+            (
+                Operation::Lookup { parent, name, .. } | Operation::Walk { parent, name, .. },
+                Err(Error::NotFound),
+            ) if !self.tree.orphans.contains(parent) => self.journal.gate_of_absence(*parent, name),
+            (Operation::Lookup { name, .. } | Operation::Walk { name, .. }, _) if name == b".." => {
+                self.journal.gate()
             }
-            (Operation::Lookup { name, .. }, _) if name == b".." => self.journal.gate(),
             (Operation::Lookup { .. } | Operation::Acquire { .. }, Ok(Reply::Node(node))) => {
-                let durable = self.durable_directory(node.inode).is_some();
-                if durable { Gate::default() } else { self.journal.gate_of_inode(node.inode) }
+                self.gate_of_node(node)
             }
+            (_, Ok(Reply::Found(found))) => self.gate_of_node(&found.node),
             (Operation::Allow { .. }, Ok(_)) => Gate::default(),
             (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
             _ => self.journal.gate(),
         }
+    }
+
+    fn gate_of_node(&self, node: &Node) -> Gate {
+        let durable = self.durable_directory(node.inode).is_some();
+        if durable { Gate::default() } else { self.journal.gate_of_inode(node.inode) }
     }
 
     fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {
@@ -151,6 +160,9 @@ impl Volume {
             Operation::Release | Operation::Report { .. } | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.asker(), *parent, name, *want);
+            }
+            Operation::Walk { parent, name, expected, ahead } => {
+                return self.walk(waiter.asker(), (*parent, name), *expected, *ahead);
             }
             Operation::Acquire { inode, want } => {
                 return self.acquire(waiter.asker(), *inode, *want).map(reply);

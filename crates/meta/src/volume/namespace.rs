@@ -4,18 +4,20 @@
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
-    Entry, Error, Kind, Listing, Mode, NAME_BYTES_MAX, NewInode, RenameMode, Reply, TARGET_BYTES_MAX,
+    Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, NewInode, RenameMode, Reply, TARGET_BYTES_MAX,
     VolumeId, Want,
 };
 
 use super::calls::reply;
 use super::grants::Asker;
+use super::journal::Gate;
 use super::leases::Right;
 use super::{Attempt, Volume};
 use crate::tree::{Change, Detail, Link, Record};
 
 const LINKS_MAX: u32 = i32::MAX as u32;
 const LISTED_MAX: u32 = 4096;
+const WALKED_MAX: u32 = 256;
 const DIRECTORY_SIZE: u64 = 4096;
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -57,6 +59,31 @@ impl Volume {
             return Ok(Reply::Volume(VolumeId::of(inode)));
         }
         self.acquire(asker, inode, want).map(reply)
+    }
+
+    pub(super) fn walk(
+        &mut self,
+        asker: Asker,
+        (parent, name): Path,
+        expected: u64,
+        ahead: u32,
+    ) -> Attempt<Reply> {
+        let (node, cookie) =
+            match (self.lookup(asker, parent, name, Want::Name)?, self.tree.find(parent, name)) {
+                (Reply::Node(node), Some((cookie, _))) => (node, cookie),
+                (reply, _) => return Ok(reply),
+            };
+        // The answer waits for no commit on their account.
+        let is_settled = |inode| self.is_local(inode) && self.journal.gate_of_inode(inode) == Gate::default();
+        let count = if cookie == expected { ahead.min(WALKED_MAX) } else { 0 };
+        let entries = self.tree.entries_from(parent, cookie + 1).take(count as usize);
+        let entries = entries.take_while(|(_, link)| is_settled(link.inode));
+        let entries = Vec::from_iter(entries.map(|(cookie, link)| (cookie, link.name.to_vec(), link.inode)));
+        let last = entries.last().map_or(cookie, |(cookie, ..)| *cookie);
+        let next = self.tree.entries_from(parent, last + 1).next().map_or(0, |(cookie, _)| cookie);
+        let describe = |(_, name, inode)| Ok((name, self.acquire(asker, inode, Want::Name)?));
+        let following = entries.into_iter().map(describe).collect::<Attempt<_>>()?;
+        Ok(Reply::Found(Box::new(Found { node: *node, following, next })))
     }
 
     pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {

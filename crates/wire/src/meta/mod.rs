@@ -180,6 +180,14 @@ pub enum Operation {
         name: Name,
         want: Want,
     },
+    /// As `Lookup` for [`Want::Name`], but a node is answered with [`Reply::Found`]. If its entry has the cookie
+    /// `expected`, the client is going through the directory in order, and gets up to `ahead` of the next entries.
+    Walk {
+        parent: InodeId,
+        name: Name,
+        expected: u64,
+        ahead: u32,
+    },
     /// Answered with [`Reply::Node`]. An unlinked inode is found while anyone holds it and for a moment
     /// after; then it is [`Error::Stale`], and an `open` should resolve its path again.
     Acquire {
@@ -367,6 +375,7 @@ pub enum Reply {
     Node(Box<Node>),
     /// Continue at this volume's root. A graft never changes, so this may be cached without a lease.
     Volume(VolumeId),
+    Found(Box<Found>),
     Listing(Listing),
     Bytes(Bytes),
     Names(Vec<Name>),
@@ -393,6 +402,14 @@ pub struct Ordered {
     pub serial: Serial,
     /// The client's records from `oldest` up to this one are durable.
     pub durable_below: Serial,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    pub node: Node,
+    pub following: Vec<(Name, Node)>,
+    /// The cookie of the entry after all these, or zero.
+    pub next: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
