@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use catena_client::{Client, Config, ROOT, VolumeId};
 use catena_lab::{Cut, Goal, Kind, Lab, Node, Options};
 use catena_wire::Role;
 
@@ -164,6 +165,7 @@ fn up(place: &Place, options: &Options, output: Output) -> Result<()> {
     let lab = Lab::create(&place.directory, &std::env::current_exe()?, options)?;
     let step = Step::begin(format!("Starting {}", describe(&lab)));
     lab.up()?;
+    graft_volumes(&lab)?;
     step.end();
     if output.json {
         let (mounts, managers) = (lab.mounts(), lab.plan().managers());
@@ -179,6 +181,21 @@ fn print_environment(lab: &Lab) -> Result<()> {
     let managers: Vec<_> = lab.plan().managers().iter().map(ToString::to_string).collect();
     let credentials = lab.credentials(Role::Client).display().to_string().replace('\'', r"'\''");
     say(format!("export CATENA_MANAGERS={} CATENA_CREDENTIALS='{credentials}'", managers.join(",")))
+}
+
+fn graft_volumes(lab: &Lab) -> Result<()> {
+    let plan = lab.plan();
+    if plan.volumes() == 1 {
+        return Ok(());
+    }
+    let client = Client::connect(Config::new(lab.credentials(Role::Admin), plan.managers()))?;
+    for volume in 1..plan.volumes() {
+        let name = format!("volume-{volume}");
+        if client.lookup(ROOT, name.as_bytes()).is_err() {
+            client.graft(ROOT, name.as_bytes(), VolumeId(volume))?;
+        }
+    }
+    Ok(client.shutdown()?)
 }
 
 pub fn describe(lab: &Lab) -> String {

@@ -14,6 +14,7 @@ mod watch;
 
 use std::path::PathBuf;
 
+pub use census::{Census, processor_time};
 use clap::value_parser;
 pub use hosts::serve as serve_hosts;
 pub use run::run;

@@ -5,7 +5,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
+use crate::launch::commas;
 use crate::{Kind, Node, Plan, poll};
+
+impl Plan {
+    /// As `--store` takes them.
+    pub fn etcd_endpoints(&self, volume: u16) -> String {
+        commas(self.nodes_of_volume(Kind::Etcd, volume), |member| client_url(self, member))
+    }
+}
 
 pub(crate) fn client_url(plan: &Plan, member: Node) -> String {
     format!("http://{}", plan.address(member))
@@ -20,9 +28,9 @@ pub(crate) fn is_healthy(plan: &Plan, member: Node) -> bool {
     call(plan, member, "kv/range", json!({ "key": "AA==" })).is_ok()
 }
 
-/// The member that leads in the latest term.
+/// The member that leads the first volume's cluster in the latest term.
 pub(crate) fn leader(plan: &Plan) -> Option<Node> {
-    let claims = plan.nodes(Kind::Etcd).into_iter().filter_map(|member| {
+    let claims = plan.nodes_of_volume(Kind::Etcd, 0).into_iter().filter_map(|member| {
         let status = call(plan, member, "maintenance/status", json!({})).ok()?;
         let term: u64 = status["raftTerm"].as_str()?.parse().ok()?;
         (status["leader"] == status["header"]["member_id"]).then_some((term, member))
@@ -32,7 +40,8 @@ pub(crate) fn leader(plan: &Plan) -> Option<Node> {
 
 /// Makes room for a member that lost its disk. It has forgotten its votes, so it must return as a new one.
 pub(crate) fn readmit(plan: &Plan, member: Node) -> Result<()> {
-    let mut others = plan.nodes(Kind::Etcd).into_iter().filter(|other| *other != member).cycle();
+    let members = plan.nodes_of_volume(Kind::Etcd, plan.volume_of(member));
+    let mut others = members.into_iter().filter(|other| *other != member).cycle();
     let mut outcome = Ok(());
     // etcd refuses to change its members until those that remain have been connected for five seconds.
     poll(Duration::from_secs(30), || {

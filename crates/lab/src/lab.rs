@@ -180,9 +180,10 @@ impl Lab {
     fn start_etcd(&self, members: &[Node]) -> Result<()> {
         let plan = self.plan();
         let has_data = |member: &Node| self.directory.data(*member).join("member/wal").exists();
-        let founded = plan.nodes(Kind::Etcd).iter().any(has_data);
+        let is_founded =
+            |member| plan.nodes_of_volume(Kind::Etcd, plan.volume_of(member)).iter().any(has_data);
         let (wiped, intact): (Vec<_>, Vec<_>) =
-            members.iter().partition(|member| founded && !has_data(member));
+            members.iter().partition(|&&member| is_founded(member) && !has_data(&member));
         self.start_all(&intact)?;
         for member in wiped.into_iter().filter(|member| self.process_id(*member).is_none()) {
             etcd::readmit(&plan, member)?;

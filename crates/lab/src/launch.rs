@@ -28,7 +28,7 @@ pub(crate) fn command(lab: &Lab, node: Node) -> Command {
 
 fn manager(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let mut command = server(lab, plan, node);
-    add_store(&mut command, lab, plan, node);
+    add_store(&mut command, lab, plan, node, 0);
     command.arg(format!("--expect-servers={}", plan.founders));
     command.arg(format!("--rebuild-after-seconds={REBUILD_AFTER_SECONDS}"));
     if plan.founders < COPIES {
@@ -50,8 +50,9 @@ fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
 
 fn meta(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let mut command = server(lab, plan, node);
-    add_store(&mut command, lab, plan, node);
-    command.arg(managers(plan));
+    let volume = plan.volume_of(node);
+    add_store(&mut command, lab, plan, node, volume);
+    command.args([managers(plan), format!("--volume={volume}")]);
     command
 }
 
@@ -77,13 +78,13 @@ fn catena(lab: &Lab, node: Node, role: Role) -> Command {
 }
 
 fn managers(plan: &Plan) -> String {
-    format!("--managers={}", commas(plan, Kind::Manager, |manager| plan.address(manager).to_string()))
+    format!("--managers={}", commas(plan.nodes(Kind::Manager), |manager| plan.address(manager).to_string()))
 }
 
-fn add_store(command: &mut Command, lab: &Lab, plan: &Plan, node: Node) {
+fn add_store(command: &mut Command, lab: &Lab, plan: &Plan, node: Node, volume: u16) {
     command.arg("--store");
     if plan.etcd {
-        command.arg(commas(plan, Kind::Etcd, |member| etcd::client_url(plan, member)));
+        command.arg(plan.etcd_endpoints(volume));
     } else {
         command.arg(lab.directory.data(node));
     }
@@ -91,7 +92,8 @@ fn add_store(command: &mut Command, lab: &Lab, plan: &Plan, node: Node) {
 
 fn etcd_member(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let (clients, peers) = (etcd::client_url(plan, node), etcd::peer_url(plan, node));
-    let members = commas(plan, Kind::Etcd, |member| format!("{member}={}", etcd::peer_url(plan, member)));
+    let members = plan.nodes_of_volume(Kind::Etcd, plan.volume_of(node));
+    let members = commas(members, |member| format!("{member}={}", etcd::peer_url(plan, member)));
     let mut command = Command::new(find_program("etcd").unwrap_or_else(|| "etcd".into()));
     command.args(catena_store::ETCD_FLAGS).arg("--data-dir").arg(lab.directory.data(node)).args([
         format!("--name={node}"),
@@ -112,6 +114,6 @@ fn etcd_member(lab: &Lab, plan: &Plan, node: Node) -> Command {
     command
 }
 
-fn commas(plan: &Plan, kind: Kind, text: impl Fn(Node) -> String) -> String {
-    plan.nodes(kind).into_iter().map(text).collect::<Vec<_>>().join(",")
+pub(crate) fn commas(nodes: Vec<Node>, text: impl Fn(Node) -> String) -> String {
+    nodes.into_iter().map(text).collect::<Vec<_>>().join(",")
 }

@@ -15,6 +15,7 @@ use crate::{Kind, Node, sockets};
 pub(crate) const SUBNET_PREFIX: u32 = 20;
 const MAX_SERVERS: u16 = 2048;
 const MAX_MOUNTS: u16 = 1024;
+const MAX_VOLUMES: u16 = 64;
 
 /// What to start. On a directory that holds a cluster, an option that is left out keeps its value.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -34,6 +35,9 @@ pub struct Options {
     /// Run three etcd members, two managers and two metas, in place of one manager and one meta
     #[arg(long)]
     pub etcd: bool,
+    /// Volumes, each with its own metas and etcd members. All but the first appear as /volume-N [default: 1]
+    #[arg(long, value_name = "N", conflicts_with = "chains_only")]
+    pub volumes: Option<u16>,
     /// Give every drive this bandwidth, shared by reads and writes [default: unlimited]
     #[arg(long, value_name = "N")]
     pub drive_mibps: Option<u32>,
@@ -72,6 +76,9 @@ pub struct Plan {
     pub rack: Option<u16>,
     pub mounts: u16,
     pub etcd: bool,
+    /// Besides the first.
+    #[serde(default)]
+    pub further_volumes: u16,
     pub chains_only: bool,
     pub drive_mibps: Option<u32>,
     pub drive_gib: Option<u32>,
@@ -93,6 +100,7 @@ impl Plan {
             rack: options.rack,
             mounts: if options.chains_only { 0 } else { 2 },
             etcd: options.etcd,
+            further_volumes: 0,
             chains_only: options.chains_only,
             drive_mibps: None,
             drive_gib: None,
@@ -106,7 +114,14 @@ impl Plan {
 
     /// Takes the changes that cannot strand any data, and refuses the others.
     pub(crate) fn amended(&self, options: &Options) -> Result<Self> {
+        let volumes = options.volumes.unwrap_or(self.volumes());
+        ensure!(
+            (self.volumes()..=MAX_VOLUMES).contains(&volumes),
+            "--volumes must be from {} to {MAX_VOLUMES}",
+            self.volumes()
+        );
         let plan = Self {
+            further_volumes: volumes - 1,
             servers: options.servers.unwrap_or(self.servers),
             drives: options.drives.unwrap_or(self.drives),
             mounts: options.mounts.unwrap_or(self.mounts),
@@ -141,12 +156,26 @@ impl Plan {
         match kind {
             Kind::Storage => self.servers,
             Kind::Mount => self.mounts,
-            Kind::Etcd if self.etcd => 3,
+            Kind::Etcd if self.etcd => 3 * self.volumes(),
             Kind::Etcd => 0,
             Kind::Meta if self.chains_only => 0,
-            Kind::Manager | Kind::Meta if self.etcd => 2,
-            Kind::Manager | Kind::Meta => 1,
+            Kind::Manager if self.etcd => 2,
+            Kind::Manager => 1,
+            Kind::Meta => self.count(Kind::Manager) * self.volumes(),
         }
+    }
+
+    pub fn volumes(&self) -> u16 {
+        1 + self.further_volumes
+    }
+
+    /// For a meta or an etcd member. The managers use the etcd members of volume 0.
+    pub fn volume_of(&self, node: Node) -> u16 {
+        node.index / (self.count(node.kind) / self.volumes())
+    }
+
+    pub fn nodes_of_volume(&self, kind: Kind, volume: u16) -> Vec<Node> {
+        self.nodes(kind).into_iter().filter(|&node| self.volume_of(node) == volume).collect()
     }
 
     pub fn nodes(&self, kind: Kind) -> Vec<Node> {

@@ -46,9 +46,14 @@ impl Lab {
         let ask = || match kind {
             Kind::Etcd => etcd::leader(&plan),
             Kind::Manager => plan.node_at(self.status().ok()?.leader.parse().ok()?),
-            Kind::Meta => {
-                plan.node_at(self.status().ok()?.metas.iter().find(|meta| meta.term.is_some())?.address)
-            }
+            Kind::Meta => plan.node_at(
+                self.status()
+                    .ok()?
+                    .metas
+                    .iter()
+                    .find(|meta| meta.volume == 0 && meta.term.is_some())?
+                    .address,
+            ),
             Kind::Storage | Kind::Mount => None,
         };
         let mut leader = None;
@@ -92,7 +97,8 @@ impl Lab {
         })
     }
 
-    pub(crate) fn await_etcd(&self) -> Result<()> {
+    /// Until every member serves.
+    pub fn await_etcd(&self) -> Result<()> {
         let plan = self.plan();
         self.await_each(&plan.nodes(Kind::Etcd), "join a quorum", |late| {
             late.retain(|member| !etcd::is_healthy(&plan, *member));
