@@ -87,7 +87,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn ask(&self, request: &Request) -> Result<Response> {
+    pub fn ask(&self, request: &Request) -> Result<Response> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             match self.manager.call_blocking(request, ATTEMPT, deadline).map_err(unanswered)? {

@@ -1,6 +1,7 @@
 //! The one binary: every kind of node, and the tools for those who run them.
 
 mod abandon;
+mod backup;
 mod cluster;
 mod credentials;
 mod demo;
@@ -60,6 +61,11 @@ enum Command {
     Quota(quota::Options),
     /// Give up on the chains whose every copy is lost, so that their files fail at once and can be deleted
     Abandon(abandon::Options),
+    /// Copy a running cluster's metadata, though not the contents of files, into one file
+    Backup(backup::Options),
+    /// Bring metadata back from a backup, when its store is lost
+    #[command(subcommand)]
+    Restore(backup::restore::Command),
     /// Run a storage server, which keeps chunks on this machine's drives
     Storage(catena_storage::Config),
     /// Run a manager, which places the chains and grants storage servers their leases
@@ -165,6 +171,8 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),
+        Command::Backup(options) => backup::run(&options),
+        Command::Restore(command) => backup::restore::run(command),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => {
             warn_before_expiry(&config.store);

@@ -7,7 +7,7 @@ use catena_wire::meta::{Limit, Reply, Request, Usage};
 use serde::Serialize;
 
 use crate::cluster::{ATTEMPT, Address, PATIENCE, volumes};
-use crate::terminal::{bytes, say, table};
+use crate::terminal::{Output, bytes, table};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,9 +22,8 @@ pub struct Options {
     /// Limit its files, directories and symbolic links: a number, or none
     #[arg(long, value_name = "N", value_parser = parse_files)]
     files: Option<Limit>,
-    /// Print a JSON array, with an object for each volume
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 #[derive(Serialize)]
@@ -53,11 +52,9 @@ pub fn run(options: &Options) -> Result<()> {
         }
     };
     let rows = chosen.into_iter().map(ask).collect::<Result<Vec<_>>>()?;
-    if options.json {
-        return say(serde_json::to_string_pretty(&rows)?);
-    }
-    say(render(rows.iter().map(|row| (row.volume, row.usage))))?;
-    rows.iter().flat_map(|row| &row.warnings).try_for_each(|warning| say(format!("Warning: {warning}")))
+    let warnings = rows.iter().flat_map(|row| &row.warnings).map(|warning| format!("\nWarning: {warning}"));
+    let text = render(rows.iter().map(|row| (row.volume, row.usage))) + &String::from_iter(warnings);
+    options.output.report(&rows, text)
 }
 
 pub fn render(volumes: impl Iterator<Item = (u32, Usage)>) -> String {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use catena_types::heartbeat::Lineage;
-use catena_types::{ClusterId, TargetId, checksum};
+use catena_types::{Chain, ClusterId, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
 
 use crate::disk::{Disk, DiskFile, Mutation, at};
@@ -24,6 +24,8 @@ const FORMATTING_FILE: &str = "identity.new";
 /// Raised by any change to what a drive holds that another release would misread.
 pub const FORMAT: u64 = 2;
 const LINEAGE_FILE: &str = "lineage";
+const CHAINS_FILE: &str = "chains";
+const NEXT_CHAINS_FILE: &str = "chains.new";
 
 pub struct Directory {
     disk: Arc<dyn Disk>,
@@ -140,6 +142,24 @@ impl Directory {
         file.sync()
     }
 
+    /// Every member of a chain records it, so a file that is damaged counts as none.
+    pub fn chains(&self) -> Option<Vec<Chain>> {
+        let bytes = fs::read(self.path.join(CHAINS_FILE)).ok()?;
+        let (sum, body) = bytes.split_first_chunk()?;
+        (u32::from_le_bytes(*sum) == checksum(body)).then(|| postcard::from_bytes(body).ok())?
+    }
+
+    pub fn record_chains(&self, chains: &[Chain]) -> io::Result<()> {
+        let body = postcard::to_stdvec(chains).map_err(io::Error::other)?;
+        // A crash may have left one.
+        let _ = self.apply(NEXT_CHAINS_FILE, Mutation::Remove);
+        let file = self.create(NEXT_CHAINS_FILE).map_err(io::Error::other)?;
+        file.write(0, &[&checksum(&body).to_le_bytes()[..], &body].concat())?;
+        file.sync()?;
+        self.apply(NEXT_CHAINS_FILE, Mutation::Rename { to: &self.path.join(CHAINS_FILE) })?;
+        self.sync()
+    }
+
     /// Opens a file, first making it durably if it does not exist.
     pub fn create(&self, name: &str) -> Result<DiskFile> {
         self.apply(name, Mutation::Create)?;
@@ -191,7 +211,8 @@ pub fn data_file_number(name: &str) -> Option<u64> {
 }
 
 fn is_ours(name: &str) -> bool {
-    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE].contains(&name)
+    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, CHAINS_FILE, NEXT_CHAINS_FILE, INDEX_FILE, LOG_FILE]
+        .contains(&name)
         || data_file_number(name).is_some()
 }
 

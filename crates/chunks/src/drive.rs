@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use catena_types::heartbeat::{Holding, Lineage};
-use catena_types::{Buffer, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version};
+use catena_types::{
+    Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version,
+};
 
 use crate::data::Source;
 use crate::directory::Directory;
@@ -134,6 +136,16 @@ impl Drive {
     /// Durable on return. An error leaves the drive in use.
     pub fn record_lineage(&self, lineage: Lineage) -> std::io::Result<()> {
         self.engine.directory.record_lineage(lineage)
+    }
+
+    /// What was last given to [`Self::record_chains`], unless it has been damaged since.
+    pub fn chains(&self) -> Vec<Chain> {
+        self.engine.directory.chains().unwrap_or_default()
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_chains(&self, chains: &[Chain]) -> std::io::Result<()> {
+        self.engine.directory.record_chains(chains)
     }
 
     /// Counts durable commits. Only an old copy of the drive opens below a mark that it once had.

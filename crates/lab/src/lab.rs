@@ -177,7 +177,8 @@ impl Lab {
         Ok(self.plan())
     }
 
-    fn start_etcd(&self, members: &[Node]) -> Result<()> {
+    /// Members that have all lost their data found their cluster anew.
+    pub fn start_etcd(&self, members: &[Node]) -> Result<()> {
         let plan = self.plan();
         let has_data = |member: &Node| self.directory.data(*member).join("member/wal").exists();
         let is_founded =

@@ -1,11 +1,13 @@
 //! The configuration service: it owns the chains, grants storage servers their leases, and plans repair.
 //!
 //! Every decision is made in [`planner`], which does no I/O. The rest of the crate is the process around it:
-//! `office` wins elections and commits the planner's batches, and `service` answers the network.
+//! `office` wins elections and commits the planner's batches, and `service` answers the network. `restore`
+//! fills a new store when the old one is lost.
 
 mod expiries;
 mod office;
 pub mod planner;
+pub mod restore;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -95,8 +97,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 /// Like [`run`], for a manager inside another program. Dropping the future stops it.
 pub async fn serve(listener: Listener, store: Store, settings: Settings) -> anyhow::Result<()> {
     let office = Arc::new(Office::new(listener.address()));
-    let _server = listener.serve::<Manager>(Arc::new(Service::new(office.clone())))?;
     let role = store.role("manager");
+    let _server = listener.serve::<Manager>(Arc::new(Service::new(office.clone(), role.clone())))?;
     loop {
         office.hold_one_term(&role, &settings).await?;
     }

@@ -19,6 +19,7 @@ pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 pub const FORMAT: u8 = 1;
 const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
+pub const CHAINS: &str = "record/chain/";
 
 pub struct Office {
     pub address: SocketAddr,
@@ -52,9 +53,7 @@ impl Office {
         if !records.iter().any(|record| record.key() == Key::Founding) {
             let founding = Record::Founding(rand::random());
             let change = Change { key: founding.key(), record: Some(founding.clone()) };
-            let mut batch = encode(&[change]);
-            batch.put(FORMAT_KEY, [FORMAT]);
-            let Ok(()) = leader.commit(batch).await else { return Ok(()) };
+            let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(()) };
             records.push(founding);
         }
         info!(term = leader.term(), records = records.len(), "this manager leads");
@@ -102,22 +101,29 @@ async fn check_format(role: &Role) -> anyhow::Result<()> {
 
 async fn load(role: &Role) -> anyhow::Result<Vec<Record>> {
     check_format(role).await?;
-    let decode = |(key, value): (Vec<u8>, Vec<u8>)| {
-        postcard::from_bytes(&value).with_context(|| {
-            let key = String::from_utf8_lossy(&key);
-            format!("cannot read {key} in the store; if a later version of Catena wrote it, run that version")
-        })
-    };
-    role.load(RECORDS.as_bytes()).await.into_iter().map(decode).collect()
+    stored_records(role).await.iter().map(|record| decode(record)).collect()
 }
 
-fn encode(changes: &[Change]) -> Batch {
+pub async fn stored_records(role: &Role) -> Vec<Vec<u8>> {
+    role.load(RECORDS.as_bytes()).await.into_iter().map(|(_, record)| record).collect()
+}
+
+pub fn decode(record: &[u8]) -> anyhow::Result<Record> {
+    postcard::from_bytes(record).context(
+        "cannot read a record of the chain table; if a later version of Catena wrote it, run that version",
+    )
+}
+
+pub fn encode(changes: &[Change]) -> Batch {
     let mut batch = Batch::default();
     for change in changes {
+        if change.key == Key::Founding {
+            batch.put(FORMAT_KEY, [FORMAT]);
+        }
         let key = match change.key {
             Key::Server(id) => format!("{RECORDS}server/{}", id.0),
             Key::Target(id) => format!("{RECORDS}target/{:x}", id.0),
-            Key::Chain(id) => format!("{RECORDS}chain/{}", id.0),
+            Key::Chain(id) => format!("{CHAINS}{}", id.0),
             Key::Founding => format!("{RECORDS}founding"),
             Key::Volume(volume) => format!("{RECORDS}volume/{volume}"),
         };

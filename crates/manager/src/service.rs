@@ -11,7 +11,7 @@ use catena_wire::{Handler, Peer, Role};
 use parking_lot::Mutex;
 
 use crate::expiries::Expiries;
-use crate::office::{Office, PLAN_INTERVAL};
+use crate::office::{FORMAT, Office, PLAN_INTERVAL, stored_records};
 use crate::planner::Planner;
 
 /// A meta server that has not announced itself for this long is no longer listed.
@@ -28,6 +28,7 @@ const PAGE_BURST: Duration = Duration::from_millis(10);
 
 pub struct Service {
     office: Arc<Office>,
+    store: catena_store::Role,
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
@@ -47,7 +48,7 @@ impl Handler<Manager> for Service {
             (Request::Admin(order), Role::Admin) => {
                 self.durably(|planner, now| planner.admin(&order, now)).await
             }
-            (Request::NoteVolume(volume, lineage), Role::Server) => {
+            (Request::NoteVolume(volume, lineage), Role::Server | Role::Admin) => {
                 self.durably(|planner, _| planner.note_volume(volume, lineage)).await
             }
             (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
@@ -55,12 +56,14 @@ impl Handler<Manager> for Service {
             (Request::Chains(ids), _) => {
                 self.in_turn(|planner, _| Response::Chains(planner.chains(&ids))).await
             }
+            (Request::Era, _) => self.in_turn(|planner, _| Response::Era(planner.era())).await,
+            (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => self.in_turn(|_, now| Response::Metas(self.metas(now))).await,
             (Request::Status, _) => self.in_turn(|planner, now| self.status(planner, now)).await,
             (Request::Heartbeat(_) | Request::AnnounceMeta(_) | Request::NoteVolume(..), _) => {
                 Some(needs("server"))
             }
-            (Request::Admin(_), _) => Some(needs("admin")),
+            (Request::Admin(_) | Request::Backup, _) => Some(needs("admin")),
         };
         answer.unwrap_or(Response::NotLeader)
     }
@@ -71,9 +74,10 @@ fn needs(role: &str) -> Response {
 }
 
 impl Service {
-    pub fn new(office: Arc<Office>) -> Self {
+    pub fn new(office: Arc<Office>, store: catena_store::Role) -> Self {
         Self {
             office,
+            store,
             metas: Mutex::default(),
             expiries: Expiries::default(),
             turnstile: tokio::sync::Mutex::default(),
@@ -116,6 +120,12 @@ impl Service {
         status.warnings.extend(volumes.flat_map(|(volume, usage)| usage.warnings(volume)));
         status.warnings.extend(self.expiries.warnings(now));
         Response::Status(Box::new(status))
+    }
+
+    /// Only a leader answers, since only its store has been vouched for.
+    async fn back_up(&self) -> Option<Response> {
+        let volumes = self.office.while_leading(|planner, _| planner.volumes())?;
+        Some(Response::Backup { format: FORMAT, records: stored_records(&self.store).await, volumes })
     }
 
     fn announce(&self, meta: MetaServer) -> Option<Response> {

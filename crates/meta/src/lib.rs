@@ -5,13 +5,14 @@
 //! - `tree` is the durable state, and `log` its form in the store.
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
 //! - `office` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
-//! - `lineage` makes sure that the store is the volume's own.
+//! - `lineage` makes sure that the store is the volume's own, and `restore` fills a new one from a backup.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 
 mod collector;
 mod lineage;
 mod log;
 mod office;
+pub mod restore;
 mod term;
 mod tree;
 mod volume;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use catena_chunk_client::ChunkClient;
-use catena_store::{Location, Store};
+use catena_store::{Location, Role, Store};
 use catena_wire::meta::{Meta, VolumeId};
 use catena_wire::{Credentials, Endpoint, Listener};
 
@@ -99,7 +100,7 @@ pub async fn serve(
     chunks: ChunkClient,
     settings: Settings,
 ) -> anyhow::Result<()> {
-    let role = store.role(&format!("meta/{}", settings.volume.0));
+    let role = role(&store, settings.volume);
     let office = Arc::new(Office::new(listener.address(), role, chunks, settings));
     let _server = listener.serve::<Meta>(office.clone())?;
     let announcer = tokio::spawn(office.clone().announce());
@@ -107,6 +108,10 @@ pub async fn serve(
     loop {
         office.hold_one_term().await?;
     }
+}
+
+fn role(store: &Store, volume: VolumeId) -> Role {
+    store.role(&format!("meta/{}", volume.0))
 }
 
 struct OnDrop<F: FnMut()>(F);

@@ -10,7 +10,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use catena_store::{Batch, Leader, Role};
+use catena_store::{Batch, Deposed, Leader, Role};
+use catena_types::Era;
 use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use catena_wire::meta::VolumeId;
@@ -19,6 +20,8 @@ use tokio::time::sleep;
 use crate::log::Reader;
 
 const FOUNDING_KEY: &[u8] = b"founding";
+const UNKNOWN_ANSWER: &str =
+    "the manager gave an answer that this server does not know; run the same version on both";
 const ATTEMPT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A copy of the store that is no older than this may pass for the real one.
@@ -37,12 +40,10 @@ impl Witness<'_> {
     pub async fn check(&self, reader: &mut Reader) -> anyhow::Result<Option<u64>> {
         let volume = self.volume.0;
         reader.catch_up(self.role).await?;
-        let Response::Volume(known) = self.ask(&Request::Volume(volume.into())).await? else {
-            bail!("the manager gave an answer that this server does not know; run the same version on both")
-        };
-        let Some(known) = known else {
+        let Some(known) = self.known().await? else {
+            // A manager that was restored does not know the volumes that were founded after its backup.
             ensure!(
-                reader.revision() == 0,
+                reader.revision() == 0 || Era::of_revision(reader.revision()) < self.era().await?,
                 "the manager does not know volume {volume}, though this store holds it. One of the two was \
                  started on the wrong --store"
             );
@@ -57,6 +58,19 @@ impl Witness<'_> {
         }
     }
 
+    pub async fn known(&self) -> anyhow::Result<Option<Lineage>> {
+        let Response::Volume(known) = self.ask(&Request::Volume(self.volume.0.into())).await? else {
+            bail!(UNKNOWN_ANSWER)
+        };
+        Ok(known)
+    }
+
+    /// The cluster's.
+    pub async fn era(&self) -> anyhow::Result<Era> {
+        let Response::Era(era) = self.ask(&Request::Era).await? else { bail!(UNKNOWN_ANSWER) };
+        Ok(era)
+    }
+
     /// For a new leader that has read to the end. The store may have been replaced while it stood by.
     pub async fn check_again(&self, reader: &Reader) -> anyhow::Result<()> {
         if reader.is_still_stored(self.role).await {
@@ -67,41 +81,35 @@ impl Witness<'_> {
     }
 
     /// For the leader of a volume that the manager may not know yet. Nothing, if it was deposed.
-    pub async fn found(&self, leader: &Leader) -> anyhow::Result<Option<u64>> {
+    pub async fn found(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
         let founding = self.founding().await?.unwrap_or_else(rand::random);
-        let mut batch = Batch::default();
-        batch.put(FOUNDING_KEY, founding.to_be_bytes());
-        let Ok(()) = leader.commit(batch).await else { return Ok(None) };
-        self.note(Lineage { founding, revision: 0 }).await.map(|()| Some(founding))
+        let Ok(()) = write_founding(leader, founding).await else { return Ok(None) };
+        self.note(Lineage { founding, revision }).await.map(|()| Some(founding))
     }
 
     /// Keeps the manager up to date. It returns only if the manager disowns the store.
     pub async fn follow(&self, founding: u64, durable_revision: impl Fn() -> u64) -> anyhow::Error {
-        let mut noted = 0;
         loop {
-            let revision = durable_revision();
-            if std::mem::replace(&mut noted, revision) < revision
-                && let Err(error) = self.note(Lineage { founding, revision }).await
-            {
+            if let Err(error) = self.note(Lineage { founding, revision: durable_revision() }).await {
                 return error;
             }
             sleep(NOTE_INTERVAL).await;
         }
     }
 
-    async fn note(&self, lineage: Lineage) -> anyhow::Result<()> {
+    pub async fn note(&self, lineage: Lineage) -> anyhow::Result<()> {
         match self.ask(&Request::NoteVolume(self.volume.0.into(), lineage)).await? {
             Response::Refused(reason) => bail!("the manager refuses this server: {reason}"),
             _ => Ok(()),
         }
     }
 
-    async fn founding(&self) -> anyhow::Result<Option<u64>> {
+    pub async fn founding(&self) -> anyhow::Result<Option<u64>> {
         let stored = self.role.get(FOUNDING_KEY).await.map(|bytes| <[u8; 8]>::try_from(&bytes[..]));
         Ok(stored.transpose().context("the volume's founding is damaged")?.map(u64::from_be_bytes))
     }
 
-    async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
+    pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
         loop {
             match self.manager.call(request, ATTEMPT, Instant::now() + 10 * ATTEMPT).await {
                 Ok(Response::NotYet) => {}
@@ -116,8 +124,14 @@ impl Witness<'_> {
     fn refusal(&self, flaw: &str) -> anyhow::Error {
         anyhow::anyhow!(
             "volume {} exists, but this server's store {flaw}. Serving from it would destroy the files that it \
-             lacks, so nothing has been touched. Start the server with the --store that the volume last used",
+             lacks, so nothing has been touched. Start the server with the --store that the volume last used. If that is lost, see 'catena restore'",
             self.volume.0
         )
     }
+}
+
+pub async fn write_founding(leader: &Leader, founding: u64) -> Result<(), Deposed> {
+    let mut batch = Batch::default();
+    batch.put(FOUNDING_KEY, founding.to_be_bytes());
+    leader.commit(batch).await
 }

@@ -10,6 +10,7 @@
 
 use anyhow::{Context, ensure};
 use catena_store::{Batch, Role};
+use catena_types::Era;
 use serde::{Deserialize, Serialize};
 
 use crate::tree::{Change, Rewrite, Tree};
@@ -67,6 +68,12 @@ struct Extent {
     stored_bytes: u64,
 }
 
+impl Extent {
+    fn start_of(era: Era) -> Self {
+        Self { first: era.first_revision(), next: era.first_revision(), stored_bytes: 0 }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Header {
     opens: bool,
@@ -81,25 +88,25 @@ fn key(number: u64) -> Vec<u8> {
 /// Consecutive segments, as the store had them at one instant.
 pub struct Page {
     pub segments: Vec<Vec<u8>>,
-    /// Otherwise the log ended here.
-    pub more: bool,
+    /// Where to go on, unless the log ended here.
+    pub next: Option<u64>,
 }
 
 /// Reads from the segment with this number, or from the first that is left.
 ///
 /// It asks for a range of numbers, and not for so many keys: etcd would count all the rest for every page.
-async fn read_page(role: &Role, mut from: u64) -> Page {
+pub async fn read_page(role: &Role, mut from: u64) -> Page {
     loop {
         let end = from.saturating_add(WINDOW_SEGMENTS);
         let entries = role.load_range(key(from)..key(end)).await;
         if let Some((last, _)) = entries.last() {
-            let more = *last == key(end - 1);
-            return Page { segments: entries.into_iter().map(|(_, segment)| segment).collect(), more };
+            let next = (*last == key(end - 1)).then_some(end);
+            return Page { segments: entries.into_iter().map(|(_, segment)| segment).collect(), next };
         }
         let first = role.first_key(key(from)..key(u64::MAX)).await;
         match first.as_ref().and_then(|key| key.last_chunk()) {
             Some(number) => from = u64::from_be_bytes(*number),
-            None => return Page { segments: Vec::new(), more: false },
+            None => return Page { segments: Vec::new(), next: None },
         }
     }
 }
@@ -118,7 +125,7 @@ impl Reader {
         loop {
             let page = read_page(role, self.extent.next).await;
             page.segments.iter().try_for_each(|segment| self.read(segment))?;
-            if !page.more {
+            if page.next.is_none() {
                 return Ok(());
             }
         }
@@ -169,6 +176,17 @@ impl Reader {
         &self.tree
     }
 
+    /// Does nothing to a volume that has begun.
+    pub fn begin_in(&mut self, era: Era) {
+        if self.revision() == 0 {
+            (self.extent, self.tree.next_number) = (Extent::start_of(era), era.first_number());
+        }
+    }
+
+    pub fn into_tree(self) -> Tree {
+        self.tree
+    }
+
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
         let writer = Writer { extent: self.extent, uncounted_bytes: 0, slack_bytes, pass: None, obsolete: 0 };
         (self.tree, writer)
@@ -195,6 +213,13 @@ struct Pass {
 }
 
 impl Writer {
+    /// For an empty store. It has chores until it has stated the whole tree.
+    pub fn restating(era: Era) -> Self {
+        let extent = Extent::start_of(era);
+        let pass = Some(Pass { rewrite: Rewrite::default(), began: extent, restated_bytes: 0 });
+        Self { extent, uncounted_bytes: 0, slack_bytes: SLACK_BYTES, pass, obsolete: 0 }
+    }
+
     /// As [`Reader::revision`], once every batch so far has been committed.
     pub fn revision(&self) -> u64 {
         self.extent.next

@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
 use catena_store::{Leader, Role};
+use catena_types::Era;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
-use catena_wire::meta::{Error, Meta, Request, Response};
+use catena_wire::meta::{BackupPage, Error, Meta, Reply, Request, Response};
 use catena_wire::{Handler, Peer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::lineage::Witness;
-use crate::log::{Reader, SLACK_BYTES};
+use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::term::Term;
 use crate::volume::Settings;
 use crate::{OnDrop, collector};
@@ -37,8 +38,7 @@ impl Office {
     }
 
     pub async fn hold_one_term(&self) -> anyhow::Result<()> {
-        let witness =
-            Witness { volume: self.settings.volume, role: &self.role, manager: self.chunks.manager() };
+        let witness = self.witness();
         let Some((leader, reader, founding)) = self.stand_by(&witness).await? else { return Ok(()) };
         let (tree, log) = reader.into_writer(SLACK_BYTES);
         let volume = self.settings.volume.0;
@@ -65,6 +65,8 @@ impl Office {
         let (mut reader, began) = (Reader::default(), Instant::now());
         let founding = witness.check(&mut reader).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
+        // A volume of this number may have been lost along with the manager's knowledge of it.
+        let era = if reader.revision() == 0 { witness.era().await? } else { Era::default() };
         let follow = async {
             loop {
                 sleep(FOLLOW_INTERVAL).await;
@@ -75,7 +77,7 @@ impl Office {
         };
         let address = self.address.to_string();
         let leader = tokio::select! {
-            leader = self.role.campaign(&address) => leader,
+            leader = self.role.campaign_from(&address, era.first_term()) => leader,
             error = follow => return Err(error),
         };
         reader.catch_up(&self.role).await?;
@@ -83,7 +85,9 @@ impl Office {
             // A successor may have trimmed the log.
             return if leader.valid().await.is_ok() { Err(error) } else { Ok(None) };
         }
-        let founding = if founding.is_some() { founding } else { witness.found(&leader).await? };
+        let founding =
+            if founding.is_some() { founding } else { witness.found(&leader, reader.revision()).await? };
+        reader.begin_in(era);
         Ok(founding.map(|founding| (leader, reader, founding)))
     }
 
@@ -104,6 +108,19 @@ impl Office {
             }
             sleep(USAGE_INTERVAL).await;
         }
+    }
+
+    async fn back_up(&self, term: &Arc<Term>, from: u64) -> Response {
+        let epoch = term.with_volume(|volume| volume.latest_epoch());
+        term.barrier().await?;
+        let founding = self.witness().founding().await.ok().flatten().ok_or(Error::NotLeader)?;
+        let Page { segments, next } = read_page(&self.role, from).await;
+        let segments = segments.into_iter().map(Into::into).collect();
+        Ok(Reply::Backup(BackupPage { founding, epoch, segments, next }))
+    }
+
+    fn witness(&self) -> Witness<'_> {
+        Witness { volume: self.settings.volume, role: &self.role, manager: self.chunks.manager() }
     }
 
     /// Tells the manager where this server is, and whether it leads.
@@ -127,10 +144,15 @@ impl Office {
 /// Every member of the cluster may use the file system, whatever its role.
 impl Handler<Meta> for Office {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
-        if matches!(request, Request::SetQuota(_)) && peer.role != catena_wire::Role::Admin {
+        let is_for_admins =
+            matches!(request, Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore);
+        if is_for_admins && peer.role != catena_wire::Role::Admin {
             return Err(Error::NeedsAdmin);
         }
         let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
-        term.request(request).await
+        match request {
+            Request::Backup { from } => self.back_up(&term, from).await,
+            request => term.request(request).await,
+        }
     }
 }

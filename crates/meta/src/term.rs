@@ -99,9 +99,14 @@ impl Term {
     }
 
     /// Waits until all that the volume has decided so far is durable, and known not to have been overtaken
-    /// by another leader. For plain threads.
+    /// by another leader.
+    pub async fn barrier(self: &Arc<Self>) -> Response {
+        self.ask(Volume::barrier).await
+    }
+
+    /// Whether a [`Self::barrier`] has passed. For plain threads.
     pub fn confirm(self: &Arc<Self>) -> bool {
-        runtime().block_on(self.ask(Volume::barrier)).is_ok()
+        runtime().block_on(self.barrier()).is_ok()
     }
 
     pub fn with_volume<T>(self: &Arc<Self>, action: impl FnOnce(&mut Volume) -> T) -> T {

@@ -50,11 +50,13 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
         targets: Vec::new(),
     };
     let (mut holdings_due, mut complaint_due) = (Moment::ZERO, Moment::now() + Duration::from_secs(2));
+    let mut is_recounting = false;
     loop {
         let asked = Moment::now();
-        let with_holdings = heartbeat.applied.is_none() || asked >= holdings_due;
+        let with_chains = std::mem::take(&mut is_recounting);
+        let with_holdings = with_chains || heartbeat.applied.is_none() || asked >= holdings_due;
         heartbeat.targets =
-            server.targets().map(|(slot, target)| target.report(slot, with_holdings)).collect();
+            server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
         let request = Request::Heartbeat(heartbeat.clone());
         let complaint =
             match manager.call_blocking(&request, ATTEMPT, Instant::now() + ATTEMPT + HEARTBEAT_INTERVAL) {
@@ -75,6 +77,10 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
                         "another process has taken the name {}; give each server its own --name",
                         config.name
                     )
+                }
+                Ok(Response::Recount) => {
+                    is_recounting = true;
+                    Some("the chain table is being restored".into())
                 }
                 Ok(Response::Refused(reason)) => Some(reason),
                 Ok(_) => {

@@ -1,39 +1,74 @@
-//! Remembers the latest chain table that a drive has served under, so that after a restart it can still tell a
-//! manager that its store is empty or an old copy.
+//! Remembers the latest chain table that a drive has served under, and its own chains in it. After a restart it can
+//! then still tell a manager that its store is empty or an old copy, and help to rebuild a table that was lost.
+
+use std::collections::BTreeMap;
 
 use catena_chunks::Drive;
 use catena_types::heartbeat::{Grant, Lineage};
+use catena_types::{Chain, ChainId, TargetId};
 use parking_lot::Mutex;
 
+use crate::target::names;
+
 pub struct Witness {
-    latest: Mutex<Option<Lineage>>,
+    target: TargetId,
+    latest: Mutex<Seen>,
     /// Held across disk I/O, so never by the heartbeat.
     recorded: Mutex<Option<Lineage>>,
 }
 
+struct Seen {
+    lineage: Option<Lineage>,
+    /// Those that it has left too, for as long as it holds their data.
+    chains: BTreeMap<ChainId, Chain>,
+    are_chains_recorded: bool,
+}
+
 impl Witness {
     pub fn new(drive: &Drive) -> Self {
-        let lineage = drive.lineage();
-        Self { latest: lineage.into(), recorded: lineage.into() }
+        let (lineage, held) = (drive.lineage(), drive.holdings());
+        let is_relevant =
+            |chain: &Chain| names(chain, drive.id()) || held.iter().any(|it| it.chain == chain.id);
+        let chains = drive.chains().into_iter().filter(is_relevant).map(|chain| (chain.id, chain)).collect();
+        let latest = Seen { lineage, chains, are_chains_recorded: true }.into();
+        Self { target: drive.id(), latest, recorded: lineage.into() }
     }
 
     pub fn latest(&self) -> Option<Lineage> {
-        *self.latest.lock()
+        self.latest.lock().lineage
+    }
+
+    pub fn chains(&self) -> Vec<Chain> {
+        self.latest.lock().chains.values().cloned().collect()
     }
 
     /// A cluster that has no chains yet has nothing to lose, and may start over on another store.
     pub fn see(&self, grant: &Grant) {
+        let mut latest = self.latest.lock();
         if grant.id.table > 0 {
-            *self.latest.lock() = Some(Lineage { founding: grant.founding, revision: grant.id.table });
+            latest.lineage = Some(Lineage { founding: grant.founding, revision: grant.id.table });
+        }
+        for chain in &grant.chains {
+            let known = latest.chains.get(&chain.id);
+            if known.map_or_else(|| names(chain, self.target), |known| known.version < chain.version) {
+                latest.chains.insert(chain.id, chain.clone());
+                latest.are_chains_recorded = false;
+            }
         }
     }
 
     /// What fails is tried again by the next call.
     pub fn record(&self, drive: &Drive) {
         let mut recorded = self.recorded.lock();
-        if let Some(latest) = self.latest().filter(|&latest| Some(latest) != *recorded) {
-            match drive.record_lineage(latest) {
-                Ok(()) => *recorded = Some(latest),
+        let lineage = self.latest().filter(|&latest| Some(latest) != *recorded);
+        let has_news = !std::mem::replace(&mut self.latest.lock().are_chains_recorded, true);
+        if has_news && let Err(error) = drive.record_chains(&self.chains()) {
+            self.latest.lock().are_chains_recorded = false;
+            tracing::debug!(%error, "cannot record the drive's chains");
+        }
+        if let Some(lineage) = lineage {
+            match drive.record_lineage(lineage) {
+                Ok(()) => *recorded = Some(lineage),
                 Err(error) => tracing::debug!(%error, "cannot record the chain table's revision"),
             }
         }

@@ -125,7 +125,7 @@ impl Target {
         }
     }
 
-    pub fn report(&self, slot: u16, with_holdings: bool) -> TargetReport {
+    pub fn report(&self, slot: u16, with_holdings: bool, with_chains: bool) -> TargetReport {
         let (capacity_bytes, free_bytes) = self.drive.space();
         TargetReport {
             id: self.id,
@@ -134,6 +134,7 @@ impl Target {
             mark_at_open: self.drive.mark_at_open(),
             stamp: self.drive.stamp(),
             lineage: self.witness.latest(),
+            chains: with_chains.then(|| self.witness.chains()),
             capacity_bytes,
             free_bytes,
             failure: self.failure.get().cloned(),

@@ -128,10 +128,10 @@ pub struct Role {
 }
 
 impl Role {
-    pub async fn campaign(&self) -> Leader {
+    pub async fn campaign(&self, least_term: u64) -> Leader {
         let office = self.office.clone().lock_owned().await;
         loop {
-            if let Some(term) = self.run(Self::next_term).await {
+            if let Some(term) = self.run(move |role, files| role.next_term(files, least_term)).await {
                 let committer = Committer { role: self.clone(), office: Some(office) };
                 return Leader::new(
                     term,
@@ -150,10 +150,10 @@ impl Role {
         TableDefinition::new(&self.table)
     }
 
-    fn next_term(&self, files: &mut Files) -> anyhow::Result<u64> {
+    fn next_term(&self, files: &mut Files, least_term: u64) -> anyhow::Result<u64> {
         let transaction = files.database.begin_write()?;
         let mut terms = transaction.open_table(TERMS)?;
-        let term = terms.get(&*self.table)?.map_or(0, |term| term.value()) + 1;
+        let term = least_term.max(terms.get(&*self.table)?.map_or(0, |term| term.value()) + 1);
         terms.insert(&*self.table, term)?;
         drop(terms);
         transaction.commit()?;

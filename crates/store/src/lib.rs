@@ -36,11 +36,14 @@ mod tests;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 pub use etcd::{ETCD_FLAGS, ETCD_QUOTA_BYTES};
 pub use leader::{Deposed, Leader};
 pub use location::Location;
+
+const VACANCY_WAIT: Duration = Duration::from_secs(10);
 
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
@@ -83,9 +86,27 @@ impl Role {
     /// Stands by until this process leads, and returns a leader that has just been valid. Every earlier
     /// leader's validity has ended by then. Other standbys learn `address`.
     pub async fn campaign(&self, address: &str) -> Leader {
+        self.campaign_from(address, 0).await
+    }
+
+    /// As [`Self::campaign`], for a term that is at least `least_term`.
+    pub async fn campaign_from(&self, address: &str, least_term: u64) -> Leader {
         match &self.0 {
-            Backend::Etcd(role) => role.campaign(address).await,
-            Backend::Embedded(role) => role.campaign().await,
+            Backend::Etcd(role) => role.campaign(address, least_term).await,
+            Backend::Embedded(role) => role.campaign(least_term).await,
+        }
+    }
+
+    /// For a restore: takes the office, which nobody may be holding, and deletes every key, lowest first.
+    pub async fn take_and_clear(&self, least_term: u64) -> anyhow::Result<Leader> {
+        let elected = tokio::time::timeout(VACANCY_WAIT, self.campaign_from("a restore", least_term)).await;
+        let leader = elected.map_err(|_| anyhow::anyhow!("the store has a leader, or does not answer"))?;
+        loop {
+            let Ok(page) = self.scan_prefix(b"").next_page().await else { continue };
+            let Some(page) = page else { return Ok(leader) };
+            let mut batch = Batch::default();
+            page.into_iter().take(MAX_BATCH_OPERATIONS).for_each(|(key, _)| batch.delete(key));
+            leader.commit(batch).await?;
         }
     }
 

@@ -42,6 +42,8 @@ pub struct TargetReport {
     pub stamp: u64,
     /// The latest chain table that the drive has served under, in any incarnation.
     pub lineage: Option<Lineage>,
+    /// The last version that it saw of each of its chains, in any incarnation. Sent only for a recount.
+    pub chains: Option<Vec<Chain>>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     /// Why the target has stopped for the rest of this incarnation, if it has.

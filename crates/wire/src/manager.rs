@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::{Counters, Grant, Heartbeat, Lineage};
-use catena_types::{Chain, ChainId, ChainVersion, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::Service;
@@ -56,12 +56,16 @@ pub enum Request {
     Admin(Admin),
     /// How far a volume's log is known to have come. Answered by `Volume`, or by `NotYet` until the cluster has formed.
     Volume(u32),
-    /// Servers only. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
-    /// founded in another store.
+    /// Servers and admins. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
+    /// founded in another store, or has been restored into one.
     NoteVolume(u32, Lineage),
     /// The current versions of up to [`MAX_CHAINS_ASKED`] chains, for calls that are stuck on them. Unlike
     /// `Table`, it does not wait its turn. Answered by `Chains`.
     Chains(Vec<ChainId>),
+    /// Answered by `Era`.
+    Era,
+    /// Admins only. Answered by `Backup`.
+    Backup,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +85,15 @@ pub enum Response {
     Refused(String),
     /// Nothing, for a volume that has not been founded.
     Volume(Option<Lineage>),
+    Era(Era),
+    /// The store's records at one instant, and the volumes that they name.
+    Backup {
+        format: u8,
+        records: Vec<Vec<u8>>,
+        volumes: Vec<u32>,
+    },
+    /// To a heartbeat: the table is being restored, so send the drives' chains and holdings with the next.
+    Recount,
     Chains(Vec<PackedChain>),
 }
 
@@ -151,6 +164,8 @@ pub enum Admin {
     Forget(Drives),
     /// Gives up on chains whose every holder is down or gone, for good. Their data is an error from then on.
     Abandon(Vec<ChainId>),
+    /// Takes the cluster to this era, unless it is there or further. Comes before a volume is restored.
+    Reach(Era),
 }
 
 /// One drive of a server, or all of them.

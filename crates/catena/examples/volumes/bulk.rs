@@ -113,7 +113,8 @@ impl Session {
         let caller =
             Caller::<Meta>::new(&rig.lab.endpoint(Role::Client)?, rig.lab.plan().address(rig.leader()?));
         let client = ClientId(rand::random());
-        let join = Request::Join(Join { client, floor: None, claims: Vec::new(), last: true });
+        let join =
+            Request::Join(Join { client, floor: None, appends: Vec::new(), claims: Vec::new(), last: true });
         let Reply::Joined(reply) = caller.call_blocking(&join, LIMIT)?? else { bail!("cannot join") };
         let (poller, mut poll) = (caller.clone(), Poll { client, joined: reply.joined, received: Serial(0) });
         runtime().spawn(async move {

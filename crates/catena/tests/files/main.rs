@@ -1,8 +1,10 @@
 //! The file layer, unmounted, on real processes. Each client stands for one host.
 
+mod backups;
 mod cluster;
 mod credentials;
 mod faults;
+mod layouts;
 mod leases;
 mod mistakes;
 mod model;

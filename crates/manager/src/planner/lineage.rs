@@ -8,9 +8,10 @@
 use std::collections::BTreeMap;
 
 use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport};
+use catena_types::{ChainId, Era};
 use catena_wire::manager::Response;
 
-use super::record::Record;
+use super::record::{Key, Record};
 use super::{Batch, Planner};
 
 #[derive(Clone, Debug, Default)]
@@ -19,6 +20,7 @@ pub(super) struct Lineages {
     pub volumes: BTreeMap<u32, Lineage>,
     /// The latest of each volume that was heard in this term, durable or not.
     noted: BTreeMap<u32, Lineage>,
+    wanted_era: Era,
     wrong_store: Option<String>,
 }
 
@@ -34,6 +36,29 @@ impl Planner {
         if self.table.revision() == 0 { Response::NotYet } else { Response::Volume(self.volume(volume)) }
     }
 
+    pub fn volumes(&self) -> Vec<u32> {
+        self.lineages.volumes.keys().copied().collect()
+    }
+
+    pub fn era(&self) -> Era {
+        Era::of_revision(self.table.revision())
+    }
+
+    pub(super) fn reach(&mut self, era: Era) -> Response {
+        self.lineages.wanted_era = self.lineages.wanted_era.max(era);
+        if self.table.revision() >= era.first_revision() { Response::Done } else { Response::NotYet }
+    }
+
+    /// The table's revision is that of its latest chain, so one chain gets a version that changes nothing else.
+    pub(super) fn begin_era(&mut self, batch: &mut Batch) {
+        let leap = self.lineages.wanted_era.first_revision().saturating_sub(self.table.revision());
+        let first = self.table.get(ChainId(0)).filter(|_| leap > 0 && !batch.has(Key::Chain(ChainId(0))));
+        if let Some(chain) = first.map(|entry| entry.record.clone()) {
+            batch.chain_count += leap;
+            self.propose(chain, batch);
+        }
+    }
+
     fn volume(&self, volume: u32) -> Option<Lineage> {
         self.lineages.volumes.get(&volume).copied()
     }
@@ -44,6 +69,9 @@ impl Planner {
         let noted = self.lineages.noted.entry(volume).or_insert(durable.unwrap_or(lineage));
         if noted.founding != lineage.founding {
             return Response::Refused(format!("volume {volume} was founded in another store"));
+        }
+        if Era::of_revision(lineage.revision) < Era::of_revision(noted.revision) {
+            return Response::Refused(format!("volume {volume} has been restored into another store"));
         }
         noted.revision = noted.revision.max(lineage.revision);
         let is_durable = durable.is_some_and(|durable| durable.revision >= lineage.revision);
@@ -63,7 +91,7 @@ impl Planner {
             self.lineages.wrong_store.get_or_insert_with(|| {
                 format!(
                     "the manager's store {flaw}: {} holds data under a chain table that it lacks. Nothing has \
-                     been changed. Start the manager with the --store that this cluster last used",
+                     been changed. Start the manager with the --store that this cluster last used. If that is lost, see 'catena restore'",
                     heartbeat.server
                 )
             });

@@ -29,6 +29,7 @@ mod lineage;
 mod membership;
 mod placement;
 mod record;
+mod recount;
 mod status;
 mod table;
 #[cfg(test)]
@@ -49,6 +50,7 @@ use self::fleet::Fleet;
 use self::lineage::Lineages;
 use self::record::{ChainRecord, Intent, ServerId};
 pub use self::record::{Change, Key, Record};
+pub use self::recount::Recount;
 use self::status::Outlook;
 use self::table::Table;
 
@@ -232,6 +234,7 @@ impl Planner {
             self.next_survey = self.now + Duration::from_secs(1);
             self.survey(&mut batch);
         }
+        self.begin_era(&mut batch);
 
         let changes: Vec<Change> =
             batch.records.iter().map(|(&key, record)| Change { key, record: record.clone() }).collect();

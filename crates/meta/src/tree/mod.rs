@@ -45,6 +45,8 @@ pub struct Tree {
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
     pub quota: Quota,
+    /// Until a restore is finished, no chunk of an inode with a lower number is taken for litter.
+    pub spared_below: u64,
     pub totals: Totals,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
     pub orphans: BTreeSet<InodeId>,
@@ -96,6 +98,7 @@ impl Tree {
                 });
             }
             Change::Quota(quota) => self.quota = quota,
+            Change::SparedBelow(number) => self.spared_below = number,
         }
     }
 
@@ -106,6 +109,16 @@ impl Tree {
         let mut entries =
             candidates.filter_map(|&(_, cookie)| Some((cookie, self.entries.get(&(directory, cookie))?)));
         entries.find(|(_, link)| *link.name == *name)
+    }
+
+    /// From the volume's root.
+    pub fn path(&self, directory: InodeId, name: &[u8]) -> Name {
+        let above = |&(directory, _): &(InodeId, &[u8])| self.inodes[&directory].record.position();
+        let mut names: Vec<_> =
+            std::iter::successors(Some((directory, name)), above).map(|(_, name)| name).collect();
+        names.push(b"");
+        names.reverse();
+        names.join(&b'/')
     }
 
     pub fn entries_from(&self, directory: InodeId, cookie: u64) -> impl Iterator<Item = (u64, &Link)> {

@@ -32,20 +32,23 @@ pub enum Detail {
         parent: InodeId,
         name: Name,
     },
+    /// A file that has not been written since it came from a backup. Its chunks may have bytes past its size, and
+    /// writers from before the restore have not been fenced.
+    Restored,
 }
 
 impl Record {
     pub fn position(&self) -> Option<(InodeId, &[u8])> {
         match self.detail.as_deref()? {
             Detail::Position { parent, name } => Some((*parent, name)),
-            Detail::Target(_) => None,
+            Detail::Target(_) | Detail::Restored => None,
         }
     }
 
     pub fn target(&self) -> Option<Bytes> {
         match self.detail.as_deref()? {
             Detail::Target(target) => Some(target.clone()),
-            Detail::Position { .. } => None,
+            Detail::Position { .. } | Detail::Restored => None,
         }
     }
 }
@@ -186,4 +189,5 @@ pub enum Change {
         inode: InodeId,
         from: Option<Serial>,
     },
+    SparedBelow(u64),
 }

@@ -53,7 +53,11 @@ fn whole_layout(inode: InodeId, layout: &Layout) -> Option<Change> {
 
 /// These grow with the number of clients, not of files.
 fn small_tables(tree: &Tree) -> Vec<Change> {
-    let mut changes = vec![Change::NextNumber(tree.next_number), Change::Quota(tree.quota)];
+    let mut changes = vec![
+        Change::NextNumber(tree.next_number),
+        Change::Quota(tree.quota),
+        Change::SparedBelow(tree.spared_below),
+    ];
     for (&client, standing) in &tree.sessions {
         changes.push(Change::Session { client, standing: Some(standing.clone()) });
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
-use catena_wire::meta::VolumeId;
 
 use super::Volume;
 use crate::tree::{Change, Garbage};
@@ -62,13 +61,13 @@ impl Volume {
     /// Whether a chunk that was found on a chain may be deleted, once a [`Self::barrier`] has passed.
     pub fn is_garbage(&self, chain: ChainId, chunk: ChunkId) -> bool {
         let ChunkId { inode, generation, index } = chunk;
-        // Nothing is known of what a later leader may have made, or of a store that was restored.
-        if VolumeId::of(inode) != self.settings.volume
-            || inode >= self.settings.volume.inode(self.tree.next_number)
-        {
+        // Nothing is known of what a later leader may have made. What a restore left out, the operator may want.
+        let judged =
+            [self.tree.spared_below, self.tree.next_number].map(|number| self.settings.volume.inode(number));
+        if !(judged[0]..judged[1]).contains(&inode) {
             return false;
         }
-        let Ok(file) = self.inode(inode) else { return true };
+        let Ok(file) = self.inode(inode) else { return generation <= self.serial || chunk.is_fence() };
         let open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation)
             && (self.is_being_written(inode) || self.is_busy(inode))
             && !Bug::UnpublishedSwept.is_on();

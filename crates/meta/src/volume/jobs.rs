@@ -12,7 +12,7 @@ use catena_wire::meta::Error;
 
 use super::writing::indexes;
 use super::{Attempt, Halt, Output, Time, Volume};
-use crate::tree::{Change, Taint};
+use crate::tree::{Change, Detail, Taint};
 
 #[derive(Clone, Debug)]
 pub struct Job {
@@ -101,6 +101,12 @@ impl Volume {
 
     /// Succeeds once the file's taint is below `intolerable`.
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
+        if intolerable == Taint::Ragged
+            && self.tree.inodes[&inode].record.detail.as_deref() == Some(&Detail::Restored)
+        {
+            self.update(inode, |record| record.detail = None);
+            self.add_taint(inode, Taint::Suspect);
+        }
         if self.taint(inode) < intolerable {
             return Ok(());
         }

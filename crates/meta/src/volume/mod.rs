@@ -39,6 +39,8 @@ use catena_types::{ClientId, Epoch, InodeId, Moment};
 use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
+pub use sessions::LAPSE_AFTER;
+pub use writing::indexes;
 
 use self::appends::Backlog;
 use self::calls::Waiter;
@@ -194,8 +196,8 @@ impl Volume {
             failure: None,
             littered: BTreeSet::new(),
         };
-        if volume.tree.next_number == 0 {
-            volume.change(Change::NextNumber(FIRST_NUMBER));
+        if volume.tree.inodes.is_empty() {
+            volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
             volume.create_root();
         }
         volume.inherit_sessions();
@@ -217,6 +219,12 @@ impl Volume {
             Request::Survey { chains, after } => {
                 self.reply_when_durable(ticket, Ok(self.survey(chains, after)))
             }
+            Request::FinishRestore => {
+                self.change(Change::SparedBelow(0));
+                self.reply_when_durable(ticket, Ok(Reply::Done));
+            }
+            // It is answered from the store.
+            Request::Backup { .. } => self.reply(ticket, Err(Error::Invalid)),
             Request::SetQuota(limits) => {
                 limits.into_iter().for_each(|limit| self.set_limit(limit));
                 self.reply_when_durable(ticket, Ok(Reply::Usage(self.usage())));
@@ -264,6 +272,10 @@ impl Volume {
     /// Of the log, up to the last group that was sealed.
     pub fn revision(&self) -> u64 {
         self.log.revision()
+    }
+
+    pub fn latest_epoch(&self) -> Epoch {
+        Epoch(self.serial)
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

@@ -88,6 +88,7 @@ impl Volume {
             sessions: self.sessions.len() as u64,
             holds: self.leases.hold_count() as u64,
             garbage_chunks: totals.garbage_chunks,
+            is_restoring: self.tree.spared_below > 0,
         }
     }
 

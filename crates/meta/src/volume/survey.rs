@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use catena_types::{ChainId, InodeId, Run};
-use catena_wire::meta::{Name, Reply, SurveyCursor};
+use catena_types::{ChainId, Run};
+use catena_wire::meta::{Reply, SurveyCursor};
 
 use super::Volume;
 
@@ -21,20 +21,11 @@ impl Volume {
             }
             let runs = self.inode(link.inode).map_or(&[][..], |file| file.layout.runs());
             if runs.iter().flat_map(Run::chains).any(|chain| chains.contains(&chain)) {
-                let path = self.path(directory, &link.name);
+                let path = self.tree.path(directory, &link.name);
                 bytes += path.len();
                 paths.push(path);
             }
         }
         Reply::Survey { paths, next: None }
-    }
-
-    fn path(&self, directory: InodeId, name: &[u8]) -> Name {
-        let above = |&(directory, _): &(InodeId, &[u8])| self.tree.inodes[&directory].record.position();
-        let mut names: Vec<_> =
-            std::iter::successors(Some((directory, name)), above).map(|(_, name)| name).collect();
-        names.push(b"");
-        names.reverse();
-        names.join(&b'/')
     }
 }

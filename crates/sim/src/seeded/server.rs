@@ -76,6 +76,7 @@ impl Bay {
     fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {
         let drive = &self.target.drive;
         TargetReport {
+            chains: None,
             id: drive.id,
             slot: slot as u16,
             mark: drive.mark,

@@ -111,14 +111,14 @@ impl Role {
         self.rival_address.lock().clone()
     }
 
-    pub async fn campaign(self: &Arc<Self>, address: &str) -> Leader {
+    pub async fn campaign(self: &Arc<Self>, address: &str, least_term: u64) -> Leader {
         let mut watch = Watch::default();
         loop {
             let (rival, pulse) = self.look().await;
             let silent = watch.saw(pulse as u64, Moment::now());
             *self.rival_address.lock() = rival.address();
             if silent || rival.address().is_none() {
-                let holder = Holder::new(rival.term() + 1, address);
+                let holder = Holder::new(least_term.max(rival.term() + 1), address);
                 if self.claim(&holder, pulse).await {
                     *self.rival_address.lock() = None;
                     let leader = self.take_office(holder);

@@ -94,6 +94,12 @@ pub enum Request {
     },
     /// For admins. Answered with [`Reply::Usage`] once it is durable.
     SetQuota(Vec<Limit>),
+    /// For admins. Reads the volume's log from this segment. Answered with [`Reply::Backup`].
+    Backup {
+        from: u64,
+    },
+    /// For admins. Lets the volume delete the chunks that were written after the backup that it came from.
+    FinishRestore,
 }
 
 pub type Response = Result<Reply, Error>;
@@ -394,6 +400,18 @@ pub enum Reply {
     },
     /// Replaces [`Node::allowance`].
     Allowance(u64),
+    Backup(BackupPage),
+}
+
+/// Also a stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupPage {
+    pub founding: u64,
+    /// Whatever was done under this epoch or an earlier one was durable before the page was read.
+    pub epoch: Epoch,
+    pub segments: Vec<Bytes>,
+    /// Where to go on, unless the log ended here.
+    pub next: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

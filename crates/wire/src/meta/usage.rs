@@ -44,6 +44,8 @@ pub struct Usage {
     pub holds: u64,
     /// Chunks that wait to be deleted.
     pub garbage_chunks: u64,
+    /// It was restored, and keeps the chunks that its backup does not name.
+    pub is_restoring: bool,
 }
 
 impl Usage {
@@ -54,7 +56,7 @@ impl Usage {
         by_count.min(by_size / self.record_bytes.max(1))
     }
 
-    /// A sentence for the operator about each limit that is near.
+    /// A sentence for the operator about each limit that is near, and anything else that waits for them.
     pub fn warnings(&self, volume: u32) -> Vec<String> {
         let (quota, capacity) =
             ("raise it with 'catena quota'", "put new data in another volume ('catena graft')");
@@ -90,6 +92,12 @@ impl Usage {
                 format!("volume {volume} uses {percent}% of {what}, so {calls} {when} refused: delete files, or {remedy}")
             })
         };
-        limits.into_iter().filter_map(warning).collect()
+        let restoring = self.is_restoring.then(|| {
+            format!(
+                "volume {volume} was restored, and keeps the data written after its backup until you run \
+                 'catena restore finish --volume {volume}'"
+            )
+        });
+        limits.into_iter().filter_map(warning).chain(restoring).collect()
     }
 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use catena_types::heartbeat::{
-    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Note, PROBE_BYTES, Probe, ReplicaNote, TargetReport,
+    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Lineage, Note, PROBE_BYTES, Probe, ReplicaNote,
+    TargetReport,
 };
 use catena_types::{Chain, ChainId, JoinStage, Moment, TargetId, Version};
 use catena_wire::manager::{Admin, Drives, Response, Status, TargetStatus};
 
 use super::{ms, seconds};
-use crate::planner::{Change, Key, Planner, Record, Settings};
+use crate::planner::{Change, Key, Planner, Record, Recount, Settings};
 
 const TICK: Duration = ms(10);
 
@@ -199,6 +200,38 @@ impl Cluster {
     pub fn lose_the_store(&mut self) {
         self.store.clear();
         self.committed.clear();
+        self.fail_over(false);
+    }
+
+    pub fn back_up(&self) -> Vec<Record> {
+        self.store.values().cloned().collect()
+    }
+
+    /// What the running servers would say to a restore.
+    pub fn recount(&mut self, backup: Vec<Record>) -> Recount {
+        let mut recount = Recount::new(backup);
+        for index in 0..self.nodes.len() {
+            self.nodes[index].next_holdings = Moment::ZERO;
+            let (mut heartbeat, node) = (self.compose(index), &self.nodes[index]);
+            for drive in &mut heartbeat.targets {
+                drive.lineage = heartbeat.applied.map(|grant| Lineage { founding: 0, revision: grant.table });
+                drive.chains = Some(node.chains.values().map(|(chain, _)| chain.clone()).collect());
+            }
+            if node.state == State::Running {
+                recount.hear(&heartbeat);
+            }
+        }
+        recount
+    }
+
+    /// The checks go on across it: no version falls, and no member leaves under a lease.
+    pub fn restore(&mut self, recount: Recount) {
+        let (era, records) = recount.into_records().unwrap();
+        self.store.clear();
+        self.apply(
+            records.into_iter().map(|record| Change { key: record.key(), record: Some(record) }).collect(),
+        );
+        self.term = era.first_term();
         self.fail_over(false);
     }
 

@@ -7,6 +7,7 @@ mod laggards;
 mod placement;
 mod repair;
 mod restarts;
+mod restores;
 
 use std::time::Duration;
 

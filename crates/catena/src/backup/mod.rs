@@ -1,0 +1,66 @@
+//! `catena backup`: copies a running cluster's metadata into one file, by way of its leaders.
+
+mod file;
+pub mod restore;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use catena_wire::manager::{self, Status};
+use catena_wire::meta::{Reply, Request};
+use serde_json::json;
+
+use self::file::{Part, Writer};
+use crate::cluster::{Address, Cluster};
+use crate::terminal::{Output, Step, bytes, plural};
+
+/// For one page, of up to 8 MiB.
+const ATTEMPT: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    address: Address,
+    /// The file to write, outside the cluster. An older one is replaced only once this is whole
+    #[arg(long, value_name = "FILE")]
+    to: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let cluster = options.address.connect()?;
+    let cannot_write = || format!("cannot write {}", options.to.display());
+    let mut file = Writer::create(&options.to).with_context(cannot_write)?;
+    let step = Step::begin("Backing up");
+    let manager::Response::Backup { format, records, volumes } = cluster.ask(&manager::Request::Backup)?
+    else {
+        bail!("the manager gave an answer that this command does not know; run the same version on both")
+    };
+    file.add(&Part::Table(format, records)).with_context(cannot_write)?;
+    let status = cluster.status()?;
+    for &volume in &volumes {
+        step.report(format!("volume {volume}"));
+        copy_volume(&cluster, &status, volume, &mut file)
+            .with_context(|| format!("cannot copy volume {volume}"))?;
+    }
+    let size = file.finish().with_context(cannot_write)?;
+    step.end();
+    let (count, to) = (plural(volumes.len() as u64, "volume"), options.to.display());
+    let text = format!("Wrote the chain table and {count} to {to}: {}.", bytes(size));
+    options.output.report(&json!({ "volumes": volumes, "bytes": size }), text)
+}
+
+/// Copies the log to its end, so the copy is the volume as it was at the instant of the last page.
+fn copy_volume(cluster: &Cluster, status: &Status, volume: u32, file: &mut Writer) -> Result<()> {
+    let (leader, mut next) = (cluster.meta(status, volume)?, Some(0));
+    while let Some(from) = next {
+        let reply = leader.call_blocking(&Request::Backup { from }, ATTEMPT, Instant::now() + PATIENCE)??;
+        let Reply::Backup(page) = reply else { bail!("the meta server answered {reply:?}") };
+        next = page.next;
+        file.add(&Part::Volume(volume, page))?;
+    }
+    Ok(())
+}

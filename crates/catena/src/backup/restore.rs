@@ -1,0 +1,112 @@
+//! `catena restore`: puts the parts of a backup into stores, one at a time.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use catena_chunk_client::ChunkClient;
+use catena_meta::restore::{Image, Restored};
+use catena_store::{Location, Store};
+use catena_wire::meta::{Request, VolumeId};
+use catena_wire::{Credentials, Endpoint, runtime};
+
+use super::file::{self, Part};
+use crate::cluster::{ATTEMPT, Address, PATIENCE};
+use crate::terminal::{Step, plural, say};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Rebuild the managers' store, from a backup and the running storage servers. Do this before any volume
+    Table {
+        /// The backup
+        #[arg(long, value_name = "FILE")]
+        from: PathBuf,
+        /// The cluster's server credentials
+        #[arg(long, value_name = "FILE")]
+        credentials: PathBuf,
+        #[command(flatten)]
+        config: catena_manager::restore::Config,
+    },
+    /// Take a volume back to a backup, and print the files that have lost bytes since. Stop its meta servers first
+    Volume {
+        #[command(flatten)]
+        subject: Subject,
+        /// The backup
+        #[arg(long, value_name = "FILE")]
+        from: PathBuf,
+        /// The store that its meta servers will use
+        #[arg(long, value_name = "URL")]
+        store: Location,
+        /// Erase what the store holds of this volume
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Let a restored volume delete the data that was written after its backup. Until then a later one can be restored
+    Finish(Subject),
+}
+
+#[derive(clap::Args)]
+pub struct Subject {
+    #[command(flatten)]
+    address: Address,
+    /// The volume
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    volume: u16,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Table { from, credentials, config } => table(&from, &credentials, &config),
+        Command::Volume { subject, from, store, replace } => volume(&subject, &from, &store, replace),
+        Command::Finish(subject) => finish(&subject),
+    }
+}
+
+fn table(from: &Path, credentials: &Path, config: &catena_manager::restore::Config) -> Result<()> {
+    let endpoint = Endpoint::new(Credentials::load(credentials)?);
+    let mut table = None;
+    file::read(from, |part| {
+        if let Part::Table(format, records) = part {
+            table = Some((format, records));
+        }
+        Ok(())
+    })?;
+    let (format, records) = table.context("the backup has no chain table")?;
+    let step = Step::begin("Asking the storage servers for their chains");
+    let (servers, chains) =
+        runtime().block_on(catena_manager::restore::run(config, &endpoint, format, &records))?;
+    step.end();
+    let (servers, chains) = (plural(servers as u64, "server"), plural(chains as u64, "chain"));
+    say(format!("Restored a table of {chains} on {servers}. Start the managers."))
+}
+
+fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Result<()> {
+    let (cluster, number) = (subject.address.connect()?, subject.volume);
+    cluster.status().context("a volume is restored under a running manager")?;
+    let step = Step::begin(format!("Restoring volume {number}"));
+    let mut image = Image::default();
+    file::read(from, |part| match part {
+        Part::Volume(volume, page) if volume == u32::from(number) => image.add(&page),
+        _ => Ok(()),
+    })?;
+    let chunks = ChunkClient::new(&cluster.endpoint, &subject.address.resolve()?.1);
+    let Restored { files, damaged } = runtime().block_on(async {
+        image.restore(VolumeId(number), &Store::open(store, None)?, &chunks, replace).await
+    })?;
+    step.end();
+    damaged.iter().try_for_each(|path| say(String::from_utf8_lossy(path)))?;
+    eprintln!(
+        "Volume {number} has {} again. Of those, {} (listed above) lost bytes after the backup, which now give EIO.\n\
+         Start its meta servers. When you are content, run 'catena restore finish --volume {number}'.",
+        plural(files, "file"),
+        damaged.len()
+    );
+    Ok(())
+}
+
+fn finish(subject: &Subject) -> Result<()> {
+    let (cluster, volume) = (subject.address.connect()?, subject.volume);
+    let leader = cluster.meta(&cluster.status()?, volume.into())?;
+    leader.call_blocking(&Request::FinishRestore, ATTEMPT, Instant::now() + PATIENCE)??;
+    say(format!("Volume {volume} will now delete the data that was written after its backup."))
+}

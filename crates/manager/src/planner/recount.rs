@@ -1,0 +1,187 @@
+//! Makes a manager's records anew, from a backup and from what the storage servers say now.
+//!
+//! A backup's chains cannot be trusted: a member may have left since, and missed writes. So every drive remembers
+//! the last version that it saw of each of its chains, and the highest of all counts. The backup says which servers
+//! must be heard, and supplies the marks, the operator's orders and the volumes' lineages.
+//!
+//! Invariants:
+//! - Every version, revision and term is in an [`Era`] that no drive has been in.
+//! - A seat stands only if its process had a grant from the lost manager. Any other is admitted as a restart.
+//! - A joiner is never kept: nothing says how far it had come.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
+
+use super::record::{ChainRecord, Intent, Record, Seat, ServerId, ServerRecord, TargetRecord};
+
+/// For a process that has had no grant. It then claims its name as any restarted one does.
+const EARLIER_INCARNATION: u64 = 0;
+/// For a drive that its server no longer has.
+const ABSENT_INCARNATION: u64 = 1;
+
+#[derive(Debug, Default)]
+pub struct Recount {
+    founding: u64,
+    servers: BTreeMap<String, ServerRecord>,
+    targets: BTreeMap<TargetId, TargetRecord>,
+    /// The highest version of each.
+    chains: BTreeMap<ChainId, Chain>,
+    volumes: Vec<Record>,
+    era: Era,
+    heard: BTreeMap<String, Heartbeat>,
+}
+
+impl Recount {
+    pub fn new(backup: impl IntoIterator<Item = Record>) -> Self {
+        let mut recount = Self::default();
+        for record in backup {
+            match record {
+                Record::Founding(founding) => recount.founding = founding,
+                Record::Server(server) => _ = recount.servers.insert(server.name.clone(), server),
+                Record::Target(target) => _ = recount.targets.insert(target.id, target),
+                Record::Chain(chain) => {
+                    recount.era = recount.era.max(Era::of_revision(chain.revision));
+                    recount.learn(&chain.chain());
+                }
+                Record::Volume(..) => recount.volumes.push(record),
+            }
+        }
+        recount
+    }
+
+    /// Returns whether the server is news.
+    pub fn hear(&mut self, heartbeat: &Heartbeat) -> bool {
+        if heartbeat.targets.iter().any(|report| report.chains.is_none()) {
+            return false;
+        }
+        let mut heartbeat = heartbeat.clone();
+        heartbeat.targets.retain(|report| report.lineage.is_none_or(|it| it.founding == self.founding));
+        for report in &heartbeat.targets {
+            report.chains.iter().flatten().for_each(|chain| self.learn(chain));
+            self.era = self.era.max(Era::of_revision(report.lineage.map_or(0, |lineage| lineage.revision)));
+        }
+        self.era = self.era.max(Era::of_term(heartbeat.applied.map_or(0, |grant| grant.term)));
+        self.heard.insert(heartbeat.server.clone(), heartbeat).is_none()
+    }
+
+    /// The servers that may know of a later version than any that was heard: by name, or else by address.
+    pub fn missing(&self) -> BTreeSet<String> {
+        let wanted: BTreeSet<_> =
+            self.targets.values().filter(|it| it.intent != Intent::Forget).map(|it| it.server).collect();
+        let silent = self.servers.values().filter(|server| !self.heard.contains_key(&server.name));
+        let named =
+            silent.clone().filter(|server| wanted.contains(&server.id)).map(|server| server.name.clone());
+        let known: BTreeSet<_> = self
+            .heard
+            .values()
+            .map(|heartbeat| heartbeat.address)
+            .chain(silent.map(|it| it.address))
+            .collect();
+        let reported: BTreeSet<_> = self.reports().map(|report| report.id).collect();
+        let members = self.chains.values().flat_map(Chain::write_path);
+        let unknown = members.filter(|it| !known.contains(&it.address) && !reported.contains(&it.target));
+        named.chain(unknown.map(|member| member.address.to_string())).collect()
+    }
+
+    /// The founding comes last, so that a store is not taken for the cluster's until it has the rest.
+    pub fn into_records(mut self) -> Result<(Era, Vec<Record>), &'static str> {
+        if self.reports().all(|report| report.lineage.is_none()) {
+            return Err("no drive has served under the chain table of this backup; is it another cluster's?");
+        }
+        let era = self.era.next()?;
+        self.targets
+            .values_mut()
+            .for_each(|target| (target.life, target.trusted_from, target.copied_in) = (0, 0, 0));
+        self.heard.clone().values().for_each(|heartbeat| self.enrol(heartbeat));
+        let chains = self.chain_records(era);
+        let servers = self.servers.into_values().map(Record::Server);
+        let targets = self.targets.into_values().map(Record::Target);
+        let mut records: Vec<_> =
+            servers.chain(targets).chain(chains.into_iter().map(Record::Chain)).collect();
+        records.extend(self.volumes.into_iter().chain([Record::Founding(self.founding)]));
+        Ok((era, records))
+    }
+
+    fn reports(&self) -> impl Iterator<Item = &TargetReport> {
+        self.heard.values().flat_map(|heartbeat| &heartbeat.targets)
+    }
+
+    fn learn(&mut self, chain: &Chain) {
+        if self.chains.get(&chain.id).is_none_or(|known| known.version < chain.version) {
+            self.chains.insert(chain.id, chain.clone());
+        }
+    }
+
+    fn enrol(&mut self, heartbeat: &Heartbeat) {
+        let Heartbeat { server: name, domain, address, .. } = heartbeat.clone();
+        let unused = || ServerId(self.servers.values().map(|server| server.id.0 + 1).max().unwrap_or(0));
+        let id = self.servers.get(&name).map_or_else(unused, |server| server.id);
+        let was_granted = heartbeat.applied.is_some();
+        let incarnation = if was_granted { heartbeat.incarnation } else { EARLIER_INCARNATION };
+        self.servers.insert(name.clone(), ServerRecord { id, name, domain, address, incarnation });
+        for target in self.targets.values_mut().filter(|target| target.server == id) {
+            target.incarnation = ABSENT_INCARNATION;
+        }
+        for report in &heartbeat.targets {
+            let before = self.targets.get(&report.id);
+            // Its admission has yet to find out whether it is an old copy.
+            let unvetted = before.filter(|_| !was_granted);
+            let record = TargetRecord {
+                id: report.id,
+                server: id,
+                slot: report.slot,
+                capacity_bytes: report.capacity_bytes,
+                free_bytes: report.free_bytes,
+                incarnation,
+                life: 0,
+                trusted_from: 0,
+                copied_in: 0,
+                stamp: unvetted.map_or(report.stamp, |before| before.stamp),
+                mark: if was_granted { report.mark } else { unvetted.map_or(0, |before| before.mark) },
+                intent: before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve),
+            };
+            self.targets.insert(report.id, record);
+        }
+    }
+
+    fn chain_records(&self, era: Era) -> Vec<ChainRecord> {
+        let addresses: BTreeMap<_, _> =
+            self.servers.values().map(|server| (server.id, server.address)).collect();
+        let seat = |target| {
+            Some(Seat { target, address: *addresses.get(&self.targets.get(&target)?.server)?, life: 0 })
+        };
+        let mut holders = BTreeMap::<ChainId, Vec<TargetId>>::new();
+        for report in self.reports() {
+            report
+                .holdings
+                .iter()
+                .flatten()
+                .for_each(|it| holders.entry(it.chain).or_default().push(report.id));
+        }
+        let Some((last, model)) = self.chains.last_key_value() else { return Vec::new() };
+        let record = |id: ChainId| {
+            // Every drive that knew of this one is gone.
+            let lost = Chain { id, min_copies: model.min_copies, ..Chain::default() };
+            let chain = self.chains.get(&id).unwrap_or(&lost);
+            let holders = holders.get(&id).into_iter().flatten().copied();
+            ChainRecord {
+                id,
+                version: ChainVersion(era.first_revision()),
+                revision: era.first_revision() + u64::from(id.0),
+                min_copies: chain.min_copies,
+                members: chain.members.iter().filter_map(|member| seat(member.target)).collect(),
+                heirs: chain.heirs.iter().filter_map(|&heir| seat(heir)).collect(),
+                witnesses: chain.witnesses.iter().filter_map(|&witness| seat(witness)).collect(),
+                withholds_reads: chain.withholds_reads,
+                // Drives are not told why reads are withheld, so the worse reason is assumed.
+                is_suspect: chain.withholds_reads,
+                former: holders.filter(|&holder| !chain.has_member(holder) && !chain.abandoned).collect(),
+                abandoned: chain.abandoned,
+                ..ChainRecord::default()
+            }
+        };
+        (0..=last.0).map(ChainId).map(record).collect()
+    }
+}

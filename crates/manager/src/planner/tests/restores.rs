@@ -1,0 +1,70 @@
+//! A table that is lost, and made anew from a backup that the cluster has long outgrown.
+
+use std::collections::BTreeSet;
+
+use catena_types::{Chain, ChainId, Era, TargetId};
+use catena_wire::manager::{Admin, Response};
+
+use super::cluster::{Cluster, State};
+use super::seconds;
+
+fn members(cluster: &Cluster) -> Vec<Vec<TargetId>> {
+    let of = |chain: &Chain| chain.members.iter().map(|member| member.target).collect();
+    cluster.chains().iter().map(of).collect()
+}
+
+#[test]
+fn the_drives_have_the_last_word_on_members_and_on_chains_that_the_backup_lacks() {
+    let mut cluster = Cluster::of(4);
+    let (backup, first) = (cluster.back_up(), members(&cluster));
+    (4..12).for_each(|index| _ = cluster.add(&format!("rack-{index}"), 2));
+    cluster.order(Admin::Drain, 0, None);
+    cluster.until(seconds(600), |cluster| cluster.memberships(0) == 0);
+    cluster.run(seconds(120));
+    let latest = members(&cluster);
+    assert!(latest.len() > first.len());
+
+    let recount = cluster.recount(backup);
+    assert_eq!(recount.missing(), BTreeSet::new());
+    cluster.restore(recount);
+    assert_eq!(members(&cluster), latest);
+    cluster.until_whole(seconds(1));
+}
+
+#[test]
+fn a_joiner_is_not_seated_and_a_silent_server_is_named_though_the_backup_never_knew_it() {
+    let mut cluster = Cluster::of(3);
+    let backup = cluster.back_up();
+    let new = cluster.add("rack-3", 2);
+    cluster.until(seconds(60), |cluster| cluster.memberships(new) > 0);
+    cluster.copy_time = seconds(1000);
+    cluster.restart_with_empty_drives(0);
+    cluster.run(seconds(30));
+    assert!(cluster.chains().iter().any(|chain| chain.joiner.is_some()));
+
+    cluster.set([1, new], State::Paused);
+    let missing = cluster.recount(backup.clone()).missing();
+    assert_eq!(missing, ["10.0.0.1:7003", "storage-1"].map(String::from).into());
+    cluster.set([1, new], State::Running);
+    let (latest, recount) = (members(&cluster), cluster.recount(backup));
+    cluster.restore(recount);
+    assert_eq!(members(&cluster), latest);
+    cluster.copy_time = seconds(1);
+    cluster.until_whole(seconds(120));
+}
+
+#[test]
+fn restoring_one_backup_twice_or_after_a_volume_never_repeats_an_era() {
+    let mut cluster = Cluster::of(3);
+    let (backup, mut last) = (cluster.back_up(), Era::default());
+    for _ in 0..2 {
+        let wanted = last.next().unwrap();
+        cluster.until(seconds(1), |it| it.planner.admin(&Admin::Reach(wanted), it.now) == Response::Done);
+        cluster.run(seconds(1));
+        let recount = cluster.recount(backup.clone());
+        cluster.restore(recount);
+        cluster.until_whole(seconds(1));
+        last = cluster.planner.era();
+        assert!(last > wanted && cluster.chain(ChainId(1)).version.0 >= last.first_revision());
+    }
+}

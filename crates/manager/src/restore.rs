@@ -1,0 +1,105 @@
+//! Puts a lost chain table into a new store. It listens in a manager's place, so that the storage servers find it.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use catena_store::{Location, Store};
+use catena_wire::manager::{Manager, Request, Response};
+use catena_wire::{Endpoint, Handler, Listener, Peer, Role};
+use parking_lot::Mutex;
+
+use crate::office::{CHAINS, FORMAT, decode, encode};
+use crate::planner::{Change, Record, Recount};
+
+/// Every server that is running is heard within this long, even one that the backup does not know.
+const QUIET: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(20);
+const RECORDS_PER_BATCH: usize = 2048;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The store that the managers will use
+    #[arg(long, value_name = "URL")]
+    pub store: Location,
+    /// The address of one manager, on this machine. Stop all the managers first
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// Go on without these storage servers. If one has the only current copies of a chain, its last writes are lost
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub without: Vec<String>,
+    /// Erase the chain table that the store holds
+    #[arg(long)]
+    pub replace: bool,
+}
+
+/// Takes the records of a backup, and returns the numbers of servers and chains.
+pub async fn run(
+    config: &Config,
+    endpoint: &Endpoint,
+    format: u8,
+    backup: &[Vec<u8>],
+) -> Result<(usize, usize)> {
+    ensure!(
+        format == FORMAT,
+        "the backup is in manager format {format}: restore it with the release that wrote it"
+    );
+    let recount = Recount::new(backup.iter().map(|record| decode(record)).collect::<Result<Vec<_>>>()?);
+    let role = Store::open(&config.store, Some(config.listen.ip()))?.role("manager");
+    ensure!(
+        config.replace || role.load(CHAINS.as_bytes()).await.is_empty(),
+        "the store holds a chain table. If the managers refuse it as an old copy, add --replace"
+    );
+    let (era, records) =
+        hear_servers(config, endpoint, recount).await?.into_records().map_err(|why| anyhow!(why))?;
+    let leader = role.take_and_clear(era.first_term()).await.context("stop every manager first")?;
+    for records in records.chunks(RECORDS_PER_BATCH) {
+        let change = |record: &Record| Change { key: record.key(), record: Some(record.clone()) };
+        leader.commit(encode(&Vec::from_iter(records.iter().map(change)))).await?;
+    }
+    leader.resign().await;
+    let count = |is_one: fn(&&Record) -> bool| records.iter().filter(is_one).count();
+    Ok((
+        count(|record| matches!(record, Record::Server(_))),
+        count(|record| matches!(record, Record::Chain(_))),
+    ))
+}
+
+async fn hear_servers(config: &Config, endpoint: &Endpoint, recount: Recount) -> Result<Recount> {
+    let teller = Arc::new(Teller(Mutex::new((recount, Instant::now()))));
+    let listener = Listener::bind(endpoint, config.listen)
+        .with_context(|| format!("cannot listen on {}; stop the manager that is there", config.listen))?;
+    let _server = listener.serve::<Manager>(teller.clone())?;
+    let excused = BTreeSet::from_iter(config.without.iter().cloned());
+    loop {
+        tokio::time::sleep(QUIET / 10).await;
+        let (recount, last_news) = &mut *teller.0.lock();
+        let missing = Vec::from_iter(recount.missing().difference(&excused).cloned()).join(",");
+        if missing.is_empty() && last_news.elapsed() >= QUIET {
+            return Ok(std::mem::take(recount));
+        }
+        ensure!(
+            last_news.elapsed() < PATIENCE,
+            "nothing was changed, since these storage servers were not heard: {missing}. Start them, and stop every \
+             manager. For any that is gone for good, add --without"
+        );
+    }
+}
+
+/// The count so far, and when it last gained a server.
+struct Teller(Mutex<(Recount, Instant)>);
+
+impl Handler<Manager> for Teller {
+    async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        let (Request::Heartbeat(heartbeat), Role::Server) = (request, peer.role) else {
+            return Response::NotLeader;
+        };
+        let (recount, last_news) = &mut *self.0.lock();
+        if recount.hear(&heartbeat) {
+            *last_news = Instant::now();
+        }
+        Response::Recount
+    }
+}

@@ -1,0 +1,150 @@
+//! Puts a backup of a volume into a store. The chains have moved on since it was taken, and are not touched.
+//!
+//! Invariants:
+//! - The volume goes on in a new [`Era`], so no inode, generation or epoch is used twice, and from then on the
+//!   manager refuses any store of an earlier one.
+//! - Every session is gone, and its lease has run out, before the store can be served from.
+//! - Bytes that are lost read as an error (`survey`). Bytes that were added are cut off before a file grows.
+//! - No chunk that the backup does not know is deleted until the operator has finished the restore.
+
+mod survey;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use catena_chunk_client::ChunkClient;
+use catena_store::{Batch, Leader, Role, Store};
+use catena_types::heartbeat::Lineage;
+use catena_types::{Epoch, Era};
+use catena_wire::manager::{Admin, Request, Response};
+use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::lineage::{Witness, write_founding};
+use crate::log::{Group, Reader, Writer};
+use crate::tree::{Change, Detail, Record, Tree};
+use crate::volume::{LAPSE_AFTER, indexes};
+
+/// The manager lists a meta server for ten seconds after it has stopped.
+const DEPARTURE: Duration = Duration::from_secs(15);
+
+/// A volume as a backup has it.
+#[derive(Default)]
+pub struct Image {
+    reader: Reader,
+    /// From the first page.
+    origin: Option<(u64, Epoch)>,
+}
+
+pub struct Restored {
+    pub files: u64,
+    /// The paths of those that have lost bytes since the backup.
+    pub damaged: Vec<Name>,
+}
+
+impl Image {
+    pub fn add(&mut self, page: &BackupPage) -> Result<()> {
+        self.origin.get_or_insert((page.founding, page.epoch));
+        page.segments.iter().try_for_each(|segment| self.reader.read(segment))
+    }
+
+    /// `chunks` has an admin's credentials.
+    pub async fn restore(
+        self,
+        volume: VolumeId,
+        store: &Store,
+        chunks: &ChunkClient,
+        replace: bool,
+    ) -> Result<Restored> {
+        let (founding, epoch) =
+            self.origin.with_context(|| format!("the backup has no volume {}", volume.0))?;
+        let role = crate::role(store, volume);
+        let witness = Witness { volume, role: &role, manager: chunks.manager() };
+        ensure!(
+            replace || witness.founding().await?.is_none(),
+            "the store holds volume {}. To erase that, and all that is newer than the backup, add --replace",
+            volume.0
+        );
+        let leases_end = Instant::now() + LAPSE_AFTER;
+        let era = new_era(&witness, Lineage { founding, revision: self.reader.revision() }).await?;
+        await_departure(&witness).await?;
+        // Until then a mount may still be writing. The drives have recorded the era by then, too.
+        sleep_until(leases_end).await;
+
+        let mut tree = self.reader.into_tree();
+        begin_anew(&mut tree, era);
+        let damaged = tokio::task::block_in_place(|| survey::find_damage(&mut tree, volume, epoch, chunks))?;
+        write(&witness, &role, &tree, era, founding).await?;
+        Ok(Restored { files: tree.inodes.len() as u64, damaged })
+    }
+}
+
+/// One that the cluster has begun, and that the volume has not been in.
+async fn new_era(witness: &Witness<'_>, backup: Lineage) -> Result<Era> {
+    let known = witness.known().await?.unwrap_or(backup);
+    ensure!(
+        known.founding == backup.founding,
+        "the backup is of another cluster's volume {}",
+        witness.volume.0
+    );
+    let least = Era::of_revision(known.revision.max(backup.revision)).next().map_err(|why| anyhow!(why))?;
+    match witness.ask(&Request::Admin(Admin::Reach(least))).await? {
+        Response::Refused(reason) => bail!("the manager refuses: {reason}"),
+        _ => witness.era().await,
+    }
+}
+
+async fn await_departure(witness: &Witness<'_>) -> Result<()> {
+    let deadline = Instant::now() + DEPARTURE;
+    while let Response::Metas(metas) = witness.ask(&Request::Metas).await?
+        && let Some(meta) = metas.iter().find(|meta| meta.volume == u32::from(witness.volume.0))
+    {
+        ensure!(
+            Instant::now() < deadline,
+            "nothing was changed: stop the meta server at {} first",
+            meta.address
+        );
+        sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
+
+/// Drops all that belonged to sessions, and marks every file whose chunks may have changed.
+pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
+    (tree.sessions, tree.outcomes, tree.locks) = Default::default();
+    (tree.periods, tree.writers, tree.reservations, tree.appending) = Default::default();
+    (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
+    let written =
+        tree.inodes.iter().filter(|(_, file)| file.record.kind == Kind::File && !file.layout.is_empty());
+    for inode in Vec::from_iter(written.map(|(&inode, _)| inode)) {
+        let record = Record { detail: Some(Detail::Restored.into()), ..tree.inodes[&inode].record.clone() };
+        let unbound = indexes(&(0..record.size)).end..u64::MAX;
+        tree.apply(Change::Inode { inode, record: Some(record) });
+        tree.apply(Change::Layout { inode, unbound, bound: Default::default() });
+    }
+}
+
+/// The founding comes last: until then a meta server takes the store for empty.
+async fn write(witness: &Witness<'_>, role: &Role, tree: &Tree, era: Era, founding: u64) -> Result<()> {
+    let leader =
+        role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
+    let revision = write_log(&leader, tree, era).await?;
+    witness.note(Lineage { founding, revision }).await?;
+    write_founding(&leader, founding).await?;
+    leader.resign().await;
+    Ok(())
+}
+
+async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
+    let (mut log, mut full) = (Writer::restating(era), Batch::default());
+    while log.has_chores() {
+        for batch in log.write(Group::default(), tree) {
+            if !full.has_room_for(batch.len(), batch.bytes()) {
+                leader.commit(std::mem::take(&mut full)).await?;
+            }
+            full.append(batch);
+        }
+    }
+    leader.commit(full).await?;
+    Ok(log.revision())
+}

@@ -1,0 +1,127 @@
+//! Compares a restored tree with the chains.
+//!
+//! A chunk that has been deleted needs no help: reading it is an error. But a chunk that has been *shortened*, by a
+//! truncation after the backup, would read as zeros, just as the end of a sparse chunk does. The two differ in
+//! that a chunk is shortened only behind a new fence.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use catena_chunk_client::{ChunkClient, Error, Outcome, Patience, Piece};
+use catena_types::{
+    CHUNK_BYTES, ChainId, ChunkId, Epoch, InodeId, Layout, Operation, Patch, Payload, Place, Refusal, Run,
+};
+use catena_wire::meta::{Name, VolumeId};
+use catena_wire::storage::MAX_LISTED;
+
+use crate::tree::{Change, Tree};
+use crate::worker::in_parallel;
+
+const THREADS: usize = 32;
+const PATIENCE: Duration = Duration::from_secs(30);
+/// No chunk has it.
+const LOST_GENERATION: u64 = 0;
+
+/// Returns the paths of the files that have lost bytes, all of which now read as an error. `epoch` is the last that
+/// was used before the backup began.
+pub fn find_damage(
+    tree: &mut Tree,
+    volume: VolumeId,
+    epoch: Epoch,
+    chunks: &ChunkClient,
+) -> Result<Vec<Name>> {
+    chunks.wait_for_table(Patience::within(PATIENCE))?;
+    let found = tree.inodes.keys().map(|&inode| (inode, AtomicU64::new(0))).collect();
+    let survey = Survey { tree, volume, epoch, chunks, found };
+    let chains = Vec::from_iter((0..chunks.chain_count()).map(ChainId));
+    let shortened = in_parallel(&chains, THREADS, |&chain| survey.search(chain)).into_iter();
+    let shortened = shortened.collect::<Result<Vec<_>, _>>();
+    let shortened =
+        shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
+
+    let is_short = |(inode, found): &&(InodeId, AtomicU64)| {
+        found.load(Relaxed) < tree.inodes[inode].layout.chunk_count()
+    };
+    let mut damaged = BTreeSet::from_iter(survey.found.iter().filter(is_short).map(|(inode, _)| *inode));
+    for (chain, ChunkId { inode, index, .. }) in shortened {
+        let bound = Layout::from_iter([Run::single(index, Place { generation: LOST_GENERATION, chain })]);
+        tree.apply(Change::Layout { inode, unbound: 0..0, bound });
+        damaged.insert(inode);
+    }
+    let entries = tree.entries.iter().filter(|(_, link)| damaged.contains(&link.inode));
+    Ok(entries.map(|(&(directory, _), link)| tree.path(directory, &link.name)).collect())
+}
+
+struct Survey<'a> {
+    tree: &'a Tree,
+    volume: VolumeId,
+    epoch: Epoch,
+    chunks: &'a ChunkClient,
+    /// How many of its chunks each inode still has, in the order of inodes.
+    found: Vec<(InodeId, AtomicU64)>,
+}
+
+impl Survey<'_> {
+    /// Counts the chain's chunks, and returns those that have been shortened.
+    fn search(&self, chain: ChainId) -> Result<Vec<(ChainId, ChunkId)>, Error> {
+        let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
+        let (mut of_file, mut shortened) = (Vec::<ChunkId>::new(), Vec::new());
+        while after.is_some_and(|chunk| chunk.inode <= self.volume.last_inode()) {
+            let page = self.chunks.list(chain, after, MAX_LISTED, Patience::within(PATIENCE))?;
+            after = page.last().copied();
+            for chunk in page {
+                if of_file.first().is_some_and(|first| first.inode != chunk.inode) {
+                    of_file.clear();
+                }
+                // A fence comes after its file's chunks.
+                if self.count(chain, chunk) {
+                    of_file.push(chunk);
+                } else if chunk.is_fence()
+                    && !of_file.is_empty()
+                    && self.was_fenced_since(chain, chunk.inode)?
+                {
+                    for &chunk in &of_file {
+                        shortened.extend(self.is_short(chain, chunk)?.then_some((chain, chunk)));
+                    }
+                }
+            }
+        }
+        Ok(shortened)
+    }
+
+    /// Returns whether a layout names it.
+    fn count(&self, chain: ChainId, chunk: ChunkId) -> bool {
+        let Ok(position) = self.found.binary_search_by_key(&chunk.inode, |(inode, _)| *inode) else {
+            return false;
+        };
+        let place = self.tree.inodes[&chunk.inode].layout.place(chunk.index);
+        let is_named = place == Some(Place { generation: chunk.generation, chain });
+        self.found[position].1.fetch_add(is_named.into(), Relaxed);
+        is_named
+    }
+
+    /// A write to a chunk that cannot exist changes nothing, and is refused for the fence before anything else.
+    fn was_fenced_since(&self, chain: ChainId, inode: InodeId) -> Result<bool, Error> {
+        let chunk = ChunkId { inode, generation: LOST_GENERATION, index: 0 };
+        let operation = Operation::Patch { patch: Patch::EMPTY, create: false };
+        let patience = Patience::within(PATIENCE);
+        match self.chunks.write(chain, chunk, self.epoch, operation, &Payload::default(), patience) {
+            Err(Error::Refused { refusal: Refusal::Fenced, .. }) => Ok(true),
+            Err(Error::Refused { refusal: Refusal::Absent, .. }) | Ok(_) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn is_short(&self, chain: ChainId, chunk: ChunkId) -> Result<bool, Error> {
+        let rest = self.tree.inodes[&chunk.inode].record.size - chunk.index * u64::from(CHUNK_BYTES);
+        let (last, mut byte) = (rest.min(CHUNK_BYTES.into()) as u32 - 1, [0]);
+        match self.chunks.read(&mut [Piece::new(chain, chunk, last, &mut byte)], Patience::within(PATIENCE)) {
+            Ok(outcomes) => Ok(matches!(outcomes[..], [Outcome::Filled { bytes: 0, .. }])),
+            // Reading it is an error already.
+            Err(Error::Corrupt { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Keeps identifiers unique across a restore.
+//!
+//! A backup does not know which terms, versions and numbers were used after it. So every such counter has its range
+//! cut into *eras*, and a restore carries on from the start of one that nobody has been in. The cluster's era is that
+//! of its chain table's revision, which every drive remembers. No volume's is later.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Era(u8);
+
+impl Era {
+    /// Terms have 24 bits, and a volume's numbers 48.
+    const LAST: u8 = 63;
+    const TERM_SHIFT: u32 = 18;
+    const NUMBER_SHIFT: u32 = 42;
+    /// Leaves revisions exact in JSON.
+    const REVISION_SHIFT: u32 = 46;
+
+    pub fn of_revision(revision: u64) -> Self {
+        Self((revision >> Self::REVISION_SHIFT).min(Self::LAST.into()) as u8)
+    }
+
+    pub fn of_term(term: u64) -> Self {
+        Self((term >> Self::TERM_SHIFT).min(Self::LAST.into()) as u8)
+    }
+
+    pub fn next(self) -> Result<Self, &'static str> {
+        if self.0 < Self::LAST {
+            Ok(Self(self.0 + 1))
+        } else {
+            Err("a cluster can be restored only 63 times; copy its files to a new one")
+        }
+    }
+
+    pub fn first_term(self) -> u64 {
+        self.shifted(Self::TERM_SHIFT)
+    }
+
+    /// For inodes, and whatever else a volume numbers.
+    pub fn first_number(self) -> u64 {
+        self.shifted(Self::NUMBER_SHIFT)
+    }
+
+    /// For a volume's log, the chain table, and each chain's version.
+    pub fn first_revision(self) -> u64 {
+        self.shifted(Self::REVISION_SHIFT)
+    }
+
+    fn shifted(self, shift: u32) -> u64 {
+        u64::from(self.0.min(Self::LAST)) << shift
+    }
+}
