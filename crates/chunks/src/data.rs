@@ -1,7 +1,8 @@
 //! The files that hold chunks' bytes, behind one space of addresses.
 //!
-//! Every write is direct, where the host's file system allows it. Mixing in buffered ones would be unsafe even
-//! on different pages: the kernel cannot invalidate a large folio that a neighbouring write has dirtied.
+//! Writes are direct, where the host's file system allows it, but for those that are [welcome](crate::welcome) in
+//! the page cache. A direct write fails if a neighbour dirties a large folio that both touch. So a buffered write
+//! goes only where nothing is cached, and the folios that it makes then lie wholly within it.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -21,8 +22,10 @@ use crate::directory::{DATA_PREFIX, Directory, data_file_number};
 use crate::disk::DiskFile;
 use crate::hot::{Heat, Kept, slabs};
 use crate::record::{Extent, Record};
+use crate::residence::{is_cached, vacate};
 use crate::runs::{Run, length, whole_units};
 use crate::throttle::Throttle;
+use crate::welcome::Welcome;
 use crate::{Error, Result};
 
 pub const FILE_BYTES: u64 = 1 << 40;
@@ -36,6 +39,14 @@ const PREFETCH_BYTES: u64 = 256 << 10;
 pub enum Source {
     Cache,
     Device,
+}
+
+/// Where a write's bytes are to stay, besides the device.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stay {
+    Nowhere,
+    Cached,
+    Hot,
 }
 
 struct DataFile {
@@ -53,6 +64,7 @@ pub struct Data {
     pub throttle: Throttle,
     pub heat: Mutex<Heat>,
     pub kept: Mutex<Kept>,
+    pub welcome: Mutex<Welcome>,
     /// Held while bytes are read in order to be kept, so that a crowd reads them once, and a write finds
     /// at most one of its reads ahead of it at the device.
     loading: Mutex<()>,
@@ -69,6 +81,7 @@ impl Data {
             throttle,
             heat: Mutex::default(),
             kept: Mutex::default(),
+            welcome: Mutex::default(),
             loading: Mutex::default(),
         };
         for name in directory.names()? {
@@ -114,15 +127,17 @@ impl Data {
     }
 
     /// Spreads page-aligned `bytes` over `runs`. They are durable after the next `sync`.
-    pub fn write(&self, runs: &[Run], mut bytes: &[u8], is_hot: bool) -> io::Result<()> {
+    pub fn write(&self, runs: &[Run], mut bytes: &[u8], stay: Stay) -> io::Result<()> {
         let _transfer = self.throttle.admit_write(bytes.len() as u64);
         for run in runs {
             let (file, offset) = self.locate(run.start);
             let piece;
             (piece, bytes) = bytes.split_at(length(run) as usize);
-            file.direct.write(offset, piece)?;
+            let is_buffered =
+                stay == Stay::Cached && vacate(file.cached.handle(), offset..offset + length(run));
+            if is_buffered { &file.cached } else { &file.direct }.write(offset, piece)?;
             *self.unsynced.lock().entry(run.start / FILE_STRIDE).or_default() += length(run);
-            let slabs = if is_hot { slabs(run.start, piece) } else { Vec::new() };
+            let slabs = if stay == Stay::Hot { slabs(run.start, piece) } else { Vec::new() };
             let mut kept = self.kept.lock();
             kept.forget(run);
             kept.keep(slabs);
@@ -138,7 +153,7 @@ impl Data {
                 return Err(Error::Damaged(format!("data file {number} is missing")));
             }
             let run = *address..address + bytes.len() as u64;
-            self.write(&[run], &Buffer::copy_of(bytes), false)?;
+            self.write(&[run], &Buffer::copy_of(bytes), Stay::Nowhere)?;
         }
         Ok(self.sync()?)
     }
@@ -190,7 +205,7 @@ impl Data {
     pub fn prefetch(&self, extent: Extent) -> (Arc<File>, u64, bool) {
         let (file, offset) = self.locate(extent.address);
         let end = offset + u64::from(extent.length);
-        let is_cached = crate::residence::is_cached(file.cached.handle(), offset..end);
+        let is_cached = is_cached(file.cached.handle(), offset..end);
         for start in (offset..end).step_by(PREFETCH_BYTES as usize).filter(|_| !is_cached) {
             let bytes = NonZeroU64::new(PREFETCH_BYTES.min(end - start));
             let _ = fadvise(file.cached.handle(), start, bytes, Advice::WillNeed);

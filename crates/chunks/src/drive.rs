@@ -10,13 +10,14 @@ use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version,
 };
 
-use crate::data::Source;
+use crate::data::{Source, Stay};
 use crate::directory::Directory;
 use crate::disk::{Disk, HostDisk};
 use crate::engine::{Claim, Engine};
 use crate::patch::{Draft, most_bytes};
 use crate::record::{Change, Entry, Key, Record, encode};
 use crate::upkeep::Upkeep;
+use crate::welcome::memory_is_free;
 use crate::window::Window;
 use crate::{Error, Pinned, Result};
 
@@ -60,9 +61,16 @@ pub struct Reservation {
     key: Key,
     patch: Patch,
     bytes: u64,
+    is_home: bool,
 }
 
 impl Reservation {
+    /// Says whether this drive is the one that the chunk's readers will ask first.
+    pub fn at_home(mut self, is_home: bool) -> Self {
+        self.is_home = is_home;
+        self
+    }
+
     pub fn is_for(&self, chunk: ChunkId, patch: Patch) -> bool {
         (self.key.1, self.patch) == (chunk, patch)
     }
@@ -202,7 +210,7 @@ impl Drive {
         rand::fill(&mut noise[..]);
         engine.promise(bytes.into())?;
         let runs = engine.space.lock().take(bytes.into());
-        engine.write(&runs, &noise, false)?;
+        engine.write(&runs, &noise, Stay::Nowhere)?;
         engine.catalog.lock().submit((NO_CHAIN, ChunkId::default()), Change::ForgetChain);
         engine.flush()?;
         runs.into_iter().for_each(|run| engine.space.lock().free(run));
@@ -268,13 +276,16 @@ impl Drive {
         }
         let bytes = most_bytes(patch);
         self.engine.promise(bytes)?;
-        Ok(Reservation { engine: self.engine.clone(), key: (chain, chunk), patch, bytes })
+        Ok(Reservation { engine: self.engine.clone(), key: (chain, chunk), patch, bytes, is_home: false })
     }
 
     /// Durably stages the patch on top of the committed version, in place of any that is staged already.
     /// `state.length` must be the length that the patch gives.
     pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
         let _opening = (reservation.bytes > SMALL_WRITE_BYTES).then(|| self.window.enter(reservation.bytes));
+        if state.deleted {
+            self.engine.data.welcome.lock().note_deleted(reservation.key.1.inode);
+        }
         let claim = self.claim(reservation.key)?;
         let base = claim.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
         claim.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
@@ -442,10 +453,17 @@ impl Drive {
         let draft = Draft::new(base, reservation.patch, state, payload, read_block)?;
         reservation.bytes -= draft.bytes.len() as u64;
         let runs = engine.space.lock().take(draft.bytes.len() as u64);
-        let is_hot =
-            base.state.length > 0 && engine.data.heat.lock().note_overwrite(reservation.key, Instant::now());
-        engine.write(&runs, &draft.bytes, is_hot)?;
+        engine.write(&runs, &draft.bytes, self.stay_for(&reservation, base))?;
         Ok(Arc::new(draft.place(&runs)))
+    }
+
+    fn stay_for(&self, reservation: &Reservation, base: &Record) -> Stay {
+        let (data, now) = (&self.engine.data, Instant::now());
+        if base.state.length > 0 && data.heat.lock().note_overwrite(reservation.key, now) {
+            return Stay::Hot;
+        }
+        let is_new = base.state.length == 0 && reservation.is_home;
+        if is_new && data.welcome.lock().is_open(now, memory_is_free) { Stay::Cached } else { Stay::Nowhere }
     }
 }
 

@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::carried::{Cargo, Loading};
 use crate::catalog::{Catalog, Ticket};
-use crate::data::{Data, FILE_STRIDE};
+use crate::data::{Data, FILE_STRIDE, Stay};
 use crate::directory::{Directory, INDEX_FILE, LOG_FILE};
 use crate::index::Index;
 use crate::log::{Log, Position, Replay};
@@ -146,8 +146,8 @@ impl Engine {
     }
 
     /// Spreads `bytes` over `runs`. They are durable once any change that is submitted later is.
-    pub fn write(&self, runs: &[Run], bytes: &[u8], is_hot: bool) -> Result<()> {
-        self.vital(self.data.write(runs, bytes, is_hot))?;
+    pub fn write(&self, runs: &[Run], bytes: &[u8], stay: Stay) -> Result<()> {
+        self.vital(self.data.write(runs, bytes, stay))?;
         self.loading.lock().add(runs, bytes);
         Ok(())
     }

@@ -39,6 +39,7 @@ mod sector;
 mod space;
 mod throttle;
 mod upkeep;
+mod welcome;
 mod window;
 
 pub use directory::FORMAT;

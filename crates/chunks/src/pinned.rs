@@ -58,7 +58,9 @@ impl Pinned {
     /// this returns. Keep the pin until they have been sent.
     pub fn plan(&self, range: Range<u32>) -> Plan {
         let range = self.record.widen(range);
-        let is_hot = self.engine.data.heat.lock().note_read(self.key, Instant::now());
+        let now = Instant::now();
+        self.engine.data.welcome.lock().note_read(self.key.1.inode, range.end - range.start, now);
+        let is_hot = self.engine.data.heat.lock().note_read(self.key, now);
         let in_memory = is_hot.then(|| self.in_memory(&range)).flatten();
         let (spans, is_cached) = in_memory.map_or_else(|| self.in_files(&range), |spans| (spans, true));
         let (offset, length) = (range.start, range.end - range.start);

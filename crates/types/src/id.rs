@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 macro_rules! identifier {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
@@ -74,6 +75,17 @@ impl ChunkId {
 
     pub fn is_fence(self) -> bool {
         self == Self::fence_of(self.inode)
+    }
+
+    /// The member that readers ask first, so that only one need cache the chunk. By rendezvous hashing, so that
+    /// a member that comes or goes moves only its own share of the homes.
+    pub fn home(self, members: impl IntoIterator<Item = TargetId>) -> Option<TargetId> {
+        let weight = |target: &TargetId| {
+            xxh3_64(
+                [self.inode.0, self.generation, self.index, target.0].map(u64::to_le_bytes).as_flattened(),
+            )
+        };
+        members.into_iter().max_by_key(weight)
     }
 }
 

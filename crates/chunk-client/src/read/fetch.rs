@@ -12,7 +12,6 @@ use catena_wire::storage::Read;
 use rustix::event::PollFd;
 
 use super::attempt::{Attempt, Claim, Verdict};
-use super::home::home;
 use super::{Outcome, Piece};
 use crate::call::route;
 use crate::liveness::Standing;
@@ -247,7 +246,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
     fn launch(&mut self, candidates: &[Member]) {
         let targets: Vec<_> = candidates.iter().map(|member| member.target).collect();
         let bytes = self.piece.into.len();
-        let home = home(self.piece.chunk, &targets).filter(|_| !self.is_hot);
+        let home = self.piece.chunk.home(targets.iter().copied()).filter(|_| !self.is_hot);
         let chosen = self.shared.load.lock().begin_read(&targets, home, bytes, Instant::now());
         let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };
         if !self.attempts.is_empty() {

@@ -1,11 +1,10 @@
 //! Which replica a chunk is usually read from.
 //!
 //! If every replica served every chunk, each would cache it, and the servers' memory would hold a third as
-//! much. So all clients prefer the same one, the chunk's *home*. A hot chunk has none: it is worth three
+//! much. So all clients prefer the same one, the chunk's [home](ChunkId::home). A hot chunk has none: it is worth three
 //! places in memory, and needs all three servers.
 
-use catena_types::{ChunkId, TargetId};
-use xxhash_rust::xxh3::xxh3_64;
+use catena_types::ChunkId;
 
 const REMEMBERED_READS: usize = 32;
 const HOT_READS: usize = 3;
@@ -26,16 +25,10 @@ impl Recent {
     }
 }
 
-/// By rendezvous hashing, so that a member that comes or goes moves only its own share of the homes.
-pub fn home(chunk: ChunkId, members: &[TargetId]) -> Option<TargetId> {
-    let weight = |target: &TargetId| {
-        xxh3_64([chunk.inode.0, chunk.generation, chunk.index, target.0].map(u64::to_le_bytes).as_flattened())
-    };
-    members.iter().copied().max_by_key(weight)
-}
-
 #[cfg(test)]
 mod tests {
+    use catena_types::TargetId;
+
     use super::*;
 
     fn chunk(index: u64) -> ChunkId {
@@ -45,12 +38,12 @@ mod tests {
     #[test]
     fn homes_are_even_and_survive_a_change_of_members() {
         let members = [TargetId(1), TargetId(2), TargetId(3)];
-        let homes: Vec<_> = (0..3000).map(|index| home(chunk(index), &members).unwrap()).collect();
+        let homes: Vec<_> = (0..3000).map(|index| chunk(index).home(members).unwrap()).collect();
         for member in members {
             assert!((900..1100).contains(&homes.iter().filter(|home| **home == member).count()));
         }
         for (index, before) in (0..).zip(homes).filter(|(_, before)| *before != members[0]) {
-            assert_eq!(home(chunk(index), &[members[2], members[1]]), Some(before));
+            assert_eq!(chunk(index).home([members[2], members[1]]), Some(before));
         }
     }
 

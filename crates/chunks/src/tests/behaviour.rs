@@ -308,3 +308,27 @@ fn a_drive_of_a_later_format_is_refused_and_never_taken_for_damaged() {
     }
     assert_eq!(fs::read_to_string(directory.path().join("identity")).unwrap(), identity);
 }
+
+#[test]
+fn buffered_and_direct_writes_share_reused_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let drive = open_with_capacity(directory.path(), 6 * CHUNK_BYTES);
+    thread::scope(|scope| {
+        for index in 0..4 {
+            let drive = &drive;
+            scope.spawn(move || {
+                for sequence in 1..12 {
+                    let length = CHUNK_BYTES / sequence as u32 - 5000 * index as u32;
+                    let reservation = drive.reserve(CHAIN, chunk(index), Patch::replace(length)).unwrap();
+                    let bytes = payload(100 * index + sequence, 0, length);
+                    let reservation = reservation.at_home((index + sequence).is_multiple_of(2));
+                    drive.stage(reservation, state(sequence, length), &bytes).unwrap();
+                    let pinned = drive.pin(CHAIN, chunk(index), version(sequence)).unwrap().unwrap();
+                    assert_eq!((pinned.read(0..length), pinned.scrub()), (Ok(bytes), Ok(())));
+                    drop(pinned);
+                    drive.abort(CHAIN, chunk(index), version(sequence)).unwrap();
+                }
+            });
+        }
+    });
+}

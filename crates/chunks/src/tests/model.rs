@@ -196,7 +196,11 @@ impl Workload {
         self.set(key, committed, Some(Copy { state: state.clone(), bytes: bytes.into() }));
         // Space is reused as early as the engine allows, which is when a mistake would show.
         drive.engine.reclaim(Instant::now());
-        drive.stage(drive.reserve(key.0, key.1, patch)?, state, &payload)
+        drive.stage(
+            drive.reserve(key.0, key.1, patch)?.at_home(key.1.index.is_multiple_of(2)),
+            state,
+            &payload,
+        )
     }
 
     fn install(&mut self, drive: &Drive, key: Key) -> Result<()> {
