@@ -38,7 +38,7 @@ const PEERS_NEEDED: usize = 3;
 const PEER_AGE_MAX: Duration = Duration::from_secs(1);
 const LAG_FACTOR: u32 = 3;
 const LAG_SLACK: Duration = Duration::from_millis(30);
-/// With no peers to compare it with, a write lags after this long.
+/// With no peers to compare it with, a write lags after this long for each that shares the way with it.
 const LONE_LAG: Duration = Duration::from_millis(750);
 /// A write that has waited this long checks that its chain's servers are alive.
 const SILENCE_AFTER: Duration = Duration::from_millis(100);
@@ -96,6 +96,7 @@ impl Striping {
 #[derive(Default)]
 pub struct Hedging {
     finished: VecDeque<Finished>,
+    under_way: usize,
     debt: f64,
 }
 
@@ -119,10 +120,10 @@ impl Hedging {
         let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= PEER_AGE_MAX;
         let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
         peers.sort_unstable();
-        let lag = if peers.len() < PEERS_NEEDED {
-            LONE_LAG
-        } else {
-            peers[peers.len() / 2] * LAG_FACTOR + LAG_SLACK
+        // The first of a burst to finish are its quickest, and say nothing yet of the usual.
+        let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
+            Some(&usual) if peers.len() >= PEERS_NEEDED => usual * LAG_FACTOR + LAG_SLACK,
+            _ => LONE_LAG * self.under_way.max(1) as u32,
         };
         if now - began < lag {
             return false;
@@ -150,7 +151,9 @@ impl Core {
                 let race = Race::begin(first, earlier.take());
                 let chain = race.first_chain();
                 let round = Round { core: self, new, race: Mutex::new(race), error: OnceLock::new() };
+                self.hedging.lock().under_way += 1;
                 std::thread::scope(|scope| round.run(scope, chain, 1));
+                self.hedging.lock().under_way -= 1;
                 if let Some(placed) = earlier.insert(round.race.into_inner()).placed() {
                     return Ok(placed);
                 }
@@ -270,6 +273,16 @@ mod tests {
     fn a_write_lags_only_when_its_peers_are_quicker() {
         assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), false));
         assert!(!after_peers_that_took(2000).should_hedge(BYTES, at(0), at(4000), false));
+    }
+
+    #[test]
+    fn a_burst_that_is_slow_all_over_is_not_hedged() {
+        let mut hedging = Hedging { under_way: 32, ..Hedging::default() };
+        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), false));
+        (0..8).for_each(|_| hedging.note_finished(BYTES, at(0), at(500)));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), false));
+        hedging.under_way = 2;
+        assert!(hedging.should_hedge(BYTES, at(0), at(5000), false));
     }
 
     #[test]
