@@ -111,9 +111,13 @@ impl<'a> Call<'a> {
         }
     }
 
+    pub fn quiet_for(&self, now: Instant) -> Duration {
+        now - self.last_progress
+    }
+
     /// Looks into a call that has gone quiet. An error means that it should be given up.
     pub fn examine(&self, now: Instant) -> io::Result<Standing> {
-        let quiet = now - self.last_progress;
+        let quiet = self.quiet_for(now);
         if quiet < QUIET {
             return Ok(Standing::Answering);
         }

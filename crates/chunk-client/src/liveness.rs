@@ -19,6 +19,8 @@ pub const QUIET: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// On a host that is short of processor time, a first handshake alone can outlast `SILENT_AFTER`.
 const STOPPED_AFTER: Duration = Duration::from_millis(400);
+/// On full links every probe is slow. Both limits grow by this many times what answered probes usually take.
+const USUAL_PROBES_FORGIVEN: u32 = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,10 +44,10 @@ struct Server {
 }
 
 impl Server {
-    fn standing(&self, now: Instant) -> Standing {
+    fn standing(&self, now: Instant, silent_after: Duration) -> Standing {
         match self.probing_since {
             _ if self.failed > self.heard => Standing::Down,
-            Some(since) if Some(since) > self.heard && now - since >= SILENT_AFTER => Standing::Silent,
+            Some(since) if Some(since) > self.heard && now - since >= silent_after => Standing::Silent,
             Some(since) if Some(since) > self.heard => Standing::Questioned,
             _ => Standing::Answering,
         }
@@ -56,11 +58,12 @@ impl Server {
 pub struct Liveness {
     lanes: LanePool,
     servers: Arc<Mutex<HashMap<SocketAddr, Server>>>,
+    usual_probe: Arc<Mutex<Duration>>,
 }
 
 impl Liveness {
     pub fn new(lanes: LanePool) -> Self {
-        Self { lanes, servers: Arc::default() }
+        Self { lanes, servers: Arc::default(), usual_probe: Arc::default() }
     }
 
     pub fn heard(&self, address: SocketAddr, now: Instant) {
@@ -69,7 +72,7 @@ impl Liveness {
 
     /// Taking an interest in a server that is down is what keeps it probed.
     pub fn standing(&self, address: SocketAddr, now: Instant) -> Standing {
-        let standing = self.servers.lock().get(&address).map_or(Standing::Answering, |it| it.standing(now));
+        let standing = self.standing_within(address, now, SILENT_AFTER);
         if standing == Standing::Down {
             self.question(address, now, now);
         }
@@ -79,8 +82,12 @@ impl Liveness {
     /// A surer verdict than `Silent`, for decisions that are costly when wrong. It keeps the server probed.
     pub fn has_stopped(&self, address: SocketAddr, now: Instant) -> bool {
         self.question(address, now - 2 * PROBE_INTERVAL, now);
-        let standing_earlier = |server: &Server| server.standing(now - (STOPPED_AFTER - SILENT_AFTER));
-        self.servers.lock().get(&address).is_some_and(|server| standing_earlier(server) >= Standing::Silent)
+        self.standing_within(address, now, STOPPED_AFTER) >= Standing::Silent
+    }
+
+    fn standing_within(&self, address: SocketAddr, now: Instant, limit: Duration) -> Standing {
+        let limit = limit + *self.usual_probe.lock() * USUAL_PROBES_FORGIVEN;
+        self.servers.lock().get(&address).map_or(Standing::Answering, |server| server.standing(now, limit))
     }
 
     /// Probes a server unless it has been heard after `since`.
@@ -100,6 +107,7 @@ impl Liveness {
     }
 
     fn probe(&self, address: SocketAddr) {
+        let began = Instant::now();
         let outcome = self.ping(address);
         if outcome.is_err() {
             self.lanes.close_idle(address);
@@ -107,10 +115,14 @@ impl Liveness {
         let now = Instant::now();
         let mut servers = self.servers.lock();
         let server = servers.entry(address).or_default();
-        let was_down = server.standing(now) == Standing::Down;
+        let was_down = server.failed > server.heard;
         server.probing_since = None;
         *if outcome.is_ok() { &mut server.heard } else { &mut server.failed } = Some(now);
         drop(servers);
+        if outcome.is_ok() && !was_down {
+            let mut usual = self.usual_probe.lock();
+            *usual = (*usual * 3 + (now - began)) / 4;
+        }
         match outcome {
             Ok(()) if was_down => tracing::info!(%address, "a storage server answers again"),
             Err(error) if !was_down => tracing::warn!(%error, %address, "a storage server does not answer"),

@@ -24,6 +24,8 @@ const SLOW_WRITE_FACTOR: f64 = 3.0;
 const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const HEDGES_FOR_EACH_READ: f64 = 0.02;
 const HEDGE_BURST: f64 = 16.0;
+/// A new client cannot tell yet what is late, and thousands start at once. It earns the rest of its burst.
+const FIRST_HEDGES: f64 = 2.0;
 const FULL_FOR: Duration = Duration::from_secs(5);
 
 const SIZE_CLASSES: usize = 6;
@@ -135,7 +137,8 @@ pub struct Load {
     /// The share of recent reads that were found in memory: at their chunks' homes, and at other members.
     home_hits: f64,
     detour_hits: f64,
-    hedge_debt: f64,
+    /// Those earned, less those spent.
+    hedges_saved: f64,
 }
 
 impl Load {
@@ -194,7 +197,7 @@ impl Load {
         let pace = waited.as_secs_f64() / read_units(bytes);
         self.slow_read_pace.observe(pace, 0.95);
         self.slow_read_paces[size_class(bytes)].observe(pace, 0.95);
-        self.hedge_debt = (self.hedge_debt - HEDGES_FOR_EACH_READ).max(0.0);
+        self.hedges_saved = (self.hedges_saved + HEDGES_FOR_EACH_READ).min(HEDGE_BURST - FIRST_HEDGES);
         let target = self.targets.entry(id).or_default();
         target.owing_since = target.owing_since.and(Some(now));
         let pace = target.confirmed(pace);
@@ -235,8 +238,8 @@ impl Load {
 
     /// Draws on a budget that answered reads refill, so that hedges stay rare when everything is late.
     pub fn spend_hedge(&mut self) -> bool {
-        let affordable = self.hedge_debt + 1.0 <= HEDGE_BURST;
-        self.hedge_debt += f64::from(affordable);
+        let affordable = FIRST_HEDGES + self.hedges_saved >= 1.0;
+        self.hedges_saved -= f64::from(affordable);
         affordable
     }
 

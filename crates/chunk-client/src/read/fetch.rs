@@ -18,8 +18,8 @@ use crate::liveness::Standing;
 use crate::patience::{Backoff, TICK};
 use crate::{Error, Shared};
 
-/// An attempt this many hedge delays late, and at least this late, is hedged whatever the budget says: its
-/// drive has stalled, though its server answers pings.
+/// An attempt this many hedge delays late, which has brought nothing for this long, is hedged whatever the budget
+/// says: its drive has stalled, though its server answers pings. One that trickles is sharing a full link.
 const STALLED_DELAYS: u32 = 4;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// A replica that vouches for its copy, yet keeps sending bad bytes, counts as corrupt in the end.
@@ -162,7 +162,9 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
         let candidates = self.candidates(now);
         match least_waited {
-            Some(waited) if !candidates.is_empty() && self.deserves_hedge(waited) => self.launch(&candidates),
+            Some(waited) if !candidates.is_empty() && self.deserves_hedge(waited, now) => {
+                self.launch(&candidates)
+            }
             Some(waited) if waited >= STALLED_AFTER && candidates.is_empty() => self.schedule_round(now),
             Some(_) => {}
             None if !candidates.is_empty() => self.launch(&candidates),
@@ -217,11 +219,12 @@ impl<'a, 'p> Fetch<'a, 'p> {
         least
     }
 
-    fn deserves_hedge(&self, waited: Duration) -> bool {
+    fn deserves_hedge(&self, waited: Duration, now: Instant) -> bool {
         let delay = self.shared.load.lock().hedge_delay(self.piece.into.len());
         let is_avoided =
             |attempt: &Attempt| self.shared.table.view().avoid.contains(&attempt.member().target);
-        waited >= STALLED_AFTER.max(delay * STALLED_DELAYS)
+        let is_stalled = |attempt: &Attempt| attempt.call.quiet_for(now) >= STALLED_AFTER;
+        waited >= delay * STALLED_DELAYS && self.attempts.iter().all(is_stalled)
             || waited >= delay
                 && (self.attempts.iter().all(is_avoided) || self.shared.load.lock().spend_hedge())
     }
