@@ -142,7 +142,9 @@ impl Corpus {
 
 impl LaneHandler for Corpus {
     fn serve(&self, lane: &mut Lane) -> io::Result<()> {
-        let Request::Read(read) = lane.receive()? else { return lane.send(&Response::Pong) };
+        let (Request::Read(read) | Request::ReadUnlessCrowded { read, .. }) = lane.receive()? else {
+            return lane.send(&Response::Pong);
+        };
         let (offset, length) = read.span(CHUNK_BYTES);
         let start = read.chunk.index as usize * CHUNK + offset as usize;
         let checksums = self.checksums[start / BLOCK..][..length as usize / BLOCK].to_vec();

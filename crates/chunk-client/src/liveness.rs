@@ -19,8 +19,9 @@ pub const QUIET: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// On a host that is short of processor time, a first handshake alone can outlast `SILENT_AFTER`.
 const STOPPED_AFTER: Duration = Duration::from_millis(400);
-/// On full links every probe is slow. Both limits grow by this many times what answered probes usually take.
-const USUAL_PROBES_FORGIVEN: u32 = 3;
+/// On full links every probe is slow. Both limits grow by this many times what probes have lately taken.
+const USUAL_PROBES_FORGIVEN: u32 = 4;
+const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -54,16 +55,28 @@ impl Server {
     }
 }
 
+/// When the last two probes were answered, and how long each took.
+#[derive(Default)]
+struct Answers([Option<(Instant, Duration)>; 2]);
+
+impl Answers {
+    /// The quicker, so that one server's hiccup does not count.
+    fn usual(&self, now: Instant) -> Duration {
+        let recent = self.0.map(|answer| answer.filter(|&(at, _)| now - at < PROBES_REMEMBERED_FOR));
+        recent.iter().map(|answer| answer.map_or(Duration::ZERO, |(_, took)| took)).min().unwrap_or_default()
+    }
+}
+
 #[derive(Clone)]
 pub struct Liveness {
     lanes: LanePool,
     servers: Arc<Mutex<HashMap<SocketAddr, Server>>>,
-    usual_probe: Arc<Mutex<Duration>>,
+    answers: Arc<Mutex<Answers>>,
 }
 
 impl Liveness {
     pub fn new(lanes: LanePool) -> Self {
-        Self { lanes, servers: Arc::default(), usual_probe: Arc::default() }
+        Self { lanes, servers: Arc::default(), answers: Arc::default() }
     }
 
     pub fn heard(&self, address: SocketAddr, now: Instant) {
@@ -86,7 +99,7 @@ impl Liveness {
     }
 
     fn standing_within(&self, address: SocketAddr, now: Instant, limit: Duration) -> Standing {
-        let limit = limit + *self.usual_probe.lock() * USUAL_PROBES_FORGIVEN;
+        let limit = limit + self.answers.lock().usual(now) * USUAL_PROBES_FORGIVEN;
         self.servers.lock().get(&address).map_or(Standing::Answering, |server| server.standing(now, limit))
     }
 
@@ -120,8 +133,8 @@ impl Liveness {
         *if outcome.is_ok() { &mut server.heard } else { &mut server.failed } = Some(now);
         drop(servers);
         if outcome.is_ok() && !was_down {
-            let mut usual = self.usual_probe.lock();
-            *usual = (*usual * 3 + (now - began)) / 4;
+            let mut answers = self.answers.lock();
+            answers.0 = [answers.0[1], Some((now, now - began))];
         }
         match outcome {
             Ok(()) if was_down => tracing::info!(%address, "a storage server answers again"),

@@ -21,6 +21,11 @@ const HARMLESS_SILENCE_SECONDS: f64 = 0.02;
 const MISS_SECONDS: f64 = 0.05;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
 
+/// Until reads take this long, looking for a server with fewer readers costs more than it saves.
+const CROWDED_SECONDS: f64 = 0.1;
+/// What is left of the tolerable crowd after each read. About one read in four is then turned away.
+const CROWD_DECAY: f64 = 0.95;
+
 const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const HEDGES_FOR_EACH_READ: f64 = 0.02;
 const HEDGE_BURST: f64 = 16.0;
@@ -137,6 +142,8 @@ pub struct Load {
     /// The share of recent reads that were found in memory: at their chunks' homes, and at other members.
     home_hits: f64,
     detour_hits: f64,
+    /// The number of readers beyond which a server counts as busier than most.
+    tolerable_crowd: f64,
     /// Those earned, less those spent.
     hedges_saved: f64,
 }
@@ -197,6 +204,7 @@ impl Load {
         let pace = waited.as_secs_f64() / read_units(bytes);
         self.slow_read_pace.observe(pace, 0.95);
         self.slow_read_paces[size_class(bytes)].observe(pace, 0.95);
+        self.tolerable_crowd *= CROWD_DECAY;
         self.hedges_saved = (self.hedges_saved + HEDGES_FOR_EACH_READ).min(HEDGE_BURST - FIRST_HEDGES);
         let target = self.targets.entry(id).or_default();
         target.owing_since = target.owing_since.and(Some(now));
@@ -204,6 +212,18 @@ impl Load {
         target.read_pace.blend(pace, 0.25, read_units(bytes), now);
         let others = queue.saturating_sub(target.reads.saturating_sub(1));
         target.queue = Fading::queue(others, pace * read_units(bytes), now);
+    }
+
+    /// One client among thousands asks each server too seldom to know its queue. So when reads are slow, a server
+    /// that has more readers than this is to say so, and another is asked.
+    pub fn tolerable_crowd(&self, bytes: usize) -> Option<u32> {
+        let slow_seconds = self.slow_read_pace.0? * read_units(bytes);
+        (slow_seconds > CROWDED_SECONDS + 4.0 * self.detour_seconds())
+            .then_some(self.tolerable_crowd.ceil() as u32)
+    }
+
+    pub fn turned_away(&mut self, readers: u32) {
+        self.tolerable_crowd += (f64::from(readers) - self.tolerable_crowd).max(0.0) / 2.0;
     }
 
     pub fn note_cache(&mut self, is_detour: bool, was_cached: bool) {

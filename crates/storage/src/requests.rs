@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,10 @@ impl LaneHandler for Server {
         let role = lane.peer().role;
         match lane.receive()? {
             Request::Read(read) => self.read(lane, &read),
+            Request::ReadUnlessCrowded { read, most } => match self.readers.load(Relaxed) {
+                readers if readers > most => lane.send(&Response::Crowded(readers)),
+                _ => self.read(lane, &read),
+            },
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_parcel(lane),
@@ -85,7 +90,10 @@ impl Server {
         } else if read.verify {
             send_verified(lane, &slot, read.chunk, &pinned, data)
         } else {
-            send_unread(lane, &slot, &pinned, data)
+            self.readers.fetch_add(1, Relaxed);
+            let sent = send_unread(lane, &slot, &pinned, data);
+            self.readers.fetch_sub(1, Relaxed);
+            sent
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -24,6 +25,8 @@ pub struct Server {
     pub config: Config,
     pub endpoint: Endpoint,
     pub nudge: Nudge,
+    /// Those that bytes are being sent to. They share one link, whichever drives they read.
+    pub readers: AtomicU32,
     peers: Arc<Peers>,
     /// One for each drive.
     bays: Vec<RwLock<Bay>>,
@@ -50,8 +53,14 @@ impl Bay {
 impl Server {
     pub fn open(config: Config, endpoint: Endpoint) -> anyhow::Result<Self> {
         let bays = config.drives.iter().map(|_| RwLock::new(Bay::Failed)).collect();
-        let server =
-            Self { peers: Peers::new(&endpoint).into(), nudge: Nudge::default(), bays, config, endpoint };
+        let server = Self {
+            peers: Peers::new(&endpoint).into(),
+            nudge: Nudge::default(),
+            readers: 0.into(),
+            bays,
+            config,
+            endpoint,
+        };
         let opened: Vec<_> = std::thread::scope(|scope| {
             let open = |directory: &Path| {
                 Drive::open(directory, server.endpoint.credentials.cluster(), server.options())

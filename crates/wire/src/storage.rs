@@ -28,6 +28,8 @@ pub enum Request {
     Peer,
     /// Answered with `Pong`, touching no drive. Shows that a server that went silent is back.
     Ping,
+    /// Like `Read`, but answered with `Crowded` if the server is sending to more than `most` readers.
+    ReadUnlessCrowded { read: Read, most: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub enum Response {
     Listed(Vec<ChunkId>),
     Pong,
     Refused(Refusal),
+    /// With the number of readers that it is sending to.
+    Crowded(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +81,7 @@ impl Request {
             Self::Read(Read { route, .. }) | Self::Write { route, .. } | Self::List { route, .. } => {
                 Some(*route)
             }
+            Self::ReadUnlessCrowded { read, .. } => Some(read.route),
             Self::Peer | Self::Ping => None,
         }
     }

@@ -14,6 +14,7 @@ use crate::call::Call;
 pub enum Verdict {
     Answered(Outcome),
     Refused(Refusal),
+    Crowded(u32),
     Mismatch,
     /// The lane failed, or the server made no sense.
     Broken,
@@ -45,8 +46,11 @@ pub struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    pub fn start(claim: Claim<'a>, read: Read) -> io::Result<Self> {
-        let mut call = Call::start(claim.shared, claim.member.address, Request::Read(read), &[])?;
+    /// The server may turn it away if it has more than `most_readers`.
+    pub fn start(claim: Claim<'a>, read: Read, most_readers: Option<u32>) -> io::Result<Self> {
+        let request =
+            most_readers.map_or(Request::Read(read), |most| Request::ReadUnlessCrowded { read, most });
+        let mut call = Call::start(claim.shared, claim.member.address, request, &[])?;
         // This only sends: it takes another turn to receive.
         call.try_response().inspect_err(|_| call.cast_doubt())?;
         Ok(Self { claim, read, call, body: None, waited: Duration::ZERO, ready: false })
@@ -89,6 +93,7 @@ impl<'a> Attempt<'a> {
             Response::Unchanged if self.read.known.is_some() => Verdict::Answered(Outcome::Unchanged),
             Response::Refused(Refusal::Absent) => Verdict::Answered(Outcome::Absent),
             Response::Refused(refusal) => Verdict::Refused(refusal),
+            Response::Crowded(readers) => Verdict::Crowded(readers),
             _ => Verdict::Broken,
         }
     }
@@ -105,7 +110,7 @@ impl<'a> Attempt<'a> {
                 drop(load);
                 self.call.finish();
             }
-            (Verdict::Answered(_) | Verdict::Refused(_), _) => self.call.finish(),
+            (Verdict::Answered(_) | Verdict::Refused(_) | Verdict::Crowded(_), _) => self.call.finish(),
             (Verdict::Mismatch, _) => {}
             (Verdict::Broken, _) => self.call.cast_doubt(),
         }
@@ -150,7 +155,8 @@ mod tests {
             let (route, chunk) = (route(&Chain::default(), member), ChunkId::default());
             let read = Read { route, chunk, offset: 0, length: bytes as u32, known: None, verify: false };
             let claim = Claim { shared, member, bytes, is_detour: false };
-            Attempt { waited: Duration::from_secs(1), ..Attempt::start(claim, read).unwrap() }.overtaken();
+            Attempt { waited: Duration::from_secs(1), ..Attempt::start(claim, read, None).unwrap() }
+                .overtaken();
         }
         assert_eq!(shared.liveness.standing(member.address, Instant::now()), Standing::Answering);
         let targets = [TargetId(2), member.target];

@@ -37,6 +37,8 @@ pub struct Fetch<'a, 'p> {
     corrupt: Vec<Member>,
     /// Members that sent bad bytes, and have not yet been asked to check their copies.
     accused: Vec<Member>,
+    /// Members that turned the read away, and how many readers each had.
+    crowded: Vec<(u32, Member)>,
     mismatches: usize,
     next_round: Option<Instant>,
     backoff: Backoff,
@@ -54,6 +56,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
             failed: Vec::new(),
             corrupt: Vec::new(),
             accused: Vec::new(),
+            crowded: Vec::new(),
             mismatches: 0,
             next_round: None,
             backoff: Backoff::default(),
@@ -102,6 +105,11 @@ impl<'a, 'p> Fetch<'a, 'p> {
             Verdict::Answered(outcome) => {
                 self.conclude(index, outcome);
                 return Ok(Some(outcome));
+            }
+            Verdict::Crowded(readers) => {
+                self.shared.load.lock().turned_away(readers);
+                self.crowded.push((readers, member));
+                return Ok(None);
             }
             Verdict::Mismatch => self.accuse(member, read.verify),
             Verdict::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
@@ -246,17 +254,28 @@ impl<'a, 'p> Fetch<'a, 'p> {
         if self.accused.contains(&member) { Standing::Questioned } else { Standing::Answering }
     }
 
+    /// How many readers a member said that it had. Nothing, if it has not turned this read away.
+    fn crowd_at(&self, member: Member) -> Option<u32> {
+        self.crowded.iter().find(|(_, crowded)| *crowded == member).map(|&(readers, _)| readers)
+    }
+
+    /// Each member may turn the read away once. When all have, the least crowded must take it.
     fn launch(&mut self, candidates: &[Member]) {
-        let targets: Vec<_> = candidates.iter().map(|member| member.target).collect();
+        let least_crowd = candidates.iter().map(|&member| self.crowd_at(member)).min().flatten();
+        let roomiest = candidates.iter().filter(|&&member| self.crowd_at(member) == least_crowd);
+        let targets: Vec<_> = roomiest.map(|member| member.target).collect();
         let bytes = self.piece.into.len();
+        let has_choice = least_crowd.is_none() && candidates.len() > 1 && self.attempts.is_empty();
+        let most_readers = has_choice.then(|| self.shared.load.lock().tolerable_crowd(bytes)).flatten();
         let home = self.piece.chunk.home(targets.iter().copied()).filter(|_| !self.is_hot);
         let chosen = self.shared.load.lock().begin_read(&targets, home, bytes, Instant::now());
         let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };
         if !self.attempts.is_empty() {
             self.shared.counters.lock().hedges += 1;
         }
-        let is_detour = home.is_some_and(|home| home != member.target);
-        match Attempt::start(Claim { shared: self.shared, member, bytes, is_detour }, self.request(member)) {
+        let is_detour = home.is_some_and(|home| home != member.target || !self.crowded.is_empty());
+        let claim = Claim { shared: self.shared, member, bytes, is_detour };
+        match Attempt::start(claim, self.request(member), most_readers) {
             Ok(attempt) => self.attempts.push(attempt),
             Err(_) => self.failed.push(member),
         }

@@ -41,6 +41,7 @@ pub struct Drive {
     pub mood: Mood,
     pub reads: usize,
     pub verifying_reads: usize,
+    pub other_readers: u32,
     pub writes: Vec<Write>,
 }
 
@@ -52,6 +53,8 @@ pub struct World {
     pub published: Vec<(u64, Chain)>,
     pub avoid: Vec<TargetId>,
     pub chains_sent: usize,
+    /// The manager has so many pages to send that this client's turn never comes.
+    pub pages_are_late: bool,
     pub forgotten: Version,
     sequence: u64,
 }
@@ -145,8 +148,15 @@ struct Node {
 
 impl Handler<Manager> for Node {
     async fn call(self: Arc<Self>, _peer: Peer, request: manager::Request) -> manager::Response {
-        let manager::Request::Table { since } = request else { return manager::Response::NotYet };
         let mut world = self.world.lock();
+        let since = match request {
+            manager::Request::Table { since } if !world.pages_are_late => since,
+            manager::Request::Chains(ids) => {
+                let pack = |id: &ChainId| manager::PackedChain::new(&world.chains[id.0 as usize]);
+                return manager::Response::Chains(ids.iter().map(pack).collect());
+            }
+            _ => return manager::Response::NotYet,
+        };
         let page: Vec<_> = world.published.iter().skip(since as usize).take(8).cloned().collect();
         let revision = page.last().map_or(since, |(revision, _)| *revision);
         world.chains_sent += page.len();
@@ -168,6 +178,10 @@ impl LaneHandler for Node {
         match request {
             Request::Ping => lane.send(&Response::Pong),
             Request::Read(read) => self.read(lane, read),
+            Request::ReadUnlessCrowded { read, most } => {
+                let readers = self.world.lock().drives[self.index].other_readers;
+                if readers > most { lane.send(&Response::Crowded(readers)) } else { self.read(lane, read) }
+            }
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
             Request::List { route, after, limit } => {
                 let refusal = self.refusal(route);

@@ -72,6 +72,31 @@ fn hedges_stay_rare_when_every_drive_is_slow() {
 }
 
 #[test]
+fn slow_reads_leave_a_crowded_server_but_are_served_when_all_are_crowded() {
+    let cluster = Cluster::with_a_chunk();
+    cluster.set(&[0, 1, 2], Mood::Slow(Duration::from_millis(120)));
+    cluster.read_many(1);
+    for (drive, readers) in cluster.world().drives.iter_mut().zip([u32::MAX, 1 << 20, u32::MAX]) {
+        drive.other_readers = readers;
+    }
+    eventually(|| {
+        let before = cluster.reads();
+        cluster.read_many(6);
+        cluster.reads() == [before[0], before[1] + 6, before[2]]
+    });
+}
+
+#[test]
+fn a_stuck_read_hears_of_its_chain_ahead_of_the_table() {
+    let mut cluster = Cluster::with_chains(4, &[[0, 1, 2]]);
+    cluster.write(0, patient()).unwrap();
+    cluster.world().pages_are_late = true;
+    cluster.servers.drain(..3);
+    cluster.change(CHAIN, &[3]);
+    cluster.read(patient()).unwrap();
+}
+
+#[test]
 fn a_rotten_copy_is_bypassed_and_reported() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0, 1], Mood::Rotten);
