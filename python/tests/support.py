@@ -1,5 +1,6 @@
 """Data that can be checked at any offset, and child processes that cannot hang a test."""
 
+import ctypes
 import os
 import pickle
 import random
@@ -16,6 +17,8 @@ REPOSITORY = Path(__file__).parents[2]
 MIB = 1 << 20
 #: A client that vanishes without a word holds its files for at least this long.
 LEASE_SECONDS = 7
+PR_SET_PDEATHSIG = 1
+prctl = ctypes.CDLL(None).prctl
 
 
 def noise(length, seed=0):
@@ -29,6 +32,11 @@ def eventually(condition, limit_seconds=60):
         time.sleep(0.02)
 
 
+def die_with_parent():
+    """So that a test that fails leaves nothing behind."""
+    prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
 class Child:
     """Runs a function in a forked process."""
 
@@ -37,6 +45,7 @@ class Child:
         self.pid = os.fork()
         if self.pid == 0:
             try:
+                die_with_parent()
                 os.write(writer, pickle.dumps((True, work())))
             except BaseException:
                 os.write(writer, pickle.dumps((False, traceback.format_exc())))
@@ -63,4 +72,5 @@ def interpreter(program, *arguments):
         client, path = catena.Client(), sys.argv[1]
     """
     command = [sys.executable, "-uc", textwrap.dedent(prelude) + textwrap.dedent(program), *arguments]
-    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
+    return subprocess.Popen(command, preexec_fn=die_with_parent, **pipes)
