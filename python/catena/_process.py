@@ -32,7 +32,7 @@ _copies = itertools.count(1)
 
 def native() -> ModuleType:
     """This process's copy of `catena._native`."""
-    module: ModuleType = _FIRST
+    module: ModuleType = _native
     while module.is_inherited():
         # Of two threads that race here, both take the first one's copy.
         module = _successors.get(module) or _successors.setdefault(module, _load_copy())
@@ -40,12 +40,24 @@ def native() -> ModuleType:
 
 
 def _load_copy() -> ModuleType:
-    view, pid = ModuleType("view"), os.getpid()
-    vars(view).update(vars(_native), is_inherited=lambda: os.getpid() != pid)
-    return view
+    try:
+        return _load_from(open(os.memfd_create("catena"), "wb"))
+    except (ImportError, OSError):
+        # Some hosts forbid running what is in such a file.
+        return _load_from(tempfile.TemporaryFile())
 
 
-_FIRST = _load_copy()
+def _load_from(empty: IO[bytes]) -> ModuleType:
+    with empty:
+        empty.write(_IMAGE)
+        empty.flush()
+        # The dynamic loader hands back an old library if it has seen the path before.
+        path = f"/proc/self/fd{'/' * next(_copies)}{empty.fileno()}"
+        loader = importlib.machinery.ExtensionFileLoader(_native.__name__, path)
+        spec = importlib.machinery.ModuleSpec(_native.__name__, loader, origin=path)
+        module = importlib.util.module_from_spec(spec)
+        loader.exec_module(module)
+        return module
 
 
 class Slot(Generic[T]):
@@ -87,7 +99,7 @@ class PerProcess(Generic[T]):
 
 def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> NoReturn:
     try:
-        for module in (_FIRST, *_successors.values()):
+        for module in (_native, *_successors.values()):
             if not module.is_inherited():
                 module.leave()
     finally:

@@ -29,7 +29,7 @@ static INHERITED: AtomicBool = AtomicBool::new(false);
 static LEAVING: AtomicBool = AtomicBool::new(false);
 static TERMINATED: AtomicBool = AtomicBool::new(false);
 static TERMINATOR: OnceLock<Thread> = OnceLock::new();
-static CONNECTED: catena_types::PerProcess<Mutex<Vec<Arc<Connection>>>> = catena_types::PerProcess::new(Mutex::default);
+static CONNECTED: Mutex<Vec<Arc<Connection>>> = Mutex::new(Vec::new());
 
 struct Connection {
     client: Client,
@@ -44,7 +44,7 @@ impl Connection {
         // After Ctrl-C it is still connected.
         if !outcome.as_ref().is_err_and(|error| error.errno() == libc::EINTR) {
             *is_closed = true;
-            CONNECTED.get().lock().retain(|other| !Arc::ptr_eq(self, other));
+            CONNECTED.lock().retain(|other| !Arc::ptr_eq(self, other));
         }
         outcome
     }
@@ -62,15 +62,15 @@ impl Connection {
 }
 
 /// A client that is closed with its last user or with this process, and that a forked child never drops.
-pub struct LocalClient(ManuallyDrop<Arc<Connection>>, u32);
+pub struct LocalClient(ManuallyDrop<Arc<Connection>>);
 
 impl LocalClient {
     pub fn new(client: Client) -> Self {
         static WATCHING: Once = Once::new();
         WATCHING.call_once(watch_for_the_end);
         let connection = Arc::new(Connection { client, is_closed: Mutex::new(false) });
-        CONNECTED.get().lock().push(connection.clone());
-        Self(ManuallyDrop::new(connection), std::process::id())
+        CONNECTED.lock().push(connection.clone());
+        Self(ManuallyDrop::new(connection))
     }
 
     pub fn close(&self) -> Result<()> {
@@ -88,7 +88,7 @@ impl Deref for LocalClient {
 
 impl Drop for LocalClient {
     fn drop(&mut self) {
-        if self.1 == std::process::id() {
+        if !is_inherited() {
             // SAFETY: it is not used again.
             unsafe { ManuallyDrop::take(&mut self.0) }.close_in_background(());
         }
@@ -122,7 +122,7 @@ pub fn watch_for_fork() {
 
 /// Runs before any Python code does, and so before any finaliser.
 extern "C" fn after_fork() {
-    let _ = rand::rng().reseed();
+    INHERITED.store(true, Ordering::Relaxed);
     // SAFETY: the flag keeps every owner of a socket from being used or dropped.
     unsafe { catena_wire::close_inherited_sockets() };
     if action_of(libc::SIGTERM).sa_sigaction == handler_address(on_terminate) {
@@ -183,7 +183,7 @@ fn terminate() {
 fn close_all(limit: Duration) {
     LEAVING.store(true, Ordering::Release);
     let (running, all_done) = mpsc::sync_channel::<()>(0);
-    for connection in CONNECTED.get().lock().clone() {
+    for connection in CONNECTED.lock().clone() {
         connection.close_in_background(running.clone());
     }
     drop(running);

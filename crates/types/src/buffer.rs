@@ -15,7 +15,7 @@ const PAGE_BYTES: usize = 4096;
 const LEAST_MAPPED_BYTES: usize = 256 << 10;
 const USUAL_LIMIT_BYTES: usize = 512 << 20;
 
-static POOL: crate::PerProcess<Mutex<Pool>> = crate::PerProcess::new(|| Mutex::new(Pool::new(USUAL_LIMIT_BYTES)));
+static POOL: Mutex<Pool> = Mutex::new(Pool::new(USUAL_LIMIT_BYTES));
 
 struct Pool {
     limit_bytes: usize,
@@ -109,13 +109,13 @@ pub struct Buffer {
 impl Buffer {
     pub fn new(length: usize) -> Self {
         let size = length.max(PAGE_BYTES).next_power_of_two();
-        let recycled = POOL.get().lock().take(size);
+        let recycled = POOL.lock().take(size);
         Self { memory: Some(recycled.unwrap_or_else(|_evicted| Memory::new(size))), length }
     }
 
     /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
     pub fn limit_pool(bytes: usize) {
-        POOL.get().lock().limit_bytes = bytes;
+        POOL.lock().limit_bytes = bytes;
     }
 
     pub fn copy_of(bytes: &[u8]) -> Self {
@@ -164,7 +164,7 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         let Some(memory) = self.memory.take() else { return };
         // Freed only once the lock has been released.
-        let _evicted = POOL.get().lock().admit(memory);
+        let _evicted = POOL.lock().admit(memory);
     }
 }
 

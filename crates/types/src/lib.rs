@@ -25,27 +25,3 @@ pub const CHUNK_BYTES: u32 = 4 << 20;
 
 /// The span of one checksum, and the unit of copy-on-write.
 pub const BLOCK_BYTES: u32 = 32 << 10;
-
-/// A static that is made again in each forked child.
-pub struct PerProcess<T>(std::sync::atomic::AtomicPtr<(u32, T)>, fn() -> T);
-
-impl<T: Sync> PerProcess<T> {
-    pub const fn new(make: fn() -> T) -> Self {
-        Self(std::sync::atomic::AtomicPtr::new(std::ptr::null_mut()), make)
-    }
-
-    pub fn get(&'static self) -> &'static T {
-        use std::sync::atomic::Ordering::SeqCst;
-        loop {
-            let old = self.0.load(SeqCst);
-            // SAFETY: it is null, or was leaked.
-            if let Some((pid, value)) = unsafe { old.as_ref() }
-                && *pid == std::process::id()
-            {
-                return value;
-            }
-            let new = Box::into_raw(Box::new((std::process::id(), self.1())));
-            let _ = self.0.compare_exchange(old, new, SeqCst, SeqCst);
-        }
-    }
-}

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -18,7 +19,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
 pub fn runtime() -> &'static Runtime {
-    static RUNTIME: catena_types::PerProcess<Runtime> = catena_types::PerProcess::new(|| {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut builder = Builder::new_multi_thread();
         builder
@@ -28,7 +29,7 @@ pub fn runtime() -> &'static Runtime {
             .enable_all();
         builder.build().expect("the process can start threads")
     });
-    RUNTIME.get()
+    &RUNTIME
 }
 
 /// The authenticated other end of a connection.

@@ -25,7 +25,7 @@ static MOST_HELPED: LazyLock<usize> = LazyLock::new(|| {
     MOST_READS.min(std::thread::available_parallelism().map_or(1, usize::from) / CORES_FOR_EACH_READ)
 });
 
-static HELPERS: catena_types::PerProcess<Option<ThreadPool>> = catena_types::PerProcess::new(|| {
+static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     ThreadPoolBuilder::new().num_threads(*MOST_HELPED * PARTS).thread_name(|_| "gang".into()).build().ok()
 });
 
@@ -47,7 +47,7 @@ pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Opti
             fetch_all(shared, std::slice::from_mut(part), &[false], Patience::within(LONGEST_WAIT));
         *outcome = outcomes.ok().and_then(|mut outcomes| outcomes.pop());
     };
-    HELPERS.get().as_ref()?.in_place_scope(|scope| {
+    HELPERS.as_ref()?.in_place_scope(|scope| {
         let mut parts = parts.iter_mut().flatten();
         let own = parts.next();
         parts.for_each(|part| scope.spawn(|_| fetch(part)));
