@@ -5,10 +5,13 @@ use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Access, access};
 use rustix::process::{Resource, getrlimit};
 
 use super::Findings;
 
+const SETTINGS: &str = "/proc/sys";
+const PAGE_LIMIT: &str = "fs/fuse/max_pages_limit";
 /// A server has a few sockets for each client, and a mount for each server.
 const LEAST_OPEN_FILES: u64 = 65_536;
 
@@ -27,10 +30,12 @@ impl Findings {
                 format!("Linux {release} refuses mmap with MAP_SHARED, which needs 6.6; {upgrade}"),
             );
         }
-        match kernel_setting("fs/fuse/max_pages_limit").and_then(|pages| pages.parse::<usize>().ok()) {
-            Some(pages) if pages < catena_mount::wanted_pages() && !rustix::process::geteuid().is_root() => {
+        // A mount raises the limit by itself if it may. Root in a container may not.
+        let may_raise = access(Path::new(SETTINGS).join(PAGE_LIMIT), Access::WRITE_OK).is_ok();
+        match kernel_setting(PAGE_LIMIT).and_then(|pages| pages.parse::<usize>().ok()) {
+            Some(pages) if pages < catena_mount::wanted_pages() && !may_raise => {
                 let cure = format!("sysctl fs.fuse.max_pages_limit={}", catena_mount::wanted_pages());
-                self.warning("kernel", format!("large calls are split, and are not atomic; mount as root, or run `{cure}`"));
+                self.warning("kernel", format!("large calls are split, and are not atomic; have root run `{cure}`, outside any container"));
             }
             Some(_) => self.ok("kernel", format!("Linux {release} passes calls of 16 MiB whole")),
             None => self.warning(
@@ -87,5 +92,5 @@ impl Findings {
 }
 
 fn kernel_setting(name: &str) -> Option<String> {
-    Some(std::fs::read_to_string(Path::new("/proc/sys").join(name)).ok()?.trim().into())
+    Some(std::fs::read_to_string(Path::new(SETTINGS).join(name)).ok()?.trim().into())
 }
