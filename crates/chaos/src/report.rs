@@ -12,7 +12,7 @@ use crate::workloads::Workload;
 const EXAMPLES: usize = 3;
 const LONGEST_REPLY: usize = 300;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize)]
 pub struct Report {
     answered: BTreeMap<&'static str, usize>,
     excused_errors: usize,

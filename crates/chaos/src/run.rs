@@ -53,6 +53,9 @@ pub struct Config {
     /// Carry on after a round that fails
     #[arg(long)]
     pub keep_going: bool,
+    /// Print the summary as JSON, and any counterexamples on standard error
+    #[arg(long)]
+    pub json: bool,
 }
 
 /// `binary` is `catena` itself. Fails if any promise was broken.
@@ -101,14 +104,12 @@ fn play_rounds(config: &Config, lab: &Lab, binary: &Path, menu: &Menu) -> Result
         let round = Round { lab, binary, directory: &directory, script, menu, length, gibps: config.gibps };
         round.play(&mut random)?;
         let findings = report.add(&History::load(&directory)?, &chosen, config.ignore_stalls);
-        print!("{findings}");
+        let tell = |text: &str| if config.json { eprint!("{text}") } else { print!("{text}") };
+        tell(&findings);
         if !findings.is_empty() {
             fs::write(directory.join("violations.txt"), findings)?;
-            println!(
-                "The history is in {}, the logs in {}",
-                directory.display(),
-                lab.directory().logs().display()
-            );
+            let logs = lab.directory().logs();
+            tell(&format!("The history is in {}, the logs in {}\n", directory.display(), logs.display()));
             if !config.keep_going {
                 break;
             }
@@ -117,7 +118,7 @@ fn play_rounds(config: &Config, lab: &Lab, binary: &Path, menu: &Menu) -> Result
             fs::remove_file(directory.join(crate::history::CALLS_FILE))?;
         }
     }
-    conclude(&report)
+    conclude(&report, config.json)
 }
 
 fn vacant_directory(lab: &Lab) -> (u32, PathBuf) {
@@ -130,11 +131,11 @@ pub fn recheck(directory: &Path) -> Result<()> {
     let (script, mut report) = (Script::load(directory)?, Report::default());
     let chosen: Vec<_> = workloads::named(&script.workloads).collect();
     print!("{}", report.add(&History::load(directory)?, &chosen, false));
-    conclude(&report)
+    conclude(&report, false)
 }
 
-fn conclude(report: &Report) -> Result<()> {
-    println!("{report}");
+fn conclude(report: &Report, json: bool) -> Result<()> {
+    println!("{}", if json { serde_json::to_string_pretty(report)? } else { report.to_string() });
     ensure!(report.violations == 0, "promises were broken");
     Ok(())
 }

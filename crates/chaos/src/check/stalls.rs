@@ -8,11 +8,14 @@ use crate::history::{Call, History, Request, SECOND, Time};
 /// Whatever the faults, they are over well within this. A call that takes longer is taken to hang.
 pub const HANG: Time = 90 * SECOND;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Tally {
     pub faults: usize,
+    #[serde(rename = "longest_read_ns")]
     pub longest_read: Time,
+    #[serde(rename = "longest_ns")]
     pub longest: Time,
+    #[serde(rename = "limit_ns")]
     pub limit: Option<Time>,
 }
 
