@@ -122,12 +122,17 @@ pub struct Reader {
 impl Reader {
     /// Reads to the end of the log. Dropping the future loses nothing.
     pub async fn catch_up(&mut self, role: &Role) -> anyhow::Result<()> {
+        let fetch = |from| {
+            let role = role.clone();
+            tokio::spawn(async move { read_page(&role, from).await })
+        };
+        let mut page = read_page(role, self.extent.next).await;
         loop {
-            let page = read_page(role, self.extent.next).await;
+            // The next page is on its way while this one is replayed.
+            let coming = page.next.map(fetch);
             page.segments.iter().try_for_each(|segment| self.read(segment))?;
-            if page.next.is_none() {
-                return Ok(());
-            }
+            let Some(coming) = coming else { return Ok(()) };
+            page = coming.await?;
         }
     }
 

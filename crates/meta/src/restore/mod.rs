@@ -116,7 +116,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =
         tree.inodes.iter().filter(|(_, file)| file.record.kind == Kind::File && !file.layout.is_empty());
-    for inode in Vec::from_iter(written.map(|(&inode, _)| inode)) {
+    for inode in Vec::from_iter(written.map(|(inode, _)| inode)) {
         let record = Record { detail: Some(Detail::Restored.into()), ..tree.inodes[&inode].record.clone() };
         let unbound = indexes(&(0..record.size)).end..u64::MAX;
         tree.apply(Change::Inode { inode, record: Some(record) });

@@ -33,7 +33,7 @@ pub fn find_damage(
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
     chunks.wait_for_table(Patience::within(PATIENCE))?;
-    let found = tree.inodes.keys().map(|&inode| (inode, AtomicU64::new(0))).collect();
+    let found = tree.inodes.iter().map(|(inode, _)| (inode, AtomicU64::new(0))).collect();
     let survey = Survey { tree, volume, epoch, chunks, found };
     let chains = Vec::from_iter((0..chunks.chain_count()).map(ChainId));
     let shortened = in_parallel(&chains, THREADS, |&chain| survey.search(chain)).into_iter();

@@ -4,6 +4,8 @@
 //! So a tree can be rebuilt from any suffix of its history that contains one whole [`Rewrite`], however the
 //! rewrite's pages were interleaved with other changes.
 
+mod inodes;
+mod names;
 mod records;
 mod rewrite;
 mod totals;
@@ -14,6 +16,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use catena_types::{ClientId, InodeId, Layout};
 use catena_wire::meta::{Name, Quota, Serial};
+pub use inodes::Inodes;
+use names::Names;
+pub use names::digest;
 pub use records::*;
 pub use rewrite::Rewrite;
 pub use totals::Totals;
@@ -32,7 +37,7 @@ pub struct Inode {
 pub struct Tree {
     /// Inodes, cookies and garbage take their numbers from here.
     pub next_number: u64,
-    pub inodes: BTreeMap<InodeId, Box<Inode>>,
+    pub inodes: Inodes,
     /// By directory and cookie.
     pub entries: BTreeMap<(InodeId, u64), Link>,
     pub xattrs: BTreeMap<(InodeId, Name), Bytes>,
@@ -50,9 +55,7 @@ pub struct Tree {
     pub totals: Totals,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
     pub orphans: BTreeSet<InodeId>,
-    /// Each entry's [`digest`] and cookie. Names as keys would cost a cache miss at every comparison, and a
-    /// hash table would stop the volume while it grew.
-    cookies: BTreeSet<(u64, u64)>,
+    names: Names,
 }
 
 impl Tree {
@@ -104,10 +107,9 @@ impl Tree {
 
     /// An entry and its cookie.
     pub fn find(&self, directory: InodeId, name: &[u8]) -> Option<(u64, &Link)> {
-        let digest = digest(directory, name);
-        let candidates = self.cookies.range((digest, 0)..).take_while(|(other, _)| *other == digest);
+        let cookies = self.names.cookies(digest(directory, name));
         let mut entries =
-            candidates.filter_map(|&(_, cookie)| Some((cookie, self.entries.get(&(directory, cookie))?)));
+            cookies.filter_map(|cookie| Some((cookie, self.entries.get(&(directory, cookie))?)));
         entries.find(|(_, link)| *link.name == *name)
     }
 
@@ -154,11 +156,13 @@ impl Tree {
                 present.record = record;
                 self.totals += Totals::of_inode(present);
             }
-            (_, record) => {
-                let new = record.map(|record| Box::new(Inode { record, layout: Layout::default() }));
-                set_counted(&mut self.inodes, inode, new, &mut self.totals, |_, inode| {
-                    Totals::of_inode(inode)
-                });
+            (None, Some(record)) => {
+                let new = Inode { record, layout: Layout::default() };
+                self.totals += Totals::of_inode(&new);
+                self.inodes.insert(inode, new);
+            }
+            (_, None) => {
+                self.totals -= self.inodes.remove(&inode).as_ref().map(Totals::of_inode).unwrap_or_default()
             }
         }
     }
@@ -169,13 +173,13 @@ impl Tree {
             Some(link) => {
                 let (digest, totals) = (digest(directory, &link.name), Totals::of_entry(&link));
                 if self.entries.insert((directory, cookie), link).is_none() {
-                    self.cookies.insert((digest, cookie));
+                    self.names.insert(digest, cookie);
                     self.totals += totals;
                 }
             }
             None => {
                 if let Some(old) = self.entries.remove(&(directory, cookie)) {
-                    self.cookies.remove(&(digest(directory, &old.name), cookie));
+                    self.names.remove(digest(directory, &old.name), cookie);
                     self.totals -= Totals::of_entry(&old);
                 }
             }
@@ -185,11 +189,6 @@ impl Tree {
     fn forget_outcomes(&mut self, client: ClientId, below: u64) {
         self.outcomes.extract_if((client, 0)..(client, below), |_, _| true).for_each(drop);
     }
-}
-
-/// Never stored, so it may change between builds.
-pub fn digest(directory: InodeId, name: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(name, directory.0)
 }
 
 fn set<Key: Ord, Value>(table: &mut BTreeMap<Key, Value>, key: Key, value: Option<Value>) {

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use catena_types::{ClientId, InodeId, Layout};
 use catena_wire::meta::Name;
 
-use super::{Change, Tree};
+use super::{Change, Inode, Inodes, Tree};
 
 /// One pass over a tree. Whatever exists for the whole of the pass is restated once; the rest is covered
 /// by the changes that make or remove it.
@@ -92,16 +92,43 @@ enum Cursor<Key> {
 }
 
 impl<Key: Ord + Clone> Cursor<Key> {
-    fn advance<'a, Value>(&mut self, table: &'a BTreeMap<Key, Value>) -> Option<(Key, &'a Value)> {
+    fn advance<'a, Value>(&mut self, table: &'a impl Table<Key, Value>) -> Option<(Key, &'a Value)> {
         let (next, last) = match std::mem::replace(self, Self::End) {
-            Self::Start => (table.first_key_value()?, table.last_key_value()?.0.clone()),
-            Self::Within { after, last } => (table.range((Excluded(after), Unbounded)).next()?, last),
+            Self::Start => (table.next_after(None)?, table.last_key()?),
+            Self::Within { after, last } => (table.next_after(Some(after))?, last),
             Self::End => return None,
         };
-        if *next.0 > last {
+        if next.0 > last {
             return None;
         }
         *self = Self::Within { after: next.0.clone(), last };
-        Some((next.0.clone(), next.1))
+        Some(next)
+    }
+}
+
+trait Table<Key, Value> {
+    fn next_after(&self, key: Option<Key>) -> Option<(Key, &Value)>;
+    fn last_key(&self) -> Option<Key>;
+}
+
+impl<Key: Ord + Clone, Value> Table<Key, Value> for BTreeMap<Key, Value> {
+    fn next_after(&self, key: Option<Key>) -> Option<(Key, &Value)> {
+        self.range((key.map_or(Unbounded, Excluded), Unbounded))
+            .next()
+            .map(|(key, value)| (key.clone(), value))
+    }
+
+    fn last_key(&self) -> Option<Key> {
+        self.keys().next_back().cloned()
+    }
+}
+
+impl Table<InodeId, Inode> for Inodes {
+    fn next_after(&self, key: Option<InodeId>) -> Option<(InodeId, &Inode)> {
+        self.iter_from(InodeId(key.map_or(Some(0), |inode| inode.0.checked_add(1))?)).next()
+    }
+
+    fn last_key(&self) -> Option<InodeId> {
+        self.last_number()
     }
 }

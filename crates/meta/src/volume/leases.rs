@@ -2,14 +2,12 @@
 //!
 //! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{DIRECTORY_LEASE, Kind, Mode, Notice, Recall, Release, Serial, Timestamp};
 
+use super::holders::Rights;
 use super::journal::Gate;
 use super::{Attempt, Halt, Volume};
-use crate::tree::{FIRST_CLIENT, LAST_CLIENT, include};
 
 /// Allows for a client whose clock runs slower than ours.
 pub const DIRECTORY_LEASE_WAIT: std::time::Duration =
@@ -70,7 +68,7 @@ impl Hold {
         (self.mode, self.mode_recalled, self.query) = (Mode::None, false, None);
     }
 
-    fn rights(&self) -> [Option<Right>; 2] {
+    pub fn rights(&self) -> Rights {
         [self.names.held.then_some(Right::Names), Right::of(self.mode)]
     }
 }
@@ -83,53 +81,16 @@ pub struct Report {
     pub status: Option<(u64, Timestamp)>,
 }
 
-#[derive(Debug, Default)]
-pub struct Leases {
-    holds: BTreeMap<(InodeId, ClientId), Hold>,
-    /// Finds the few holders of one right among the thousands that may hold a popular inode.
-    rights: BTreeSet<(InodeId, Right, ClientId)>,
-    /// Present only while the calls that waited for it are attempted.
-    pub report: Option<Report>,
-}
-
-impl Leases {
-    pub fn get(&self, inode: InodeId, client: ClientId) -> Option<&Hold> {
-        self.holds.get(&(inode, client))
-    }
-
-    pub fn hold_count(&self) -> usize {
-        self.holds.len()
-    }
-
-    pub fn holders(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
-        self.holds.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(key, _)| key.1)
-    }
-
-    pub fn holders_of(&self, inode: InodeId, right: Right) -> impl Iterator<Item = ClientId> {
-        self.rights.range((inode, right, FIRST_CLIENT)..=(inode, right, LAST_CLIENT)).map(|key| key.2)
-    }
-
-    pub fn owner(&self, inode: InodeId) -> Option<ClientId> {
-        self.holders_of(inode, Right::Owned).next()
-    }
-}
-
 impl Volume {
     /// Makes the hold if need be. Wakes the inode's waiters if the edit may let one through.
     pub(super) fn edit_hold(&mut self, inode: InodeId, client: ClientId, edit: impl FnOnce(&mut Hold)) {
-        if self.leases.get(inode, client).is_none() {
+        let (before, after) = self.leases.edit(inode, client, edit);
+        if before.is_none() {
             self.session(client).held.insert(inode);
         }
-        let hold = self.leases.holds.entry((inode, client)).or_default();
-        let before = hold.rights();
-        edit(hold);
-        let after = hold.rights();
-        for (lost, gained) in before.into_iter().zip(after).filter(|(lost, gained)| lost != gained) {
-            if let Some(right) = gained {
-                include(&mut self.leases.rights, (inode, right, client), true);
-            }
+        let changes = before.unwrap_or_default().into_iter().zip(after);
+        for (lost, gained) in changes.filter(|(lost, gained)| lost != gained) {
             if let Some(right) = lost {
-                include(&mut self.leases.rights, (inode, right, client), false);
                 self.wake_after_loss(inode, right, client);
             }
             if gained == Some(Right::SharedRead) {
@@ -179,7 +140,7 @@ impl Volume {
     pub(super) fn forget(&mut self, inode: InodeId, client: ClientId) {
         assert!(!self.tree.writers.contains(&(inode, client)), "{client} still writes inode {inode}");
         self.edit_hold(inode, client, |hold| *hold = Hold::default());
-        self.leases.holds.remove(&(inode, client));
+        self.leases.remove(inode, client);
         self.session(client).held.remove(&inode);
         self.doom_if_unused(inode);
     }
@@ -205,8 +166,8 @@ impl Volume {
 
     /// Returns whether the right is gone. Otherwise it has been recalled.
     fn take(&mut self, inode: InodeId, right: Right, client: ClientId) -> bool {
-        let run_out =
-            self.is_directory(inode) && self.leases.holds[&(inode, client)].until <= self.now.moment;
+        let run_out = self.is_directory(inode)
+            && self.leases.get(inode, client).is_some_and(|hold| hold.until <= self.now.moment);
         // A lapsed session has nothing left but write modes.
         if right != Right::Names && (run_out || self.is_lapsed(client)) {
             self.take_mode(inode, client, true);
@@ -217,12 +178,15 @@ impl Volume {
     }
 
     pub(super) fn send_recall(&mut self, inode: InodeId, client: ClientId, names: bool, mode: bool) {
-        let hold = self.leases.holds.get_mut(&(inode, client)).expect("only holders are recalled");
-        let names = names && !std::mem::replace(&mut hold.names.recalled, true);
-        let mode = mode && !std::mem::replace(&mut hold.mode_recalled, true);
+        let hold = *self.leases.get(inode, client).expect("only holders are recalled");
+        let (names, mode) = (names && !hold.names.recalled, mode && !hold.mode_recalled);
         if !names && !mode {
             return;
         }
+        self.edit_hold(inode, client, |hold| {
+            hold.names.recalled |= names;
+            hold.mode_recalled |= mode;
+        });
         // If the recall could overtake a grant of ownership, two rivals might never get to write.
         let owned = mode && matches!(hold.mode, Mode::Owned(_));
         let gate = if owned { self.journal.gate_of_inode(inode) } else { Gate::default() };

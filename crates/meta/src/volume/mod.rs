@@ -19,6 +19,7 @@ mod attributes;
 mod calls;
 mod garbage;
 mod grants;
+mod holders;
 mod jobs;
 mod journal;
 mod leases;
@@ -45,9 +46,9 @@ pub use writing::indexes;
 use self::appends::Backlog;
 use self::calls::Waiter;
 use self::grants::Heat;
+use self::holders::Leases;
 use self::jobs::Running;
 use self::journal::{Gate, Journal};
-use self::leases::Leases;
 use self::room::Room;
 use self::sessions::Session;
 use crate::log::Writer;
@@ -338,7 +339,7 @@ impl Volume {
     }
 
     fn inode(&self, inode: InodeId) -> Result<&Inode, Error> {
-        self.tree.inodes.get(&inode).map(Box::as_ref).ok_or(Error::Stale)
+        self.tree.inodes.get(&inode).ok_or(Error::Stale)
     }
 
     fn file(&self, inode: InodeId) -> Result<&Inode, Error> {

@@ -84,7 +84,7 @@ impl Chains {
     }
 
     pub fn check(&self, tree: &Tree) {
-        for (&inode, file) in &tree.inodes {
+        for (inode, file) in tree.inodes.iter() {
             for (index, place) in file.layout.places() {
                 let chunk =
                     self.chunks.get(&(place.chain, place.chunk(inode, index))).expect("a bound chunk exists");

@@ -1,0 +1,130 @@
+//! The table of holds. Most inodes have one holder, and a few have thousands.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use catena_types::{ClientId, InodeId};
+
+use super::leases::{Hold, Report, Right};
+use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
+
+/// The rights that a hold carries.
+pub type Rights = [Option<Right>; 2];
+
+#[derive(Debug, Default)]
+pub struct Leases {
+    /// Never iterated, so that the volume's behaviour does not depend on the hash.
+    inodes: HashMap<InodeId, Holders>,
+    count: usize,
+    /// Present only while the calls that waited for it are attempted.
+    pub report: Option<Report>,
+}
+
+#[derive(Debug)]
+enum Holders {
+    One(ClientId, Hold),
+    /// Never empty.
+    Many(Crowd),
+}
+
+#[derive(Debug, Default)]
+struct Crowd {
+    holds: BTreeMap<ClientId, Hold>,
+    /// Finds the few holders of one right.
+    rights: BTreeSet<(Right, ClientId)>,
+}
+
+impl Crowd {
+    fn of(client: ClientId, hold: Hold) -> Self {
+        let mut crowd = Self { holds: [(client, hold)].into(), ..Self::default() };
+        crowd.index(client, Rights::default(), hold.rights());
+        crowd
+    }
+
+    fn index(&mut self, client: ClientId, before: Rights, after: Rights) {
+        for (lost, gained) in before.into_iter().zip(after).filter(|(lost, gained)| lost != gained) {
+            lost.map(|right| self.rights.remove(&(right, client)));
+            self.rights.extend(gained.map(|right| (right, client)));
+        }
+    }
+}
+
+impl Leases {
+    pub fn get(&self, inode: InodeId, client: ClientId) -> Option<&Hold> {
+        match self.inodes.get(&inode)? {
+            Holders::One(holder, hold) => (*holder == client).then_some(hold),
+            Holders::Many(crowd) => crowd.holds.get(&client),
+        }
+    }
+
+    pub fn hold_count(&self) -> usize {
+        self.count
+    }
+
+    pub fn holders(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
+        let (one, crowd) = self.split(inode);
+        one.map(|(client, _)| client)
+            .into_iter()
+            .chain(crowd.into_iter().flat_map(|it| it.holds.keys().copied()))
+    }
+
+    pub fn holders_of(&self, inode: InodeId, right: Right) -> impl Iterator<Item = ClientId> {
+        let (one, crowd) = self.split(inode);
+        let one = one.filter(|(_, hold)| hold.rights().contains(&Some(right))).map(|(client, _)| client);
+        let many = crowd
+            .into_iter()
+            .flat_map(move |it| it.rights.range((right, FIRST_CLIENT)..=(right, LAST_CLIENT)));
+        one.into_iter().chain(many.map(|(_, client)| *client))
+    }
+
+    pub fn owner(&self, inode: InodeId) -> Option<ClientId> {
+        self.holders_of(inode, Right::Owned).next()
+    }
+
+    /// Makes the hold if need be. Returns its rights before, unless it is new, and after.
+    pub fn edit(
+        &mut self,
+        inode: InodeId,
+        client: ClientId,
+        edit: impl FnOnce(&mut Hold),
+    ) -> (Option<Rights>, Rights) {
+        let before = self.get(inode, client).map(Hold::rights);
+        self.count += usize::from(before.is_none());
+        let holders = self.inodes.entry(inode).or_insert_with(|| Holders::One(client, Hold::default()));
+        if let Holders::One(other, hold) = *holders
+            && other != client
+        {
+            *holders = Holders::Many(Crowd::of(other, hold));
+        }
+        let hold = match holders {
+            Holders::One(_, hold) => hold,
+            Holders::Many(crowd) => crowd.holds.entry(client).or_default(),
+        };
+        edit(hold);
+        let after = hold.rights();
+        if let Holders::Many(crowd) = holders {
+            crowd.index(client, before.unwrap_or_default(), after);
+        }
+        (before, after)
+    }
+
+    /// For a hold that exists, and has no rights left.
+    pub fn remove(&mut self, inode: InodeId, client: ClientId) {
+        let Entry::Occupied(mut entry) = self.inodes.entry(inode) else {
+            panic!("inode {inode} is not held")
+        };
+        self.count -= 1;
+        match entry.get_mut() {
+            Holders::Many(crowd) if crowd.holds.len() > 1 => _ = crowd.holds.remove(&client),
+            _ => _ = entry.remove(),
+        }
+    }
+
+    fn split(&self, inode: InodeId) -> (Option<(ClientId, &Hold)>, Option<&Crowd>) {
+        match self.inodes.get(&inode) {
+            Some(Holders::One(client, hold)) => (Some((*client, hold)), None),
+            Some(Holders::Many(crowd)) => (None, Some(crowd)),
+            None => (None, None),
+        }
+    }
+}
