@@ -2,6 +2,7 @@
 
 mod bulk;
 mod clients;
+mod crowd;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -55,10 +56,14 @@ enum Measurement {
     RestartEtcd,
     /// All clients create eight files each in one directory; then all cache one file, and it is changed
     Crowd,
+    /// Some of the clients of another measurement
+    #[command(hide = true)]
+    Hosts,
 }
 
 struct Rig {
     lab: Lab,
+    binary: PathBuf,
     volume: VolumeId,
     files: u64,
     clients: usize,
@@ -68,7 +73,8 @@ struct Rig {
 fn main() -> Result<()> {
     let Arguments { lab, measurement, binary, volume, files, clients, seconds } = Arguments::parse();
     let lab = Lab::open(&lab, &binary.canonicalize()?)?;
-    let rig = Rig { lab, volume: VolumeId(volume), files, clients, span: Duration::from_secs(seconds) };
+    let rig =
+        Rig { lab, binary, volume: VolumeId(volume), files, clients, span: Duration::from_secs(seconds) };
     match measurement {
         Measurement::Fill => rig.fill(),
         Measurement::Churn => rig.churn(),
@@ -77,6 +83,7 @@ fn main() -> Result<()> {
         Measurement::Failover { rate } => rig.failover(rate),
         Measurement::RestartEtcd => rig.restart_etcd(),
         Measurement::Crowd => rig.crowd(),
+        Measurement::Hosts => rig.serve_orders(),
     }
 }
 
