@@ -234,6 +234,12 @@ impl Writer {
         self.extent.stored_bytes
     }
 
+    /// What a rewrite has yet to add before anything can be trimmed: the one under way, or else the next.
+    pub fn owed_bytes(&self, tree: &Tree) -> u64 {
+        let restated_bytes = self.pass.as_ref().map_or(0, |pass| pass.restated_bytes);
+        (tree.totals.record_bytes + self.uncounted_bytes).saturating_sub(restated_bytes)
+    }
+
     /// Whether a commit would be useful even with no changes.
     pub fn has_chores(&self) -> bool {
         self.pass.is_some() || self.extent.first < self.obsolete

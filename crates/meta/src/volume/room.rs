@@ -92,11 +92,13 @@ impl Volume {
         }
     }
 
-    /// Takes the store's own word for how much it holds.
+    /// Takes the store's own word for how much it holds. Only a rewrite can free any of it, so there must
+    /// always be room for one.
     pub fn note_store_bytes(&mut self, bytes: u64) {
         let since = self.room.store_full_since.unwrap_or(self.now.moment);
         self.room.store_bytes = bytes;
-        self.room.store_full_since = (bytes >= self.settings.store_bytes_max()).then_some(since);
+        self.room.store_full_since =
+            (bytes + self.log.owed_bytes(&self.tree) >= self.settings.store_bytes_max()).then_some(since);
     }
 
     pub(super) fn set_limit(&mut self, limit: Limit) {
