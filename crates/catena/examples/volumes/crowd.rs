@@ -77,15 +77,10 @@ impl Rig {
     pub fn crowd(&self) -> Result<()> {
         let directory = format!("crowd-{:x}", rand::random::<u32>());
         let (parent, client, mut hosts) = (self.directory(&directory)?, self.client()?, Hosts::start(self)?);
-        let before = self.usage()?.files;
         hosts.prepare(&Order::Create { directory })?;
         let (took, _) = hosts.go()?;
-        sleep(Duration::from_secs(1));
-        println!(
-            "{} clients created {} files in one directory in {took:.2?}",
-            self.clients,
-            self.usage()?.files - before
-        );
+        let files = self.clients * FILES_FOR_EACH_CLIENT;
+        println!("{} clients created {files} files in one directory in {took:.2?}", self.clients);
 
         let (file, handle) = client.create(parent, b"popular", CREATOR, WRITE)?;
         client.release(handle)?;
@@ -113,7 +108,11 @@ impl Rig {
             let (killed, rename) = (scope.spawn(kill), scope.spawn(|| rename_until(&client, corpus, &over)));
             let opens = hosts.go();
             over.store(true, Relaxed);
-            (opens, killed.join().expect("no panic"), rename.join().expect("no panic"))
+            (
+                opens,
+                killed.join().expect("a client does not panic"),
+                rename.join().expect("a client does not panic"),
+            )
         });
         let ((_, open), (leader, usage), rename) = (opens?, killed?, rename?);
         println!(
@@ -141,7 +140,7 @@ impl Rig {
                 println!("0");
                 lines.next();
                 gate.wait();
-                work.join().expect("no panic")
+                work.join().expect("a client does not panic")
             })?;
             println!("{}", longest.into_iter().max().unwrap_or_default().as_micros());
         }
