@@ -22,6 +22,8 @@ const DEAD_LANE_AFTER: Duration = Duration::from_secs(1);
 const LOST_AFTER: Duration = Duration::from_secs(60);
 /// From then on the answer may well be in the manager's hands, not the server's.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// A checkpoint's writes queue for long, dozens at a time, so one that has waited long looks around less often.
+const SLOWEST_TICK: Duration = Duration::from_millis(40);
 
 pub fn route(chain: &Chain, member: Member) -> Route {
     Route { chain: chain.id, version: chain.version, target: member.target }
@@ -146,6 +148,7 @@ impl<'a> Call<'a> {
 
     /// Waits for the response alone, for as long as `is_wanted` holds.
     pub fn complete(mut self, patience: Patience<'_>, is_wanted: impl Fn() -> bool) -> Result<Ending, Error> {
+        let began = Instant::now();
         loop {
             match self.try_response() {
                 Ok(Some(response)) => {
@@ -161,7 +164,7 @@ impl<'a> Call<'a> {
                 }
             }
             patience.check(format_args!("the storage server at {}", self.address))?;
-            wait(&mut [self.interest()]);
+            wait(&mut [self.interest()], (began.elapsed() / 3).clamp(TICK, SLOWEST_TICK));
         }
     }
 }
@@ -172,7 +175,7 @@ pub enum Ending {
     Unsent,
 }
 
-/// Waits for any of the descriptors, but no longer than a tick.
-pub fn wait(interests: &mut [PollFd<'_>]) {
-    let _ = poll(interests, Some(&Timespec { tv_sec: 0, tv_nsec: TICK.as_nanos() as _ }));
+/// Waits for any of the descriptors, but no longer than `limit`.
+pub fn wait(interests: &mut [PollFd<'_>], limit: Duration) {
+    let _ = poll(interests, Timespec::try_from(limit).ok().as_ref());
 }

@@ -113,7 +113,7 @@ fn fetch_all(
 
         let mut interests: Vec<_> = active.iter().flat_map(|(fetch, _)| fetch.interests()).collect();
         let began = Instant::now();
-        call::wait(&mut interests);
+        call::wait(&mut interests, crate::patience::TICK);
         let waited = began.elapsed();
         let ready: Vec<_> = interests.iter().map(|interest| !interest.revents().is_empty()).collect();
         let mut ready = ready.into_iter();
