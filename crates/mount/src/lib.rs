@@ -40,7 +40,7 @@ pub struct Config {
     #[arg(long)]
     pub read_only: bool,
     /// Memory for the reads and writes that are being served; more callers wait their turn
-    #[arg(long, value_name = "MIB", default_value_t = 320, value_parser = clap::value_parser!(u32).range(i64::from(memory::LEAST_MIB)..))]
+    #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::LEAST_MIB)..))]
     pub call_memory_mib: u32,
     #[command(flatten)]
     pub client: catena_client::Config,

@@ -6,6 +6,6 @@ mod device;
 mod mount_point;
 mod request;
 
-pub use device::{Device, MOST_REQUEST_BYTES, wanted_pages};
+pub use device::{Device, MOST_DATA_BYTES, MOST_REQUEST_BYTES, wanted_pages};
 pub use mount_point::{MountPoint, check_device};
 pub use request::{Arguments, Request};

@@ -3,14 +3,16 @@
 //! Each must have room for the largest write, but costs memory only as far as it has been touched.
 //! Touching fresh memory is slow, so a few are kept, and the last one used is the next.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 
-use crate::fuse::MOST_REQUEST_BYTES;
+use crate::fuse::abi::{InHeader, TransferIn};
+use crate::fuse::{MOST_DATA_BYTES, MOST_REQUEST_BYTES};
 
+const HEADER_BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SPARE_BYTES: usize = 64 << 20;
 
@@ -21,7 +23,25 @@ pub struct Inboxes {
 
 struct Region {
     map: MmapMut,
+    /// Where a write's bytes begin, on a huge page. The kernel copies whole pages in one step and others in two,
+    /// and a write of a round size then fills a round number of huge pages.
+    start: usize,
+    /// From `start` on.
     resident_bytes: usize,
+}
+
+impl Region {
+    fn new() -> Result<Self> {
+        let map = MmapMut::map_anon(MOST_REQUEST_BYTES + HUGE_PAGE_BYTES).map_err(|_| Errno::NOMEM)?;
+        let address = map.as_ptr().addr();
+        let start = (address + HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES) - address;
+        let _ = map.advise_range(Advice::HugePage, start, MOST_DATA_BYTES);
+        Ok(Self { map, start, resident_bytes: HUGE_PAGE_BYTES })
+    }
+
+    fn request(&self) -> Range<usize> {
+        self.start - HEADER_BYTES..self.start - HEADER_BYTES + MOST_REQUEST_BYTES
+    }
 }
 
 /// Returns to its pool when dropped.
@@ -33,23 +53,14 @@ pub struct Inbox<'pool> {
 impl Inboxes {
     pub fn take(&self) -> Result<Inbox<'_>> {
         let spare = self.spare.lock().pop();
-        let region = match spare {
-            Some(region) => region,
-            None => {
-                let map =
-                    MmapMut::map_anon(Inbox::resident_for(MOST_REQUEST_BYTES)).map_err(|_| Errno::NOMEM)?;
-                let _ = map.advise(Advice::HugePage);
-                Region { map, resident_bytes: HUGE_PAGE_BYTES }
-            }
-        };
-        Ok(Inbox { pool: self, region: Some(region) })
+        Ok(Inbox { pool: self, region: Some(spare.map_or_else(Region::new, Ok)?) })
     }
 }
 
 impl Inbox<'_> {
-    /// The most memory that touching `length` bytes can cost.
+    /// The most memory that touching `length` bytes can cost, but for the header's page.
     pub fn resident_for(length: usize) -> usize {
-        length.next_multiple_of(HUGE_PAGE_BYTES)
+        length.saturating_sub(HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES)
     }
 
     pub fn resident_bytes(&self) -> usize {
@@ -68,7 +79,7 @@ impl Inbox<'_> {
             let _ = unsafe {
                 region.map.unchecked_advise_range(
                     UncheckedAdvice::DontNeed,
-                    keep,
+                    region.start + keep,
                     region.resident_bytes - keep,
                 )
             };
@@ -89,13 +100,14 @@ impl Deref for Inbox<'_> {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.region().map
+        &self.region().map[self.region().request()]
     }
 }
 
 impl DerefMut for Inbox<'_> {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.region_mut().map
+        let request = self.region().request();
+        &mut self.region_mut().map[request]
     }
 }
 

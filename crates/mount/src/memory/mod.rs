@@ -45,13 +45,13 @@ pub enum Held<'memory> {
 }
 
 impl Memory {
-    /// Reads get three fifths of `bytes`, and writes the rest.
+    /// Reads and writes each get half of `bytes`.
     pub fn new(bytes: usize) -> Self {
         Self {
             inboxes: Inboxes::default(),
-            reads: Budget::new(bytes / 5 * 3),
+            reads: Budget::new(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
-            writes: Budget::new(bytes / 5 * 2),
+            writes: Budget::new(bytes / 2),
         }
     }
 
@@ -154,11 +154,10 @@ mod tests {
 
     use super::*;
     use crate::calls::Calls;
+    use crate::fuse::MOST_DATA_BYTES;
     use crate::fuse::abi::InHeader;
 
-    const MOST_DATA_BYTES: usize = 16 << 20;
-    const READ_BUDGET_BYTES: usize = 192 << 20;
-    const WRITE_BUDGET_BYTES: usize = 128 << 20;
+    const BUDGET_BYTES: usize = 128 << 20;
 
     fn begin(calls: &Calls, unique: usize) -> Call<'_> {
         calls.begin(InHeader { unique: unique as u64, ..InHeader::default() }).unwrap()
@@ -166,7 +165,7 @@ mod tests {
 
     #[test]
     fn writes_over_the_budget_wait_outside_memory_and_come_back_whole() {
-        let (memory, calls) = (Memory::new(READ_BUDGET_BYTES + WRITE_BUDGET_BYTES), Calls::default());
+        let (memory, calls) = (Memory::new(2 * BUDGET_BYTES), Calls::default());
         let writes: Vec<Held> = (0..12)
             .map(|number| {
                 let mut inbox = memory.inboxes.take().unwrap();
@@ -175,7 +174,7 @@ mod tests {
             })
             .collect();
         let in_memory = writes.iter().filter(|held| matches!(held, Held::InPlace { .. })).count();
-        assert_eq!(in_memory, WRITE_BUDGET_BYTES / MOST_DATA_BYTES);
+        assert_eq!(in_memory, BUDGET_BYTES / MOST_DATA_BYTES);
         for (number, held) in (0..).zip(writes) {
             let whole = |bytes: &[u8], _: &mut Call| Ok(bytes == vec![number; MOST_DATA_BYTES]);
             assert_eq!(memory.open(held, &mut begin(&calls, 0), whole), Ok(true));
@@ -184,9 +183,9 @@ mod tests {
 
     #[test]
     fn stalled_reads_make_way_and_finish_later() {
-        let (memory, calls) = (Memory::new(READ_BUDGET_BYTES + WRITE_BUDGET_BYTES), Calls::default());
+        let (memory, calls) = (Memory::new(2 * BUDGET_BYTES), Calls::default());
         let (stalled, started) = (AtomicBool::new(true), AtomicUsize::new(0));
-        let fill_the_budget = READ_BUDGET_BYTES / MOST_DATA_BYTES;
+        let fill_the_budget = BUDGET_BYTES / MOST_DATA_BYTES;
         let stalled_read = |unique| {
             let mut call = begin(&calls, unique);
             let (first_attempt, tried) = (call.interrupt.clone(), AtomicBool::new(false));
