@@ -69,6 +69,13 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Configuration and mistakes](configuration.md) | One definition of each setting, and a rollback that could have erased every drive |
 | [The install](install.md) | The guide and the runbook, followed on separate machines under load |
 
+## Python
+
+| | |
+|---|---|
+| [The package](python.md) | Reads for half of the mount's CPU, files without buffers, and Ctrl-C without a second thread |
+| [Fork](fork.md) | Resetting a child's state hung in every run, so each child loads the library again |
+
 ## How we know
 
 | | |

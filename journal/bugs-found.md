@@ -30,3 +30,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A test of the scrubber failed half the time | A drive that started over in a running server left its old target on record as present. It showed as failed for ever, and a new manager took it for healthy and gave it chains to join | Admitting the new target marks the old one as gone | `a_drive_that_starts_over_in_a_running_server_leaves_no_ghost` |
 | Review: 32 stuck files kept all others from being synced in the background | Each held one of the client's 32 threads for chores, for as long as its chain was down | The pools for chores and recalls add threads for those that are stuck | `more_stuck_files_than_threads_hold_up_no_other_files_sync` |
 | Review: large appends to a stuck file could block every large call to meta | A call keeps its share of 256 MiB while it waits, and a connection whose next frame finds none reads nothing more | Past half of that, those that would wait are turned away, and come again | `large_appends_to_a_stuck_file_leave_room_for_other_large_calls` |
+| The Python package gave other error numbers than the mount, for two calls | It checked permissions before a rename into itself, and after the type of a directory being opened | The kernel's order | `test_random_calls_by_several_users_end_as_through_the_mount` |

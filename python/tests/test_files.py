@@ -4,13 +4,14 @@ import errno
 import io
 import os
 import random
+import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
-from support import MIB, Child, eventually, interpreter, noise
+from support import MIB, REPOSITORY, Child, eventually, interpreter, noise
 
 import catena
 
@@ -215,6 +216,12 @@ def test_signals_that_are_handled_disturb_no_call(client, home):
         signal.setitimer(signal.ITIMER_REAL, 0)
 
     Child(work).result()
+
+
+def test_the_examples_in_the_guide_run(lab):
+    guide = (REPOSITORY / "docs/python.md").read_text()
+    exec("\n".join(re.findall(r"```python\n(.*?)```", guide, re.DOTALL)), {})
+    assert (lab.mounts[0] / "run/log.1").read_text() == "loss 0.25\n"
 
 
 def test_a_wrong_setting_says_what_to_do(lab, monkeypatch, tmp_path):

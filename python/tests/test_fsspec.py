@@ -95,6 +95,15 @@ def test_a_move_is_a_rename(fs, home):
     assert fs.info(f"{home}/into/f")["ino"] == inode
 
 
+def test_a_move_between_volumes_copies_the_tree_as_it_is(fs, home):
+    fs.pipe(f"{home}/a/b/f", b"f")
+    fs.chmod(f"{home}/a/b/f", 0o640)
+    fs.symlink("b", f"{home}/a/link")
+    fs.mv(f"{home}/a", moved := f"/volume-1{home}")
+    assert fs.ls(home) == [] and fs.islink(f"{moved}/link") and fs.cat(f"{moved}/link/f") == b"f"
+    assert fs.info(f"{moved}/b/f")["mode"] & 0o777 == 0o640
+
+
 def test_removing_and_walking_do_not_go_through_links(fs, home):
     fs.makedirs(f"{home}/kept")
     fs.makedirs(f"{home}/tree")
