@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::{Buffer, ChainId, ChunkId};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, FairMutex, Mutex, MutexGuard};
 
 use super::sharing::{Answer, Fetched, Sharing, Turn};
 use super::{Outcome, Piece};
@@ -28,6 +28,7 @@ pub struct Crowds {
     by_use: BTreeMap<u64, Key>,
     uses: u64,
     bytes: usize,
+    copying: Arc<FairMutex<()>>,
 }
 
 fn footprint((.., length): Key) -> usize {
@@ -44,7 +45,8 @@ impl Crowds {
             self.by_use.remove(&std::mem::replace(last_use, self.uses));
             return Some(crowd.clone());
         }
-        self.by_range.insert(key, (self.uses, Arc::default()));
+        let crowd = Crowd { copying: self.copying.clone(), ..Crowd::default() };
+        self.by_range.insert(key, (self.uses, crowd.into()));
         self.bytes += footprint(key);
         while self.bytes > REMEMBERED_BYTES {
             let (_, oldest) = self.by_use.pop_first().expect("something is remembered");
@@ -59,6 +61,8 @@ impl Crowds {
 pub struct Crowd {
     sharing: Mutex<Sharing<Contents>>,
     fetch_ended: Condvar,
+    /// All of a client's crowds have the same.
+    copying: Arc<FairMutex<()>>,
 }
 
 #[derive(Clone)]
@@ -81,7 +85,7 @@ impl Crowd {
             match sharing.turn(arrival) {
                 Turn::Take(answer) => {
                     drop(sharing);
-                    return Ok(deliver(answer, piece.into));
+                    return Ok(self.deliver(answer, piece.into));
                 }
                 Turn::Fetch { known } => {
                     drop(sharing);
@@ -110,16 +114,20 @@ impl Crowd {
         let answer = self.sharing.lock().end_fetch(fetched);
         self.fetch_ended.notify_all();
         match (outcome, answer) {
-            (Ok(Outcome::Unchanged), Some(answer)) => Ok(deliver(answer, piece.into)),
+            (Ok(Outcome::Unchanged), Some(answer)) => Ok(self.deliver(answer, piece.into)),
             (outcome, _) => outcome,
         }
     }
-}
 
-fn deliver(answer: Answer<Contents>, into: &mut [u8]) -> Outcome {
-    let Some((version, Contents { bytes, chunk_length })) = answer else { return Outcome::Absent };
-    into[..bytes.len()].copy_from_slice(&bytes);
-    Outcome::Filled { version, bytes: bytes.len(), chunk_length }
+    /// Nothing else holds back readers that are served from memory, so they would fill every processor, and each
+    /// step of a write would queue behind them. They sleep here instead. A turn passes only once the next reader has
+    /// been woken, so the longer the processors' queues are, the fewer readers come through.
+    fn deliver(&self, answer: Answer<Contents>, into: &mut [u8]) -> Outcome {
+        let Some((version, Contents { bytes, chunk_length })) = answer else { return Outcome::Absent };
+        let _turn = self.copying.lock();
+        into[..bytes.len()].copy_from_slice(&bytes);
+        Outcome::Filled { version, bytes: bytes.len(), chunk_length }
+    }
 }
 
 #[cfg(test)]
