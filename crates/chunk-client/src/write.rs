@@ -145,7 +145,7 @@ impl Writing<'_> {
     /// Asks with an empty read, so that megabytes are not sent only to be refused.
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
-        let read = Read { route, chunk, offset: 0, length: 0, known: None, verify: false };
+        let read = Read { route, chunk, offset: 0, length: 0, known: None, verify: false, is_hot: false };
         Ok(match self.ask_head(head, head, Request::Read(read), &[])? {
             Ending::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
                 self.shared.table.learn(*newer);

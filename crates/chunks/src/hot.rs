@@ -28,8 +28,9 @@ const SLAB_BYTES: usize = 256 << 10;
 const WATCHED: usize = 4096;
 const HOT_FOR: Duration = Duration::from_secs(10);
 
-/// A chunk is hot if, lately, it has been read twice and its file has been overwritten on this drive. The rest
-/// of such a file counts, because a write waits just as long behind a crowd that wants another chunk.
+/// A chunk is hot if, lately, it has been read twice and its file has been overwritten on this drive, or a
+/// reader has said that it will be. The rest of such a file counts, because a write waits just as long
+/// behind a crowd that wants another chunk.
 #[derive(Default)]
 pub struct Heat {
     overwrites: Lately<InodeId, 1>,

@@ -54,6 +54,12 @@ impl Pinned {
         self.engine.data.read(&self.record, 0..self.length(), Source::Device).map(drop)
     }
 
+    /// Treats the chunk's file as one that is being overwritten here. A drive that waited for its own first
+    /// overwrite would by then have a crowd of readers in its queue, ahead of that write.
+    pub fn expect_overwrites(&self) {
+        self.engine.data.heat.lock().note_overwrite(self.key, Instant::now());
+    }
+
     /// The same blocks as [`Self::read`], for `sendfile`. Those that are not cached are on their way when
     /// this returns. Keep the pin until they have been sent.
     pub fn plan(&self, range: Range<u32>) -> Plan {

@@ -133,7 +133,15 @@ impl Slot {
         let lanes = &self.target.peers.lanes;
         let mut lane = lanes.get(member.address, Instant::now() + LONGEST_FETCH)?;
         let route = Route { chain: chain.id, version: chain.version, target: member.target };
-        lane.send(&Request::Read(Read { route, chunk, offset, length, known: None, verify: false }))?;
+        lane.send(&Request::Read(Read {
+            route,
+            chunk,
+            offset,
+            length,
+            known: None,
+            verify: false,
+            is_hot: false,
+        }))?;
         let data = match lane.receive()? {
             Response::Data(data) if (data.version, data.offset, data.length) == (version, offset, length) => {
                 data

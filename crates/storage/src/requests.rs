@@ -65,6 +65,9 @@ impl Server {
             Answer::Refused(refusal) => return refuse(lane, refusal),
             Answer::Written(_) => unreachable!("a read is not answered like a write"),
         };
+        if read.is_hot {
+            pinned.expect_overwrites();
+        }
         let is_known = read.known == Some(version) && !read.verify;
         let (offset, length) = read.span(pinned.length());
         meter.count(|counters| {

@@ -43,6 +43,8 @@ pub struct Read {
     /// Bytes from this replica failed their checksums. It must check its copy before it sends any, and if
     /// that is damaged, refuse with `Corrupt` and repair it.
     pub verify: bool,
+    /// Others are writing the file, and the reader has asked for this range before.
+    pub is_hot: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -140,7 +140,15 @@ pub fn route(chain: &Chain, member: Member) -> Route {
 }
 
 pub fn whole_chunk(route: Route, chunk: ChunkId) -> Request {
-    Request::Read(Read { route, chunk, offset: 0, length: CHUNK_BYTES, known: None, verify: false })
+    Request::Read(Read {
+        route,
+        chunk,
+        offset: 0,
+        length: CHUNK_BYTES,
+        known: None,
+        verify: false,
+        is_hot: false,
+    })
 }
 
 /// Reads a whole chunk from one replica, once.

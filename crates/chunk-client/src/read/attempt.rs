@@ -153,7 +153,15 @@ mod tests {
         for _ in 0..2 {
             choose(&[member.target]);
             let (route, chunk) = (route(&Chain::default(), member), ChunkId::default());
-            let read = Read { route, chunk, offset: 0, length: bytes as u32, known: None, verify: false };
+            let read = Read {
+                route,
+                chunk,
+                offset: 0,
+                length: bytes as u32,
+                known: None,
+                verify: false,
+                is_hot: false,
+            };
             let claim = Claim { shared, member, bytes, is_detour: false };
             Attempt { waited: Duration::from_secs(1), ..Attempt::start(claim, read, None).unwrap() }
                 .overtaken();

@@ -282,10 +282,10 @@ impl<'a, 'p> Fetch<'a, 'p> {
     }
 
     fn request(&self, member: Member) -> Read {
-        let Piece { chunk, offset, known, .. } = *self.piece;
+        let Piece { chunk, offset, known, is_hot, .. } = *self.piece;
         let length = self.piece.into.len().min(CHUNK_BYTES.saturating_sub(offset) as usize) as u32;
         let verify = self.accused.contains(&member);
         let known = known.filter(|_| !verify);
-        Read { route: route(&self.chain, member), chunk, offset, length, known, verify }
+        Read { route: route(&self.chain, member), chunk, offset, length, known, verify, is_hot }
     }
 }

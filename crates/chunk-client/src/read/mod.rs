@@ -34,7 +34,8 @@ pub struct Piece<'a> {
     pub into: &'a mut [u8],
     /// A version whose bytes the caller holds elsewhere. If it is current, the outcome is `Unchanged`.
     pub known: Option<Version>,
-    /// The caller knows that many want the chunk, so that it should be read from all its replicas alike.
+    /// The caller knows that the chunk is in demand while its file is being written. It is then read from all
+    /// its replicas alike, and they keep it in memory.
     pub is_hot: bool,
 }
 

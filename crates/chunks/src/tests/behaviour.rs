@@ -281,6 +281,18 @@ fn only_a_chunk_that_is_read_and_rewritten_is_served_from_memory() {
 }
 
 #[test]
+fn a_chunk_that_readers_call_hot_is_kept_before_its_first_overwrite() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    write(&drive, 0, 1, Patch::replace(BLOCK_BYTES)).unwrap();
+    let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
+    let is_kept = || (0..3).any(|_| matches!(pinned.plan(0..BLOCK_BYTES).spans[0], Span::Memory(_)));
+    assert!(!is_kept());
+    pinned.expect_overwrites();
+    assert!(is_kept());
+}
+
+#[test]
 fn a_new_version_of_a_hot_chunk_is_read_without_the_device() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
