@@ -19,6 +19,7 @@ Checkpoint columns are its time over the healthy one's. "Short" is `--mibps 100 
 | Demotion alone, by write latency | 1.01 | 4.79 | 1.00 | 2.24 | 72%, 4.7 times |
 | That, with late binding by each client's own timing, and hedged reads | 1.07 | 1.31 | 1.08 | not run | 65%, 3.3 times |
 | **Late binding on the manager's word, and demotion by probes** | 1.07 1.10 1.09 | 1.16 1.23 1.20 | 1.04 1.10 1.11 | 1.07 1.13 1.08 | 93 to 101%, 1.1 to 1.8 times (six runs) |
+| **The same today**, with the write window (below) at 40 ms | 1.12 1.08 1.09 | 1.24 1.26 1.22 | 1.09 1.07 1.12 | not rerun | 96, 95, 100%; 1.39, 1.12, 1.56 times |
 
 Short checkpoints with three slow drives took 1.23 to 1.26 times as long, and with one stalled 1.02 to 1.13.
 
@@ -26,7 +27,7 @@ Demotion alone looks best in two columns, and is not. Write-behind hides the thr
 long, and it then writes an eighth of the chunks with two copies, which is less work. With three copies, losing one drive of 24 costs
 1.04 and losing three 1.14, before any waste.
 
-Hedging wrote 0.0% extra in every healthy checkpoint here, and 1 to 2% with a slow drive (5% with three). Within 5 s of the drives'
+Hedging wrote 0.0% extra in healthy checkpoints (0.8% in one of the last nine), and 1 to 2% with a slow drive (4 to 5% with three). Within 5 s of the drives'
 recovery and the checkpoint's deletion, every chain was whole and every drive held 0 bytes, so the losers are collected.
 
 ## Who notices
@@ -48,11 +49,12 @@ sick one back. `catena status` says: `laggard: it moves 5.0 MiB/s, where its pee
 | Overwrites, 32 writers: % of the healthy rate in second | 1 | 2 | 3 | 4 | 5 | 10 | Worst of 11 to 20 |
 |---|---|---|---|---|---|---|---|
 | Plain CRAQ, 1 MiB | 71 | 27 | 9 | 8 | 7 | 18 | 8 |
-| Now, 1 MiB, worst of four runs | 68 | 13 | 0 | 4 | 84 | 93 | 89 |
-| Now, 64 KiB, worst of four runs | 27 | 3 | 11 | 51 | 85 | 94 | 67 |
+| Today, 1 MiB, worst of three runs | 47 | 23 | 1 | 7 | 72 | 92 | 85 |
+| Today, 64 KiB, worst of three runs | 30 | 3 | 9 | 28 | 82 | 105 | 85 |
 
-The 67 came as the lab began to rebuild the missing copies; that run's mean for those ten seconds was 85. A recovered drive was trusted
-again in 2 to 3 s. With all drives overloaded, and then all ten times slower: no doubt and no demotion, in four runs.
+The machine's load went from 50 to over 800 and back during the 64 KiB runs, which is why they pass 100. An earlier run fell to 67 for one second, as the
+lab began to rebuild the missing copies. A recovered drive was trusted again in 2 to 3 s. With all drives overloaded, and then all ten
+times slower: no doubt and no demotion, in three runs today and four before.
 
 ## Real disks proved it wrong
 
@@ -67,7 +69,7 @@ On 24 virtual machines of one core and one disk each, in 12 failure domains, cap
 | The window at most doubles in a round | **9.2, 9.7** | **0, 0** | No doubts |
 
 The lab's throttle ends writes one by one. A real disk ends them together, at a sync, and a sync is several requests that each wait
-behind the whole queue. The window has since been narrowed to 40 ms (`2e0ba30`); this page's figures are all for 200. With it:
+behind the whole queue. The window has since been narrowed to 40 ms (`2e0ba30`); this page's figures are for 200 unless they say "today". With it:
 
 | On those machines | Healthy just before | With the fault | Ratio |
 |---|---|---|---|
@@ -88,7 +90,9 @@ size, and not of small reads too, gave the table's figures, which are little bel
 
 ## Checked
 
-`catena lab chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation. The
+`catena lab chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation; today, seed 3:
+128,000 calls, 17 faults, none. `scripts/slow-disks killed --checkpoint-mib 1024` kills a server while a checkpoint is being hedged around a slow
+drive. In three runs every byte was restored, and 3 s after the recovery no copy was left. The
 simulator slows drives and answers probes; 20,000 seeds pass, with 780 slow members evicted. It found that a drive in doubt with fewer than
 two peers left could never be cleared. It also [races new chunks](simulator.md#files-late-binding-and-shared-fetches) over its chains.
 
