@@ -157,9 +157,6 @@ impl Server {
 /// The bytes go from the page cache to the socket untouched. The reader checks them.
 fn send_unread(lane: &mut Lane, slot: &Slot, pinned: &Pinned, data: Data) -> io::Result<()> {
     let plan = pinned.plan(data.offset..data.offset + data.length);
-    if matches!(plan.spans.first(), Some(Span::Memory(_))) {
-        catena_wire::admission::admit(data.length as usize);
-    }
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
     lane.queue(&Response::Data(Data { checksums: plan.checksums, was_cached: plan.is_cached, ..data }))?;
     plan.spans.iter().try_for_each(|span| match span {

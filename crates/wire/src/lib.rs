@@ -38,5 +38,4 @@ pub use fork::close_inherited_sockets;
 pub use handshake::PROTOCOL_VERSION;
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
 pub use listener::{Listener, Server};
-pub mod admission;
 pub use priority::{be_urgent, be_usual, make_connections_urgent};

@@ -66,10 +66,7 @@ pub fn read_together(
     let piece = &mut Piece::new(piece.chain, piece.chunk, piece.offset, piece.into);
     let crowd = shared.crowds.lock().join(piece);
     match crowd {
-        Some(crowd) => {
-            catena_wire::admission::admit(piece.into.len());
-            crowd.read(piece, patience, fetch)
-        }
+        Some(crowd) => crowd.read(piece, patience, fetch),
         None => fetch(piece),
     }
 }
