@@ -113,3 +113,14 @@ A fault reads 128 KiB around itself. One thread on a busy machine, three runs ea
 
 What loading weights gains, sampling tokens loses, so the default stays. Keeping pages from one `open` to the next while the lease lasts would not help:
 the kernel drops them at each `mmap` of a file that is open for direct I/O.
+
+## Losing a server in the middle
+
+`scripts/outages CATENA DIR killed-in-training` (or `frozen-in-training`) finds the peak, trains at 70% of it with a checkpoint every 4 s, and takes a server away
+during the second checkpoint. The 32-core VM, 1 GiB from memory; the lost server's share comes from disk at first.
+
+| | Peak, GiB/s | Asked | Accelerators | Reads during checkpoints | Read p99.9, longest, ms | Longest checkpoint, s |
+|---|---|---|---|---|---|---|
+| Killed | 13.1 | 9.17 | 99.7% | 9.18 | 55, 95 | 0.59 |
+| Killed | 12.9 | 9.05 | 100% | 9.04 | 29, 63 | 0.60 |
+| Frozen | 13.1 | 9.17 | 100% | 9.31 | 45, 103 | 0.90 |
