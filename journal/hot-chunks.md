@@ -79,27 +79,59 @@ the bottleneck, and writers kept 4%. So **readers take turns** to send hot bytes
 write never takes that turn. In that set-up, back to back on a busy machine, writers went from 14% to 80%, and reads
 from 91,787 to 65,450 a second.
 
+## What the writers still waited for
+
+That left the writers 37, 45, 49 and 61% in the four rows below. We read each thread's time on a processor, and in the queue for one,
+from `/proc/PID/task/*/schedstat` while both ran.
+
+**On mounts, a processor, at every wake-up.** A 64 KiB write is a relay of threads that takes 2.5 ms alone, and took 8.1 ms. Each wake-up
+in a mount or a server waited 80 to 250 µs. On the busy machine the benchmark itself had 430 threads runnable, and its writer
+waited behind them. Readers that never pause pile up at the slowest stage, so that stage has to be one that no write passes through.
+
+| Mounts, 64 KiB; quiet machine, one run each | Reads/s | Writes/s | Writers keep | A wake-up in a mount waits |
+|---|---|---|---|---|
+| As it was | 122,758 | 494 | 30% | 250 µs |
+| The servers' lane, disk and sending threads at nice -15 | 121,444 | 498 | 35% | not taken |
+| The benchmark's readers at nice 19 (`--nice-readers`) | 103,425 | 583 | 43% | 256 µs |
+| Readers sleep while the host has over 1.5 runnable threads a core (`e9ced32`, `CATENA_ADMIT=1.5`) | 45,605 | 946 | 65% | 53 µs |
+| **A mount's readers take turns to copy** | 65,133 | 936 | 58% | 80 µs |
+
+Niceness does little, probably because the kernel schedules each process of the lab as a group of its own. Admission by the run queue
+counts other programs' threads too: on the busy machine it cut reads from 53,962 to 8,494 a second. A turn needs no signal. It passes only when
+the next reader has been woken, so it slows by itself as the queues grow. **It costs nearly half of the small reads on this one machine**,
+for twice the writes. Whole-chunk reads hardly notice it.
+
+**The last row's 61% was an illusion.** Those writers made 8 to 22 writes a second even *alone*, where the drives allow 34; we think that the drives
+were still serving the readers of the phase before. A drive kept a file in memory only once it had seen an overwrite itself, and by then a crowd
+could be in its queue. Now a read says when its range is hot in a shared file, and the writers alone are timed twice, the better counting.
+
 ## Where it stands
 
-`scripts/hot-chunks --seconds 8` (64 KiB) and `--seconds 20` (4 MiB): 50 MiB/s drives, and 32 cores for everything. One
-run each on the quiet machine. Reads are compared with the readers alone *before* the writers start, when the drives
-serve them, and just *after* the writers stop, when memory still does. The script demands 80% of the higher.
+`scripts/hot-chunks --seconds 8` (64 KiB) and `--seconds 12` (4 MiB): 50 MiB/s drives, and 32 cores for everything. Three runs each on the
+quiet machine. Reads are compared with the readers alone before the writers start and just after they stop, whichever is higher.
 
-| | Reads/s | Of before, of after | Writes/s | Writers keep | Tails' bytes | Queries/s, 50 and 500 |
+| | Reads/s | Reads keep, % | Writes/s | Writers keep, % | Tails' bytes, % | Queries, 500 readers over 50 |
 |---|---|---|---|---|---|---|
-| mounts, 64 KiB | 124,494 | 1,815%, 93% | 517 | **37%** | 34% | 1,264, 810 |
-| mounts, 4 MiB | 2,484 | 1,576%, 84% | 16 | **45%** | 35% | 55, 25 |
-| clients, 64 KiB | 42,818 | 489%, 95% | 672 | **49%** | 31% | 1,372, 991 |
-| clients, 4 MiB | 1,954 | 3,582%, 81% | 10 | 61% | 33% | 22, 12 |
+| mounts, 64 KiB | 66,132-71,905 | 93, 100, 102 | 946-1,044 | 68, 66, 59 | 29-32 | 0.7-0.8 |
+| clients, 64 KiB | 56,101-63,303 | 83, 92, 85 | 954-1,036 | 68, 65, 70 | 33-34 | 0.7-0.8 |
+| mounts, 4 MiB | 2,268-2,442 | 82, **77**, **just under 80** | 19-21 | 56, 58, 62 | 33-35 | 0.5-0.8 |
+| clients, 4 MiB | 2,336-2,606 | 94, 95, 91 | 17-19 | **49**, 56, **48** | 32-35 | 0.3-0.7 |
 
-**Writers miss their half in three rows.** On the busy machine the same code gave them 45% and 50%, 56%, and 68% in
-those rows; and separate clients' reads fell to 73% (4 MiB) and 78% (64 KiB) of *after*. The likely cause is that the
-writers share saturated processors with the readers. Separate machines would show whether that is so.
+**Each whole-chunk row misses in two runs of three, by up to three points.** On mounts, rewriting makes 3.4 GiB/s cross the network that
+otherwise would not, and the same processors pay for it. The 500 separate clients share one process with the writers.
+
+The busy machine, at a load of 20 to 130, was worse for separate clients:
+
+| | Reads keep, % | Writers keep, % |
+|---|---|---|
+| mounts, 64 KiB | 81, 85, 83 | 53, 77, 61 |
+| clients, 64 KiB | **76, 79, 70** | 70, 68, **43** |
+| mounts, 4 MiB | 85, 88, **79** | 66, 65, 68 |
+| clients, 4 MiB | 83 to 103 | **9 to 47** in six runs, and 68 in one; **25 to 30** with `--nice-readers` |
+
+In one of those last runs queries just doubled, from 34 to 68 a second. Separate machines would settle these rows, and have not been tried.
 
 Also open:
-- With separate clients, the writers alone were sometimes far too slow (they "kept" 244% and 1,416%), and at 4 MiB they
-  always were: 16 a second or fewer, against 35 on mounts. Perhaps the drives were still serving abandoned reads of the
-  phase before. The last row's 61% is therefore flattering.
 - With only the 4 hottest chunks rewritten (`--rewritten 4 --server-cores 12`, before turns), clients' reads kept 234% of
   before and 75% of after, and writers 46%.
 - A write still waits its turn behind readers of *other* files on its drive.
