@@ -37,6 +37,10 @@ impl Budget {
         self.limit_bytes
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.ledger.lock().used_bytes
+    }
+
     /// Whether taking this much would go past the limit, overdraft aside.
     pub fn is_short_of(&self, bytes: usize) -> bool {
         self.ledger.lock().used_bytes + bytes > self.limit_bytes

@@ -79,6 +79,14 @@ pub struct Usage {
     pub free_files: u64,
 }
 
+/// How a client is doing at this moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Condition {
+    /// While a session's lease has run out, calls on its volume stall.
+    pub has_leases: bool,
+    pub write_behind_bytes: usize,
+}
+
 /// One host's view of the file system. Clones share it.
 ///
 /// End it with [`Client::shutdown`]. Merely dropping the last clone is like a crash: unsynced writes are
@@ -171,6 +179,15 @@ impl Client {
     /// What has gone to and from the chains so far.
     pub fn counters(&self) -> Counters {
         self.core.chunks.counters()
+    }
+
+    pub fn condition(&self) -> Condition {
+        let has_leases = self.core.sessions().iter().all(|session| session.is_valid());
+        Condition { has_leases, write_behind_bytes: self.core.write_budget.used_bytes() }
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        self.core.endpoint.credentials.clone()
     }
 
     /// Makes every write durable and gives up every lease and lock. Later calls fail.

@@ -37,7 +37,7 @@ mod write;
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
 pub use catena_types::InodeId;
 pub use catena_wire::meta::{Kind, LockKind, RenameMode, VolumeId, XattrMode};
-pub use client::{Client, Config, Usage};
+pub use client::{Client, Condition, Config, Usage};
 pub use directory::DirectoryEntry;
 pub use error::{Error, Result};
 pub use file::{Handle, OpenOptions};

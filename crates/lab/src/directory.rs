@@ -4,6 +4,7 @@
 //! lab.json        the plan              pid/NODE      a running node's process id
 //! credentials/    one file a role       log/NODE.log  its output, across restarts
 //! mnt/N           the mounts            data/NODE/    all that it stores
+//! prometheus.yml  how to scrape every node
 //! run/            the cuts in force, and what tells each process from a stranger with its id
 //! ```
 
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
-use crate::{Cut, Node, Plan};
+use crate::{Cut, Node, Plan, launch};
 
 /// The file in a drive's directory from which its server reads the drive's bandwidth.
 const THROTTLE: &str = "throttle";
@@ -84,6 +85,7 @@ impl Directory {
     }
 
     pub(crate) fn save_plan(&self, plan: &Plan) -> Result<()> {
+        replace(&self.root.join("prometheus.yml"), &launch::scrape_configuration(plan))?;
         let path = self.root.join("lab.json");
         replace(&path, &serde_json::to_string_pretty(plan)?)?;
         Ok(File::open(&path)?.sync_all()?)

@@ -21,6 +21,9 @@ pub(crate) fn command(lab: &Lab, node: Node) -> Command {
         Kind::Meta => meta(lab, &plan, node),
         Kind::Mount => mount(lab, &plan, node),
     };
+    if node.kind != Kind::Etcd {
+        command.arg(format!("--metrics-listen={}", plan.metrics_address(node)));
+    }
     command.args(plan.flags.iter().filter(|flag| flag.kind == node.kind).map(|flag| &flag.argument));
     command.current_dir(lab.directory.root());
     command
@@ -112,6 +115,19 @@ fn etcd_member(lab: &Lab, plan: &Plan, node: Node) -> Command {
     // SAFETY: one system call, which is safe between fork and exec. Where it is not allowed, nor are cuts.
     unsafe { command.pre_exec(move || Ok(_ = libc::setgid(group))) };
     command
+}
+
+/// Makes Prometheus scrape every node. An instance has its node's name.
+pub(crate) fn scrape_configuration(plan: &Plan) -> String {
+    let mut text = "global:\n  scrape_interval: 2s\n  evaluation_interval: 2s\nscrape_configs:\n".to_owned();
+    for kind in Kind::ALL.into_iter().filter(|&kind| plan.count(kind) > 0) {
+        text += &format!("  - job_name: catena-{}\n    static_configs:\n", kind.name());
+        for node in plan.nodes(kind) {
+            let address = plan.metrics_address(node);
+            text += &format!("      - {{targets: ['{address}'], labels: {{instance: {node}}}}}\n");
+        }
+    }
+    text
 }
 
 pub(crate) fn commas(nodes: Vec<Node>, text: impl Fn(Node) -> String) -> String {

@@ -1,6 +1,6 @@
 //! What a lab consists of, and where each node listens.
 //!
-//! A lab takes a block of 4,096 loopback addresses at random, and a pair of ports. Every node has an address
+//! A lab takes a block of 4,096 loopback addresses at random, and four ports in a row. Every node has an address
 //! of its own, by which a packet filter can tell its traffic from that of the others. Both are kept for the
 //! life of the lab, because etcd's members remember them.
 
@@ -86,7 +86,8 @@ pub struct Plan {
     /// How many servers the cluster was formed from.
     pub(crate) founders: u16,
     pub(crate) subnet: Ipv4Addr,
-    /// Every node listens here. Members of etcd also use the next port, for each other.
+    /// Every node listens here. Members of etcd also use the next port, for each other. Metrics and the status
+    /// page have the two after that.
     pub(crate) port: u16,
 }
 
@@ -206,6 +207,11 @@ impl Plan {
         (Ipv4Addr::from(u32::from(self.subnet) + u32::from(first + node.index)), self.port).into()
     }
 
+    pub fn metrics_address(&self, node: Node) -> SocketAddr {
+        let offset = if node.kind == Kind::Etcd { 0 } else { 2 };
+        (self.address(node).ip(), self.port + offset).into()
+    }
+
     pub fn node_at(&self, address: SocketAddr) -> Option<Node> {
         self.all_nodes().into_iter().find(|node| self.address(*node) == address)
     }
@@ -225,7 +231,7 @@ fn vacant_addresses() -> Result<(Ipv4Addr, u16)> {
         let port = rand::random_range(10_000..30_000);
         let taken =
             listeners.iter().any(|at| matches!(at.ip(), IpAddr::V4(ip) if block(ip) == block(subnet)));
-        if !taken && (port..=port + 1).all(|port| TcpListener::bind((subnet, port)).is_ok()) {
+        if !taken && (port..=port + 3).all(|port| TcpListener::bind((subnet, port)).is_ok()) {
             return Ok((subnet, port));
         }
     }

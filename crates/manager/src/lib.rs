@@ -5,6 +5,8 @@
 //! fills a new store when the old one is lost.
 
 mod expiries;
+mod lookout;
+mod metrics;
 mod office;
 pub mod planner;
 pub mod restore;
@@ -18,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use catena_monitor::Identity;
 use catena_store::{Location, Store};
 use catena_wire::manager::Manager;
 use catena_wire::{Credentials, Endpoint, Listener};
@@ -63,6 +66,9 @@ pub struct Config {
     /// How long to wait for a server that is down before its copies are rebuilt elsewhere
     #[arg(long, value_name = "SECONDS", default_value_t = Settings::default().rebuild_after.as_secs())]
     pub rebuild_after_seconds: u64,
+
+    #[command(flatten)]
+    pub monitor: catena_monitor::Config,
 }
 
 impl Config {
@@ -90,15 +96,32 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, config.source_ip.or(Some(config.listen.ip())))?;
         let listener = Listener::bind(&endpoint, config.listen)?;
-        serve(listener, store, settings).await
+        serve(listener, store, settings, |service| show(&config, &endpoint, service)).await
     })
 }
 
-/// Like [`run`], for a manager inside another program. Dropping the future stops it.
-pub async fn serve(listener: Listener, store: Store, settings: Settings) -> anyhow::Result<()> {
+/// Starts what is served over HTTP.
+fn show(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> std::io::Result<()> {
+    let (office, latest) = (service.office.clone(), lookout::start(service));
+    let (credentials, etcd_certificate) = (endpoint.credentials.clone(), config.store.certificate());
+    config.monitor.serve(Identity { role: "manager", credentials, etcd_certificate }, move |sheet| {
+        let status = latest.borrow().clone();
+        metrics::measure(&office, status.as_deref(), sheet);
+    })
+}
+
+/// Dropping the future stops it.
+async fn serve(
+    listener: Listener,
+    store: Store,
+    settings: Settings,
+    show: impl FnOnce(Arc<Service>) -> std::io::Result<()>,
+) -> anyhow::Result<()> {
     let office = Arc::new(Office::new(listener.address()));
     let role = store.role("manager");
-    let _server = listener.serve::<Manager>(Arc::new(Service::new(office.clone(), role.clone())))?;
+    let service = Arc::new(Service::new(office.clone(), role.clone()));
+    show(service.clone())?;
+    let _server = listener.serve::<Manager>(service)?;
     loop {
         office.hold_one_term(&role, &settings).await?;
     }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::Moment;
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ pub const CHAINS: &str = "record/chain/";
 
 pub struct Office {
     pub address: SocketAddr,
+    pub commits: Histogram,
     term: Mutex<Option<Term>>,
 }
 
@@ -33,7 +35,7 @@ struct Term {
 
 impl Office {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, term: Mutex::new(None) }
+        Self { address, commits: Histogram::default(), term: Mutex::new(None) }
     }
 
     /// Runs `act` if this process provably leads now. A lease granted by it is timed from before now, and
@@ -80,7 +82,9 @@ impl Office {
                 tokio::time::sleep(PLAN_INTERVAL).await;
                 continue;
             };
+            let timer = self.commits.time();
             leader.commit(encode(&changes)).await?;
+            drop(timer);
             debug!(?changes, "committed");
             if let Some(term) = self.term.lock().as_mut() {
                 term.planner.committed(Moment::now());

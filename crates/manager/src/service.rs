@@ -27,7 +27,7 @@ const PAGE_BYTES_PER_SECOND: f64 = 400e6;
 const PAGE_BURST: Duration = Duration::from_millis(10);
 
 pub struct Service {
-    office: Arc<Office>,
+    pub office: Arc<Office>,
     store: catena_store::Role,
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
@@ -59,7 +59,7 @@ impl Handler<Manager> for Service {
             (Request::Era, _) => self.in_turn(|planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => self.in_turn(|_, now| Response::Metas(self.metas(now))).await,
-            (Request::Status, _) => self.in_turn(|planner, now| self.status(planner, now)).await,
+            (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
             (Request::Heartbeat(_) | Request::AnnounceMeta(_) | Request::NoteVolume(..), _) => {
                 Some(needs("server"))
             }
@@ -113,13 +113,15 @@ impl Service {
         Some(Response::NotYet)
     }
 
-    fn status(&self, planner: &mut Planner, now: Moment) -> Response {
+    /// Nothing, unless this manager leads.
+    pub async fn status(&self) -> Option<Status> {
+        let (status, now) = self.in_turn(|planner, now| (planner.status(now), now)).await?;
         let (leader, sent_bytes) = (self.office.address.to_string(), catena_wire::control_bytes_sent());
-        let mut status = Status { leader, sent_bytes, metas: self.metas(now), ..planner.status(now) };
+        let mut status = Status { leader, sent_bytes, metas: self.metas(now), ..status };
         let volumes = status.volumes().into_iter();
         status.warnings.extend(volumes.flat_map(|(volume, usage)| usage.warnings(volume)));
         status.warnings.extend(self.expiries.warnings(now));
-        Response::Status(Box::new(status))
+        Some(status)
     }
 
     /// Only a leader answers, since only its store has been vouched for.

@@ -27,7 +27,7 @@ impl Running {
         let settings = Settings { expect_servers: Some(4), ..Settings::default() };
         Self {
             address: listener.address(),
-            task: tokio::spawn(crate::serve(listener, store.clone(), settings)),
+            task: tokio::spawn(crate::serve(listener, store.clone(), settings, |_| Ok(()))),
         }
     }
 

@@ -11,6 +11,7 @@
 mod collector;
 mod lineage;
 mod log;
+mod metrics;
 mod office;
 pub mod restore;
 mod term;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use catena_chunk_client::ChunkClient;
+use catena_monitor::Identity;
 use catena_store::{Location, Role, Store};
 use catena_wire::meta::{Meta, VolumeId};
 use catena_wire::{Credentials, Endpoint, Listener};
@@ -73,6 +75,9 @@ pub struct Config {
     /// etcd's --quota-backend-bytes, in MiB. Names and attributes may fill a fifth of it, so that it is never reached
     #[arg(long, value_name = "MIB", default_value_t = (Settings::default().store_bytes >> 20) as u32)]
     pub store_mib: u32,
+
+    #[command(flatten)]
+    pub monitor: catena_monitor::Config,
 }
 
 /// Stands by or leads until the process is stopped.
@@ -89,19 +94,16 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, source_ip)?;
         let listener = Listener::bind(&endpoint, config.listen)?;
-        serve(listener, store, chunks, settings).await
+        let office =
+            Arc::new(Office::new(listener.address(), role(&store, settings.volume), chunks, settings));
+        let (measured, credentials) = (office.clone(), endpoint.credentials.clone());
+        let identity = Identity { role: "meta", credentials, etcd_certificate: config.store.certificate() };
+        config.monitor.serve(identity, move |sheet| measured.measure(sheet))?;
+        serve(listener, office).await
     })
 }
 
-/// Like [`run`], for a meta server inside another program. Dropping the future stops it.
-pub async fn serve(
-    listener: Listener,
-    store: Store,
-    chunks: ChunkClient,
-    settings: Settings,
-) -> anyhow::Result<()> {
-    let role = role(&store, settings.volume);
-    let office = Arc::new(Office::new(listener.address(), role, chunks, settings));
+async fn serve(listener: Listener, office: Arc<Office>) -> anyhow::Result<()> {
     let _server = listener.serve::<Meta>(office.clone())?;
     let announcer = tokio::spawn(office.clone().announce());
     let _stop = OnDrop(|| announcer.abort());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
+use catena_monitor::Sheet;
 use catena_store::{Leader, Role};
 use catena_types::Era;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::lineage::Witness;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
+use crate::metrics::Metrics;
 use crate::term::Term;
 use crate::volume::Settings;
 use crate::{OnDrop, collector};
@@ -30,11 +32,18 @@ pub struct Office {
     chunks: ChunkClient,
     settings: Settings,
     term: watch::Sender<Option<Arc<Term>>>,
+    metrics: Metrics,
 }
 
 impl Office {
     pub fn new(address: SocketAddr, role: Role, chunks: ChunkClient, settings: Settings) -> Self {
-        Self { address, role, chunks, settings, term: watch::Sender::new(None) }
+        Self { address, role, chunks, settings, term: watch::Sender::new(None), metrics: Metrics::default() }
+    }
+
+    pub fn measure(&self, sheet: &mut Sheet) {
+        let term = self.term.borrow().clone();
+        let led = term.map(|term| term.with_volume(|volume| (volume.usage(), volume.load())));
+        self.metrics.measure(self.settings.volume, led, sheet);
     }
 
     pub async fn hold_one_term(&self) -> anyhow::Result<()> {
@@ -51,7 +60,7 @@ impl Office {
         });
         collector::start(&term, self.settings.volume)?;
         tokio::select! {
-            () = term.run() => {}
+            () = term.run(&self.metrics.commits) => {}
             () = self.watch_usage(&term) => {}
             error = witness.follow(founding, || term.durable_revision()) => return Err(error),
         }
@@ -150,9 +159,12 @@ impl Handler<Meta> for Office {
             return Err(Error::NeedsAdmin);
         }
         let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
-        match request {
+        let _timer = self.metrics.time(&request);
+        let response = match request {
             Request::Backup { from } => self.back_up(&term, from).await,
             request => term.request(request).await,
-        }
+        };
+        self.metrics.answered(&response);
+        response
     }
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_chunk_client::ChunkClient;
+use catena_monitor::Histogram;
 use catena_store::{Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, Request, Response, Timestamp};
@@ -75,10 +76,10 @@ impl Term {
     }
 
     /// Returns when the leader has been deposed.
-    pub async fn run(self: &Arc<Self>) {
+    pub async fn run(self: &Arc<Self>, commits: &Histogram) {
         tokio::select! {
             () = self.leader.deposed() => {}
-            _ = self.commit_for_ever() => {}
+            _ = self.commit_for_ever(commits) => {}
             () = self.tick_for_ever() => {}
         }
     }
@@ -162,11 +163,12 @@ impl Term {
         });
     }
 
-    async fn commit_for_ever(self: &Arc<Self>) -> Result<Infallible, Deposed> {
+    async fn commit_for_ever(self: &Arc<Self>, commits: &Histogram) -> Result<Infallible, Deposed> {
         loop {
             match self.with_volume(|volume| volume.wants_commit().then(|| volume.seal())) {
                 None => self.changed.notified().await,
                 Some(batches) => {
+                    let _timer = commits.time();
                     for batch in batches {
                         self.leader.commit(batch).await?;
                     }

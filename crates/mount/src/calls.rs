@@ -4,19 +4,23 @@
 //! So, as on a hard NFS mount, any signal ends a wait for a lock, and only a fatal one ends any other.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_client::Interrupt;
 use parking_lot::Mutex;
 
 use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller;
+use crate::metrics::{Metrics, kind_of};
 
 const FIRST_LOOK: Duration = Duration::from_millis(2);
 const SLOWEST_LOOK: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Calls(Mutex<Table>);
+pub struct Calls {
+    table: Mutex<Table>,
+    pub metrics: Metrics,
+}
 
 #[derive(Default)]
 struct Table {
@@ -26,6 +30,7 @@ struct Table {
 
 struct Entry {
     header: InHeader,
+    began: Instant,
     interrupt: Interrupt,
     /// Ended for good, and not merely asked to give back its buffer.
     cancelled: bool,
@@ -49,12 +54,12 @@ pub struct Call<'calls> {
 impl Calls {
     /// Returns `None` once the mount is closing.
     pub fn begin(&self, header: InHeader) -> Option<Call<'_>> {
-        let interrupt = Interrupt::default();
-        let mut table = self.0.lock();
+        let (interrupt, began) = (Interrupt::default(), Instant::now());
+        let mut table = self.table.lock();
         if table.closed {
             return None;
         }
-        let entry = Entry { header, interrupt: interrupt.clone(), cancelled: false, may_yield: false };
+        let entry = Entry { header, began, interrupt: interrupt.clone(), cancelled: false, may_yield: false };
         table.entries.insert(header.unique, entry);
         Some(Call { calls: self, unique: header.unique, interrupt })
     }
@@ -65,30 +70,38 @@ impl Calls {
         let mut pause = FIRST_LOOK;
         loop {
             std::thread::sleep(pause);
-            let Some(header) = self.0.lock().entries.get(&unique).map(|entry| entry.header) else {
+            let Some(header) = self.table.lock().entries.get(&unique).map(|entry| entry.header) else {
                 return pause > FIRST_LOOK;
             };
             if header.opcode == opcode::SETLKW || caller::is_dying(header.pid) {
-                self.0.lock().entries.entry(unique).and_modify(Entry::cancel);
+                self.table.lock().entries.entry(unique).and_modify(Entry::cancel);
                 return true;
             }
             pause = SLOWEST_LOOK.min(pause * 2);
         }
     }
 
+    /// How many requests applications are waiting for, and how long the oldest has taken.
+    pub fn in_progress(&self) -> (usize, Duration) {
+        let table = self.table.lock();
+        let awaited = table.entries.values().filter(|entry| kind_of(entry.header.opcode).is_some());
+        let oldest = awaited.clone().map(|entry| entry.began).min();
+        (awaited.count(), oldest.map_or(Duration::ZERO, |began| began.elapsed()))
+    }
+
     /// Asks every call that is inside `Call::yielding` to give up.
     pub fn ask_to_yield(&self) {
-        let table = self.0.lock();
+        let table = self.table.lock();
         table.entries.values().filter(|entry| entry.may_yield).for_each(|entry| entry.interrupt.raise());
     }
 
     /// Refuses new calls, cancels those that wait, and returns when none is left.
     pub fn close(&self) {
-        let mut table = self.0.lock();
+        let mut table = self.table.lock();
         table.closed = true;
         table.entries.values_mut().for_each(Entry::cancel);
         drop(table);
-        while !self.0.lock().entries.is_empty() {
+        while !self.table.lock().entries.is_empty() {
             std::thread::sleep(FIRST_LOOK);
         }
     }
@@ -102,9 +115,9 @@ impl Call<'_> {
     /// Runs work that can safely be abandoned and repeated. Returns `None` if it failed after being asked
     /// to yield.
     pub fn yielding<T, E>(&mut self, work: impl FnOnce() -> Result<T, E>) -> Option<Result<T, E>> {
-        self.calls.0.lock().entries.entry(self.unique).and_modify(|entry| entry.may_yield = true);
+        self.calls.table.lock().entries.entry(self.unique).and_modify(|entry| entry.may_yield = true);
         let outcome = self.interrupt.guard(work);
-        let mut table = self.calls.0.lock();
+        let mut table = self.calls.table.lock();
         let entry = table.entries.get_mut(&self.unique).expect("present until this call is dropped");
         entry.may_yield = false;
         if entry.cancelled || !self.interrupt.is_raised() {
@@ -118,7 +131,8 @@ impl Call<'_> {
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        self.calls.0.lock().entries.remove(&self.unique);
+        let entry = self.calls.table.lock().entries.remove(&self.unique);
+        entry.inspect(|entry| self.calls.metrics.served(entry.header.opcode, entry.began.elapsed()));
     }
 }
 
@@ -150,7 +164,7 @@ mod tests {
         };
         assert_eq!(call.yielding(give_way), None);
         assert!(!call.interrupt.is_raised());
-        calls.0.lock().entries.values_mut().for_each(Entry::cancel);
+        calls.table.lock().entries.values_mut().for_each(Entry::cancel);
         assert_eq!(call.yielding(|| Err::<(), _>("cancelled")), Some(Err("cancelled")));
     }
 }

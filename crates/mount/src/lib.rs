@@ -13,6 +13,7 @@ mod adapter;
 mod calls;
 mod fuse;
 mod memory;
+mod metrics;
 mod workers;
 
 use std::path::PathBuf;
@@ -20,11 +21,13 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use catena_client::Client;
+use catena_monitor::Identity;
 use catena_types::Buffer;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::adapter::Adapter;
+use crate::calls::Calls;
 use crate::fuse::MountPoint;
 pub use crate::fuse::{check_device, wanted_pages};
 use crate::memory::Memory;
@@ -44,6 +47,8 @@ pub struct Config {
     pub call_memory_mib: u32,
     #[command(flatten)]
     pub client: catena_client::Config,
+    #[command(flatten)]
+    pub monitor: catena_monitor::Config,
 }
 
 /// Why serving ends.
@@ -61,13 +66,17 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);
     Buffer::limit_pool(call_bytes.saturating_add(client_mib.saturating_mul(1 << 20)));
     let client = Client::connect(config.client).context("cannot reach the cluster")?;
+    let calls = Arc::new(Calls::default());
+    let identity = Identity { role: "mount", credentials: client.credentials(), etcd_certificate: None };
+    let measured = (calls.clone(), client.clone());
+    config.monitor.serve(identity, move |sheet| metrics::measure(&measured.0, &measured.1, sheet))?;
     let (end, endings) = mpsc::sync_channel(1);
     end_on_signal(end.clone())?;
 
     let (device, mounted) = mount_point.mount(config.read_only)?;
     let device = Arc::new(device);
     let adapter = Adapter::new(client.clone(), device.clone());
-    let workers = Workers::start(device, adapter, Memory::new(call_bytes), end)?;
+    let workers = Workers::start(device, adapter, Memory::new(call_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
     on_ready();
 

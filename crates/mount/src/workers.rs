@@ -37,7 +37,7 @@ pub struct Workers {
     device: Arc<Device>,
     adapter: Adapter,
     memory: Memory,
-    calls: Calls,
+    calls: Arc<Calls>,
     crew: Mutex<Crew>,
     called: Condvar,
     /// The receivers that are reading the device, or else the one that is looking at it.
@@ -58,10 +58,11 @@ impl Workers {
         device: Arc<Device>,
         adapter: Adapter,
         memory: Memory,
+        calls: Arc<Calls>,
         end: SyncSender<Ending>,
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
-        let (calls, called) = (Calls::default(), Condvar::new());
+        let called = Condvar::new();
         let (readers, expects_more) = Default::default();
         let workers =
             Arc::new(Self { device, adapter, memory, calls, crew, called, readers, expects_more, end });
@@ -156,7 +157,7 @@ impl Workers {
             let found = self.calls.watch_signalled(request.arguments.take::<InterruptIn>()?.unique);
             if found { Ok(None) } else { Err(Errno::AGAIN) }
         });
-        match answer {
+        match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(answer.bytes())),
             Ok(None) => {}
             Err(errno) => self.device.reply(header.unique, Err(errno)),

@@ -106,6 +106,8 @@ fn apply(server: &Server, grant: &Grant, asked: Moment) {
     for (_, target) in server.targets() {
         target.apply(grant, asked + grant.lease);
     }
+    *server.lease_until.lock() = asked + grant.lease;
+    server.metrics.heartbeats.record(Moment::now() - asked);
     // The manager may be waiting to hear that this was applied.
     if !grant.chains.is_empty() {
         server.nudge.send();

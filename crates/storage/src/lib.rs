@@ -15,6 +15,7 @@ mod budget;
 mod heartbeat;
 mod lineage;
 mod meter;
+mod metrics;
 mod peers;
 mod probe;
 mod repair;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 pub use catena_chunks::FORMAT as DRIVE_FORMAT;
+use catena_monitor::Identity;
 use catena_types::Buffer;
 use catena_wire::{Credentials, Endpoint, Listener};
 
@@ -70,6 +72,8 @@ pub struct Config {
     /// The address that outgoing connections come from [default: the one it listens on]
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,
+    #[command(flatten)]
+    pub monitor: catena_monitor::Config,
 }
 
 fn parse_gib(text: &str) -> anyhow::Result<f64> {
@@ -95,6 +99,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .with_encrypt_bulk(config.encrypt_bulk);
     let listener = Listener::bind(&endpoint, listen)?;
     let server = Arc::new(Server::open(Config { listen: listener.address(), ..config }, endpoint)?);
+    let (measured, credentials) = (server.clone(), server.endpoint.credentials.clone());
+    let identity = Identity { role: "storage", credentials, etcd_certificate: None };
+    server.config.monitor.serve(identity, move |sheet| metrics::measure(&measured, sheet))?;
     let _serving = listener
         .with_lanes(server.clone(), LANE_THREADS)?
         .serve::<peers::ChainService>(server.clone())

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use catena_chunks::Drive;
+use catena_monitor::Histogram;
 use catena_types::Moment;
 use catena_types::heartbeat::Counters;
 use parking_lot::{Mutex, MutexGuard};
@@ -13,6 +14,9 @@ const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Meter {
+    pub reads: Histogram,
+    pub writes: Histogram,
+    pub unmendable: AtomicU64,
     totals: Mutex<Totals>,
     requests: AtomicU32,
     last_request_ms: AtomicU64,
@@ -40,10 +44,12 @@ impl Meter {
     pub fn time_write<T>(&self, drive: &Drive, bytes: u32, write: impl FnOnce() -> T) -> T {
         let (_request, began) = (self.request(), Moment::now());
         let outcome = self.time_busy(drive, write);
+        let took = Moment::now() - began;
+        self.writes.record(took);
         self.count(|counters| {
             counters.writes += 1;
             counters.written_bytes += u64::from(bytes);
-            counters.write_us += (Moment::now() - began).as_micros() as u64;
+            counters.write_us += took.as_micros() as u64;
         });
         outcome
     }
@@ -70,6 +76,10 @@ impl Meter {
     pub fn request(&self) -> Request<'_> {
         self.last_request_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
         Request { others: self.requests.fetch_add(1, Relaxed), meter: self }
+    }
+
+    pub fn requests(&self) -> u32 {
+        self.requests.load(Relaxed)
     }
 
     pub fn has_active_clients(&self) -> bool {

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, Pinned};
@@ -107,6 +108,7 @@ impl Slot {
         let salvage = puzzle.finish();
         if !salvage.lost_blocks.is_empty() {
             tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt, and no member has a good one now");
+            target.meter.unmendable.fetch_add(all_answered.into(), Relaxed);
             return all_answered.then_some(salvage);
         }
         match target.drive.repair(pinned, &salvage.payload) {

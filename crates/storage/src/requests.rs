@@ -36,8 +36,8 @@ impl LaneHandler for Server {
             Request::List { route, after, limit } if role != Role::Client => {
                 lane.send(&self.list(route, after, limit).map_or_else(Response::Refused, Response::Listed))
             }
-            Request::List { .. } => refuse(lane, Refusal::Forbidden),
-            Request::Peer => refuse_and_close(lane, Refusal::Forbidden),
+            Request::List { .. } => self.refuse(lane, Refusal::Forbidden),
+            Request::Peer => self.refuse_and_close(lane, Refusal::Forbidden),
         }
     }
 }
@@ -48,9 +48,9 @@ impl Server {
     }
 
     fn read(&self, lane: &mut Lane, read: &Read) -> io::Result<()> {
-        let Some(slot) = self.route(read.route) else { return refuse(lane, Refusal::Unavailable) };
+        let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
         let meter = &slot.target.meter;
-        let request = meter.request();
+        let (request, _timer) = (meter.request(), meter.reads.time());
         let answers = slot.ask(None, |ticket| Event::Read {
             ticket,
             chain_version: read.route.version,
@@ -62,7 +62,7 @@ impl Server {
         })?;
         let (version, pinned, as_tail) = match answer {
             Answer::Serve { version, pinned, as_tail } => (version, pinned, as_tail),
-            Answer::Refused(refusal) => return refuse(lane, refusal),
+            Answer::Refused(refusal) => return self.refuse(lane, refusal),
             Answer::Written(_) => unreachable!("a read is not answered like a write"),
         };
         if read.is_hot {
@@ -91,7 +91,7 @@ impl Server {
         } else if length == 0 {
             lane.send(&Response::Data(data))
         } else if read.verify {
-            send_verified(lane, &slot, read.chunk, &pinned, data)
+            self.send_verified(lane, &slot, read.chunk, &pinned, data)
         } else {
             self.readers.fetch_add(1, Relaxed);
             let sent = send_unread(lane, &slot, &pinned, data);
@@ -103,9 +103,10 @@ impl Server {
     fn write(&self, lane: &mut Lane, route: Route, write: Write, checksums: &[u32]) -> io::Result<()> {
         let patch @ Patch { offset, length, .. } = match write.operation {
             Operation::Patch { patch, .. } if patch.fits_chunk() => patch,
-            Operation::Patch { .. } => return refuse_and_close(lane, Refusal::Invalid),
+            Operation::Patch { .. } => return self.refuse_and_close(lane, Refusal::Invalid),
             Operation::Delete | Operation::Fence => Patch::EMPTY,
         };
+        let _timer = self.metrics.writes.time();
         let admitted = self.route(route).ok_or(Refusal::Unavailable).and_then(|slot| {
             slot.may_serve(route.version)?;
             let chain = slot.chain();
@@ -117,10 +118,10 @@ impl Server {
         });
         let (slot, other_head, charges) = match admitted {
             Ok(admitted) => admitted,
-            Err(refusal) => return skip(lane, length).and_then(|()| refuse(lane, refusal)),
+            Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
         };
         let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges)? else {
-            return refuse(lane, Refusal::Corrupt);
+            return self.refuse(lane, Refusal::Corrupt);
         };
         if let Some(head) = other_head {
             return relay(lane, &slot, head, route, write, &payload);
@@ -133,9 +134,40 @@ impl Server {
         });
         match wait(lane, &answers)? {
             Answer::Written(version) => lane.send(&Response::Written { version }),
-            Answer::Refused(refusal) => refuse(lane, refusal),
+            Answer::Refused(refusal) => self.refuse(lane, refusal),
             Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
         }
+    }
+
+    fn send_verified(
+        &self,
+        lane: &mut Lane,
+        slot: &Arc<Slot>,
+        chunk: ChunkId,
+        pinned: &Pinned,
+        data: Data,
+    ) -> io::Result<()> {
+        let outcome =
+            slot.read_or_repair(chunk, data.version, pinned, data.offset..data.offset + data.length);
+        lane.set_deadline(Instant::now() + LONGEST_WAIT);
+        match outcome {
+            Ok(payload) => {
+                lane.queue(&Response::Data(Data { checksums: payload.checksums().to_vec(), ..data }))?;
+                lane.send_bytes(payload.bytes())
+            }
+            Err(refusal) => self.refuse(lane, refusal),
+        }
+    }
+
+    fn refuse(&self, lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
+        self.metrics.refused(&refusal);
+        lane.send(&Response::Refused(refusal))
+    }
+
+    /// For a request whose end cannot be found.
+    fn refuse_and_close(&self, lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
+        self.refuse(lane, refusal.clone())?;
+        Err(io::Error::other(refusal))
     }
 
     fn list(&self, route: Route, mut after: Option<ChunkId>, limit: u32) -> Result<Vec<ChunkId>, Refusal> {
@@ -175,24 +207,6 @@ fn send_in_turn(lane: &mut Lane, slot: &Slot, mut bytes: &[u8]) -> io::Result<()
     if is_sent { Ok(()) } else { lane.send_bytes(bytes) }
 }
 
-fn send_verified(
-    lane: &mut Lane,
-    slot: &Arc<Slot>,
-    chunk: ChunkId,
-    pinned: &Pinned,
-    data: Data,
-) -> io::Result<()> {
-    let outcome = slot.read_or_repair(chunk, data.version, pinned, data.offset..data.offset + data.length);
-    lane.set_deadline(Instant::now() + LONGEST_WAIT);
-    match outcome {
-        Ok(payload) => {
-            lane.queue(&Response::Data(Data { checksums: payload.checksums().to_vec(), ..data }))?;
-            lane.send_bytes(payload.bytes())
-        }
-        Err(refusal) => refuse(lane, refusal),
-    }
-}
-
 /// For a client that reaches this member but not the head.
 fn relay(
     lane: &mut Lane,
@@ -227,16 +241,6 @@ fn wait(lane: &mut Lane, answers: &Receiver<Answer>) -> io::Result<Answer> {
     };
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
     Ok(answer)
-}
-
-fn refuse(lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
-    lane.send(&Response::Refused(refusal))
-}
-
-/// For a request whose end cannot be found.
-fn refuse_and_close(lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
-    refuse(lane, refusal.clone())?;
-    Err(io::Error::other(refusal))
 }
 
 fn skip(lane: &mut Lane, length: u32) -> io::Result<()> {

@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use catena_chunks::{Drive, Error, Options};
-use catena_types::{ChainId, ChainVersion, TargetId};
+use catena_types::{ChainId, ChainVersion, Moment, TargetId};
 use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Endpoint, Leader};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::Config;
 use crate::heartbeat::Nudge;
+use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::slot::Slot;
 use crate::target::Target;
@@ -27,6 +28,9 @@ pub struct Server {
     pub nudge: Nudge,
     /// Those that bytes are being sent to. They share one link, whichever drives they read.
     pub readers: AtomicU32,
+    pub metrics: Metrics,
+    /// Each replica has a copy of its own, and goes by that.
+    pub lease_until: Mutex<Moment>,
     peers: Arc<Peers>,
     /// One for each drive.
     bays: Vec<RwLock<Bay>>,
@@ -57,6 +61,8 @@ impl Server {
             peers: Peers::new(&endpoint).into(),
             nudge: Nudge::default(),
             readers: 0.into(),
+            metrics: Metrics::default(),
+            lease_until: Mutex::default(),
             bays,
             config,
             endpoint,
@@ -91,6 +97,10 @@ impl Server {
     /// With the position of each one's drive.
     pub fn targets(&self) -> impl Iterator<Item = (u16, Arc<Target>)> + '_ {
         (0..).zip(&self.bays).filter_map(|(position, bay)| Some((position, bay.read().target()?.clone())))
+    }
+
+    pub fn lease_left(&self) -> Duration {
+        *self.lease_until.lock() - Moment::now()
     }
 
     pub fn target(&self, id: TargetId) -> Option<Arc<Target>> {

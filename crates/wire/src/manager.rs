@@ -213,6 +213,10 @@ impl Status {
         self.chains.total > 0 && self.chains.whole == self.chains.total
     }
 
+    pub fn targets(&self) -> impl Iterator<Item = &TargetStatus> + Clone {
+        self.servers.iter().flat_map(|server| &server.targets)
+    }
+
     /// Each volume that has a leader, as its latest one described it.
     pub fn volumes(&self) -> BTreeMap<u32, Usage> {
         self.metas.iter().rev().filter_map(|meta| Some((meta.volume, meta.usage?))).collect()
@@ -256,6 +260,20 @@ pub enum ActivityKind {
     Repair,
     Drain,
     Rebalance,
+}
+
+impl ActivityKind {
+    pub const ALL: [Self; 3] = [Self::Repair, Self::Drain, Self::Rebalance];
+}
+
+impl fmt::Display for ActivityKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Repair => "repair",
+            Self::Drain => "drain",
+            Self::Rebalance => "rebalance",
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -303,4 +321,23 @@ pub enum TargetState {
     Draining,
     /// In no chain any more, and safe to remove.
     Drained,
+}
+
+impl TargetState {
+    pub const ALL: [Self; 7] =
+        [Self::Up, Self::Down, Self::Failed, Self::Slow, Self::CutOff, Self::Draining, Self::Drained];
+}
+
+impl fmt::Display for TargetState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Up => "up",
+            Self::Down => "down",
+            Self::Failed => "failed",
+            Self::Slow => "laggard",
+            Self::CutOff => "cut off",
+            Self::Draining => "draining",
+            Self::Drained => "drained",
+        })
+    }
 }

@@ -1,7 +1,7 @@
 //! A cluster's status as text: the verdict first, then whatever needs attention, then the servers.
 
 use catena_types::TargetId;
-use catena_wire::manager::{Activity, ActivityKind, ServerStatus, Status, TargetState, TargetStatus};
+use catena_wire::manager::{Activity, ServerStatus, Status, TargetState, TargetStatus};
 
 use super::{FilesAtRisk, Health, Report};
 use crate::terminal::{bytes, plural, span, table};
@@ -41,7 +41,7 @@ fn summary(Report { health, status, .. }: &Report) -> String {
         Health::Unavailable => "UNAVAILABLE: some chains serve nothing",
     };
     let (free, capacity) = (bytes(status.space.free_bytes), bytes(status.space.capacity_bytes));
-    let targets = status.servers.iter().flat_map(|server| &server.targets);
+    let targets = status.targets();
     let stored = bytes(targets.clone().map(|target| target.stored_bytes).sum());
     let up = status.servers.iter().filter(|server| server.up).count();
     let (reads, writes) = rates(targets);
@@ -83,11 +83,7 @@ fn volumes(status: &Status) -> String {
 }
 
 fn activity(activity: &Activity) -> String {
-    let name = match activity.kind {
-        ActivityKind::Repair => "repair",
-        ActivityKind::Drain => "drain",
-        ActivityKind::Rebalance => "rebalance",
-    };
+    let name = activity.kind;
     let total = u64::from(activity.chains_done) + u64::from(activity.chains_left);
     let filled = (20 * u64::from(activity.chains_done) / total.max(1)) as usize;
     let pace = match activity.seconds_left {
@@ -106,7 +102,7 @@ fn troubled_drives(status: &Status) -> Vec<String> {
         let troubled = server.targets.iter().filter(|target| target.state != TargetState::Up);
         let line = |target: &TargetStatus| {
             let reason = target.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
-            format!("{} drive {}: {}{reason}", server.name, target.slot, state(target.state))
+            format!("{} drive {}: {}{reason}", server.name, target.slot, target.state)
         };
         troubled.map(line).collect()
     });
@@ -156,7 +152,7 @@ fn servers(status: &Status) -> String {
 fn server_state(server: &ServerStatus) -> String {
     let Some(first) = server.targets.first().filter(|_| server.up) else { return "down".into() };
     if server.targets.iter().all(|target| target.state == first.state) {
-        return state(first.state).into();
+        return first.state.to_string();
     }
     let up = server.targets.iter().filter(|target| target.state == TargetState::Up).count();
     format!("{up} of {} drives up", server.targets.len())
@@ -169,7 +165,7 @@ fn drives(status: &Status) -> String {
                 server.name.clone(),
                 target.slot.to_string(),
                 target.id.to_string(),
-                state(target.state).into(),
+                target.state.to_string(),
             ];
             [names.to_vec(), figures(std::slice::from_ref(target))].concat()
         })
@@ -196,18 +192,6 @@ fn rates<'a>(targets: impl Iterator<Item = &'a TargetStatus> + Clone) -> (String
     let reads = targets.clone().map(|target| target.rates.read_bytes).sum();
     let writes = targets.map(|target| target.rates.written_bytes).sum();
     (format!("{}/s", bytes(reads)), format!("{}/s", bytes(writes)))
-}
-
-fn state(state: TargetState) -> &'static str {
-    match state {
-        TargetState::Up => "up",
-        TargetState::Down => "down",
-        TargetState::Failed => "failed",
-        TargetState::Slow => "laggard",
-        TargetState::CutOff => "cut off",
-        TargetState::Draining => "draining",
-        TargetState::Drained => "drained",
-    }
 }
 
 fn list(title: &str, mut lines: Vec<String>) -> String {

@@ -8,6 +8,7 @@ mod layouts;
 mod leases;
 mod mistakes;
 mod model;
+mod monitoring;
 mod quotas;
 mod repair;
 mod sharing;

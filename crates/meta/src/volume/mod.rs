@@ -82,6 +82,14 @@ pub struct Time {
     pub wall: Timestamp,
 }
 
+/// What a volume is occupied with.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub waiting_calls: u64,
+    pub write_leases: u64,
+    pub lapsed_sessions: u64,
+}
+
 /// Pairs an output with the input that asked for it. Each is answered once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
@@ -277,6 +285,14 @@ impl Volume {
 
     pub fn latest_epoch(&self) -> Epoch {
         Epoch(self.serial)
+    }
+
+    pub fn load(&self) -> Load {
+        Load {
+            waiting_calls: self.waiters.values().map(|waiters| waiters.len() as u64).sum(),
+            write_leases: self.tree.writers.len() as u64,
+            lapsed_sessions: self.sessions.keys().filter(|&&client| self.is_lapsed(client)).count() as u64,
+        }
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

@@ -1,0 +1,63 @@
+//! A manager's metrics: the verdicts that only it can give. Each server tells of its own drives' traffic.
+
+use std::time::Duration;
+
+use catena_monitor::{Labels, Sheet};
+use catena_wire::manager::{ActivityKind, Status, TargetState};
+
+use crate::office::Office;
+
+#[rustfmt::skip]
+pub fn measure(office: &Office, status: Option<&Status>, sheet: &mut Sheet) {
+    sheet.gauge("catena_manager_leads", &[], status.is_some(), "It leads, and does not stand by.");
+    sheet.histogram("catena_manager_commit_seconds", &[], &office.commits, "Changes to chains, until the store has them.");
+    let Some(status) = status else { return };
+    sheet.gauge("catena_manager_term", &[], status.term, "Rises at each election.");
+    sheet.counter("catena_manager_sent_bytes_total", &[], status.sent_bytes, "Leases, chain tables and the rest.");
+    sheet.counter("catena_cluster_chain_changes_total", &[], status.revision, "Changes to the chain table.");
+    sheet.gauge("catena_cluster_capacity_bytes", &[], status.space.capacity_bytes, "Room for files, after replication.");
+    sheet.gauge("catena_cluster_free_bytes", &[], status.space.free_bytes, "The part of it that is free.");
+    sheet.gauge("catena_cluster_warnings", &[], status.warnings.len(), "Warnings in the status.");
+    let chains = status.chains;
+    for (state, count) in [
+        ("whole", chains.whole),
+        ("degraded", chains.degraded),
+        ("read_only", chains.read_only),
+        ("unavailable", chains.unavailable),
+        ("abandoned", status.abandoned.len() as u32),
+    ] {
+        sheet.gauge("catena_cluster_chains", &[("state", &state)], count, "Chains, by how many members answer.");
+    }
+    measure_work(status, sheet);
+    measure_fleet(status, sheet);
+}
+
+#[rustfmt::skip]
+fn measure_work(status: &Status, sheet: &mut Sheet) {
+    for kind in ActivityKind::ALL {
+        let activity = status.activities.iter().find(|activity| activity.kind == kind);
+        let (chains, bytes) = activity.map_or((0, 0), |activity| (activity.chains_left, activity.bytes_left));
+        let labels: Labels = &[("kind", &kind)];
+        sheet.gauge("catena_cluster_work_chains", labels, chains, "Chains still to repair or move.");
+        sheet.gauge("catena_cluster_work_bytes", labels, bytes, "At most this much remains to copy.");
+        if let Some(seconds) = activity.and_then(|activity| activity.seconds_left) {
+            sheet.gauge("catena_cluster_work_left_seconds", labels, Duration::from_secs(seconds), "At the present pace.");
+        }
+    }
+}
+
+#[rustfmt::skip]
+fn measure_fleet(status: &Status, sheet: &mut Sheet) {
+    for state in TargetState::ALL {
+        let count = status.targets().filter(|target| target.state == state).count();
+        sheet.gauge("catena_cluster_drives", &[("state", &state)], count, "Drives, as the manager sees them.");
+    }
+    for server in &status.servers {
+        let labels: Labels = &[("server", &server.name), ("domain", &server.domain)];
+        sheet.gauge("catena_cluster_server_up", labels, server.up, "It sends its heartbeats.");
+        for target in server.targets.iter().filter(|target| server.up && target.state != TargetState::Up) {
+            let labels: Labels = &[labels[0], ("drive", &target.slot), ("state", &target.state)];
+            sheet.gauge("catena_cluster_drive_state", labels, true, "Only for drives that are not simply up, on servers that are.");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! A meta server's metrics. Only the leader describes the volume.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use catena_monitor::{Histogram, Labels, Sheet, Timer};
+use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};
+
+use crate::volume::Load;
+
+const KINDS: [&str; 4] = ["lookup", "change", "commit", "append"];
+const REASONS: [&str; 5] = ["busy", "quota", "full", "damaged", "revoked"];
+
+/// They outlive terms.
+#[derive(Default)]
+pub struct Metrics {
+    pub commits: Histogram,
+    calls: [Histogram; KINDS.len()],
+    refusals: [AtomicU64; REASONS.len()],
+}
+
+impl Metrics {
+    /// Polls and locks wait on purpose, and are left out.
+    pub fn time(&self, request: &Request) -> Option<Timer<'_>> {
+        use Operation::*;
+        let Request::Call(call) = request else { return None };
+        let kind = match call.operation {
+            Lock { .. } | TestLock { .. } | Release | Report { .. } | Leave => return None,
+            Lookup { .. }
+            | Walk { .. }
+            | Acquire { .. }
+            | List { .. }
+            | GetXattr { .. }
+            | ListXattrs { .. } => 0,
+            Commit(_) | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,
+            Append { .. } | Order { .. } | AwaitAppends { .. } => 3,
+            _ => 1,
+        };
+        Some(self.calls[kind].time())
+    }
+
+    /// A name that is missing, or the like, is an answer and no trouble.
+    pub fn answered(&self, response: &Response) {
+        let reason = match response {
+            Err(Error::Busy) => 0,
+            Err(Error::ByteQuota | Error::FileQuota) => 1,
+            Err(Error::VolumeFull | Error::NoSpace) => 2,
+            Err(Error::Damaged) => 3,
+            Err(Error::Revoked | Error::Expired) => 4,
+            _ => return,
+        };
+        self.refusals[reason].fetch_add(1, Relaxed);
+    }
+
+    #[rustfmt::skip]
+    pub fn measure(&self, VolumeId(volume): VolumeId, led: Option<(Usage, Load)>, sheet: &mut Sheet) {
+        let labels: Labels = &[("volume", &volume)];
+        sheet.gauge("catena_meta_leads", labels, led.is_some(), "It leads its volume, and does not stand by.");
+        sheet.histogram("catena_meta_commit_seconds", labels, &self.commits, "Groups of changes, until the store has them.");
+        for (kind, calls) in KINDS.iter().zip(&self.calls) {
+            sheet.histogram("catena_meta_call_seconds", &[labels[0], ("kind", kind)], calls, "Clients' calls, recalls included.");
+        }
+        for (reason, count) in REASONS.iter().zip(&self.refusals) {
+            sheet.counter("catena_meta_refusals_total", &[labels[0], ("reason", reason)], count.load(Relaxed), "Calls refused.");
+        }
+        if let Some((usage, load)) = led {
+            measure_volume(usage, load, labels, sheet);
+        }
+    }
+}
+
+#[rustfmt::skip]
+fn measure_volume(usage: Usage, load: Load, labels: Labels, sheet: &mut Sheet) {
+    for (name, figure, help) in [
+        ("catena_volume_bytes", usage.bytes, "In its files, as du counts them."),
+        ("catena_volume_files", usage.files, "Inodes of every kind."),
+        ("catena_volume_garbage_chunks", usage.garbage_chunks, "Chunks that wait to be deleted."),
+        ("catena_volume_sessions", usage.sessions, "Its clients."),
+        ("catena_volume_lapsed_sessions", load.lapsed_sessions, "Clients that are silent past their leases."),
+        ("catena_volume_leases", usage.holds, "Inodes that clients have cached or open, once for each client."),
+        ("catena_volume_write_leases", load.write_leases, "Those of them that may be written."),
+        ("catena_volume_waiting_calls", load.waiting_calls, "Calls that wait for a lease, a lock or room."),
+    ] {
+        sheet.gauge(name, labels, figure, help);
+    }
+    for (limit, used, most) in [
+        ("byte_quota", usage.bytes, usage.quota.bytes),
+        ("file_quota", usage.files, usage.quota.files),
+        ("max_files", usage.files, Some(usage.files_max)),
+        ("records", usage.record_bytes, Some(usage.record_bytes_max)),
+        ("store", usage.store_bytes, Some(usage.store_bytes_max)),
+    ] {
+        let (Some(most), labels): (_, Labels) = (most, &[labels[0], ("limit", &limit)]) else { continue };
+        sheet.gauge("catena_volume_limit", labels, most, "A quota or a capacity, in bytes or files.");
+        sheet.gauge("catena_volume_limit_used", labels, used, "How much of that limit is taken.");
+    }
+}

@@ -1,0 +1,106 @@
+//! One scrape's answer, in Prometheus's text format.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::time::Duration;
+
+use crate::histogram::{BOUNDS_US, Histogram};
+
+pub type Labels<'a> = &'a [(&'static str, &'a dyn Display)];
+
+/// Samples may come in any order. The format wants those of one name together.
+#[derive(Default)]
+pub struct Sheet(BTreeMap<&'static str, String>);
+
+/// Durations are given in seconds, and truths as 1 or 0.
+pub trait Figure {
+    fn number(self) -> f64;
+}
+
+macro_rules! figures {
+    ($($kind:ty),*) => {
+        $(impl Figure for $kind {
+            fn number(self) -> f64 {
+                self as f64
+            }
+        })*
+    };
+}
+
+figures!(u8, u32, u64, usize);
+
+impl Figure for bool {
+    fn number(self) -> f64 {
+        self.into()
+    }
+}
+
+impl Figure for Duration {
+    fn number(self) -> f64 {
+        self.as_secs_f64()
+    }
+}
+
+impl Sheet {
+    pub fn gauge(&mut self, name: &'static str, labels: Labels, figure: impl Figure, help: &str) {
+        sample(self.family(name, "gauge", help), name, labels, figure);
+    }
+
+    pub fn counter(&mut self, name: &'static str, labels: Labels, figure: impl Figure, help: &str) {
+        sample(self.family(name, "counter", help), name, labels, figure);
+    }
+
+    pub fn histogram(&mut self, name: &'static str, labels: Labels, histogram: &Histogram, help: &str) {
+        let (text, counts) = (self.family(name, "histogram", help), histogram.cumulative());
+        let bounds = BOUNDS_US.iter().map(|&bound| (bound as f64 / 1e6).to_string()).chain(["+Inf".into()]);
+        for (bound, count) in bounds.zip(counts) {
+            sample(text, &format!("{name}_bucket"), &[labels, &[("le", &bound)]].concat(), count);
+        }
+        sample(text, &format!("{name}_sum"), labels, histogram.total());
+        sample(text, &format!("{name}_count"), labels, counts[BOUNDS_US.len()]);
+    }
+
+    pub fn into_text(self) -> String {
+        self.0.into_values().collect()
+    }
+
+    fn family(&mut self, name: &'static str, kind: &str, help: &str) -> &mut String {
+        self.0.entry(name).or_insert_with(|| format!("# HELP {name} {help}\n# TYPE {name} {kind}\n"))
+    }
+}
+
+fn sample(text: &mut String, name: &str, labels: Labels, figure: impl Figure) {
+    let escape = |value: String| value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+    let pairs =
+        Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}=\"{}\"", escape(value.to_string()))));
+    let labels = if pairs.is_empty() { String::new() } else { format!("{{{}}}", pairs.join(",")) };
+    *text += &format!("{name}{labels} {}\n", figure.number());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_of_one_name_stay_together_and_no_label_breaks_out() {
+        let mut sheet = Sheet::default();
+        sheet.gauge("up", &[("server", &"a\"} 1\n\\")], true, "Up.");
+        sheet.counter("busy_seconds_total", &[], Duration::from_millis(1500), "Busy.");
+        sheet.gauge("up", &[("server", &7)], false, "Up.");
+        let expected = "# HELP busy_seconds_total Busy.\n# TYPE busy_seconds_total counter\nbusy_seconds_total 1.5\n\
+                        # HELP up Up.\n# TYPE up gauge\nup{server=\"a\\\"} 1\\n\\\\\"} 1\nup{server=\"7\"} 0\n";
+        assert_eq!(sheet.into_text(), expected);
+    }
+
+    #[test]
+    fn a_bucket_counts_all_that_took_no_longer_than_its_bound() {
+        let (mut sheet, histogram) = (Sheet::default(), Histogram::default());
+        [100, 101, 99_999_799].into_iter().for_each(|took| histogram.record(Duration::from_micros(took)));
+        sheet.histogram("t", &[("drive", &0)], &histogram, "Times.");
+        let text = sheet.into_text();
+        for (bound, count) in [("0.0001", 1), ("0.0003", 2), ("30", 2), ("+Inf", 3)] {
+            assert!(text.contains(&format!("t_bucket{{drive=\"0\",le=\"{bound}\"}} {count}\n")), "{text}");
+        }
+        assert!(text.ends_with("t_sum{drive=\"0\"} 100\nt_count{drive=\"0\"} 3\n"), "{text}");
+    }
+}

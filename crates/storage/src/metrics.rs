@@ -1,0 +1,79 @@
+//! A storage server's metrics. A drive is named by its position, which outlives the targets in it.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use catena_monitor::{Histogram, Labels, Sheet};
+use catena_types::Refusal;
+
+use crate::server::Server;
+use crate::target::Target;
+
+const REASONS: [&str; 6] = ["stale_chain", "unavailable", "no_space", "corrupt", "forbidden", "other"];
+
+/// What is counted for the server as a whole.
+#[derive(Default)]
+pub struct Metrics {
+    pub writes: Histogram,
+    pub heartbeats: Histogram,
+    refusals: [AtomicU64; REASONS.len()],
+}
+
+impl Metrics {
+    pub fn refused(&self, refusal: &Refusal) {
+        let reason = match refusal {
+            Refusal::NewerChain(_) => 0,
+            Refusal::Unavailable | Refusal::TooFewCopies => 1,
+            Refusal::NoSpace => 2,
+            Refusal::Corrupt => 3,
+            Refusal::Forbidden => 4,
+            Refusal::Absent | Refusal::Fenced | Refusal::Forgotten { .. } | Refusal::Invalid => 5,
+        };
+        self.refusals[reason].fetch_add(1, Relaxed);
+    }
+}
+
+#[rustfmt::skip]
+pub fn measure(server: &Server, sheet: &mut Sheet) {
+    let Metrics { writes, heartbeats, refusals } = &server.metrics;
+    sheet.gauge("catena_storage_info", &[("server", &server.config.name)], true, "The server's name in the cluster.");
+    sheet.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "At zero it serves nothing.");
+    sheet.gauge("catena_storage_readers", &[], server.readers.load(Relaxed), "Readers that bytes are being sent to.");
+    sheet.histogram("catena_storage_write_seconds", &[], writes, "Clients' writes, until the whole chain has them.");
+    sheet.histogram("catena_storage_heartbeat_seconds", &[], heartbeats, "From asking for the lease to getting it.");
+    for (reason, count) in REASONS.iter().zip(refusals) {
+        sheet.counter("catena_storage_refusals_total", &[("reason", reason)], count.load(Relaxed), "Requests refused.");
+    }
+    let mut works = vec![false; server.config.drives.len()];
+    for (drive, target) in server.targets() {
+        works[usize::from(drive)] = !target.has_failed();
+        measure_drive(&target, &[("drive", &drive)], sheet);
+    }
+    for (drive, works) in works.into_iter().enumerate() {
+        sheet.gauge("catena_drive_works", &[("drive", &drive)], works, "It is open, and has not failed.");
+    }
+}
+
+#[rustfmt::skip]
+fn measure_drive(Target { drive, meter, .. }: &Target, labels: Labels, sheet: &mut Sheet) {
+    let (counters, (capacity, free)) = (meter.counters(drive), drive.space());
+    sheet.gauge("catena_drive_capacity_bytes", labels, capacity, "Its size.");
+    sheet.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
+    sheet.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
+    sheet.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
+    sheet.histogram("catena_drive_read_seconds", labels, &meter.reads, "Reads, until the last byte is sent.");
+    sheet.histogram("catena_drive_write_seconds", labels, &meter.writes, "Writes, until this copy is durable.");
+    sheet.counter("catena_drive_busy_seconds_total", labels, Duration::from_micros(counters.busy_us), "Time with a write in progress.");
+    for (name, count, help) in [
+        ("catena_drive_read_bytes_total", counters.read_bytes, "Sent to readers."),
+        ("catena_drive_written_bytes_total", counters.written_bytes, "Written as a member of a chain."),
+        ("catena_drive_dirty_reads_total", counters.dirty_reads, "Reads that met a write."),
+        ("catena_drive_version_queries_total", counters.version_queries, "Questions to tails."),
+        ("catena_drive_copied_bytes_total", counters.copied_bytes, "Received in repairs and moves."),
+        ("catena_drive_scrubbed_bytes_total", counters.scrubbed_bytes, "Verified by the scrubber."),
+        ("catena_drive_mended_total", counters.repaired_chunks, "Corrupt chunks and sectors that were mended."),
+        ("catena_drive_unmendable_total", meter.unmendable.load(Relaxed), "Times that a block was corrupt in every copy."),
+    ] {
+        sheet.counter(name, labels, count, help);
+    }
+}
