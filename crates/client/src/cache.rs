@@ -28,7 +28,8 @@ pub(crate) struct Cache {
 
 impl Cache {
     fn shard(&self, id: InodeId) -> &RwLock<HashMap<InodeId, Arc<Inode>>> {
-        &self.inodes[id.0 as usize % SHARDS]
+        // Files that were made in a row have every second number.
+        &self.inodes[(id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % SHARDS]
     }
 
     pub fn get(&self, id: InodeId) -> Option<Arc<Inode>> {

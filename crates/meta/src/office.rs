@@ -22,6 +22,9 @@ use crate::volume::Settings;
 use crate::{OnDrop, collector};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a standby keeps a session's request, in case it is about to lead. Thousands of clients that were
+/// turned away at once would ask again so often as to delay its election.
+const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const ANNOUNCE_ATTEMPT: Duration = Duration::from_millis(300);
@@ -157,6 +160,9 @@ impl Handler<Meta> for Office {
             matches!(request, Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore);
         if is_for_admins && peer.role != catena_wire::Role::Admin {
             return Err(Error::NeedsAdmin);
+        }
+        if matches!(request, Request::Poll(_)) && self.term.borrow().is_none() {
+            let _ = timeout(ELECTION_WAIT, self.term.subscribe().wait_for(Option::is_some)).await;
         }
         let term = self.term.borrow().clone().ok_or(Error::NotLeader)?;
         let _timer = self.metrics.time(&request);

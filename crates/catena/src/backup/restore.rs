@@ -9,10 +9,11 @@ use catena_meta::restore::{Image, Restored};
 use catena_store::{Location, Store};
 use catena_wire::meta::{Request, VolumeId};
 use catena_wire::{Credentials, Endpoint, runtime};
+use serde_json::json;
 
 use super::file::{self, Part};
 use crate::cluster::{ATTEMPT, Address, PATIENCE};
-use crate::terminal::{Step, plural, say};
+use crate::terminal::{Output, Step, plural, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,6 +27,8 @@ pub enum Command {
         credentials: PathBuf,
         #[command(flatten)]
         config: catena_manager::restore::Config,
+        #[command(flatten)]
+        output: Output,
     },
     /// Take a volume back to a backup, and print the files that have lost bytes since. Stop its meta servers first
     Volume {
@@ -52,17 +55,24 @@ pub struct Subject {
     /// The volume
     #[arg(long, value_name = "N", default_value_t = 0)]
     volume: u16,
+    #[command(flatten)]
+    output: Output,
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Table { from, credentials, config } => table(&from, &credentials, &config),
+        Command::Table { from, credentials, config, output } => table(&from, &credentials, &config, output),
         Command::Volume { subject, from, store, replace } => volume(&subject, &from, &store, replace),
         Command::Finish(subject) => finish(&subject),
     }
 }
 
-fn table(from: &Path, credentials: &Path, config: &catena_manager::restore::Config) -> Result<()> {
+fn table(
+    from: &Path,
+    credentials: &Path,
+    config: &catena_manager::restore::Config,
+    output: Output,
+) -> Result<()> {
     let endpoint = Endpoint::new(Credentials::load(credentials)?);
     let mut table = None;
     file::read(from, |part| {
@@ -76,8 +86,9 @@ fn table(from: &Path, credentials: &Path, config: &catena_manager::restore::Conf
     let (servers, chains) =
         runtime().block_on(catena_manager::restore::run(config, &endpoint, format, &records))?;
     step.end();
+    let facts = json!({ "servers": servers, "chains": chains });
     let (servers, chains) = (plural(servers as u64, "server"), plural(chains as u64, "chain"));
-    say(format!("Restored a table of {chains} on {servers}. Start the managers."))
+    output.report(&facts, format!("Restored a table of {chains} on {servers}. Start the managers."))
 }
 
 fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Result<()> {
@@ -94,7 +105,11 @@ fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Re
         image.restore(VolumeId(number), &Store::open(store, None)?, &chunks, replace).await
     })?;
     step.end();
-    damaged.iter().try_for_each(|path| say(String::from_utf8_lossy(path)))?;
+    let damaged = Vec::from_iter(damaged.iter().map(|path| String::from_utf8_lossy(path)));
+    if subject.output.json {
+        return say(serde_json::to_string_pretty(&json!({ "files": files, "damaged": damaged }))?);
+    }
+    damaged.iter().try_for_each(say)?;
     eprintln!(
         "Volume {number} has {} again. Of those, {} (listed above) lost bytes after the backup, which now give EIO.\n\
          Start its meta servers. When you are content, run 'catena restore finish --volume {number}'.",
@@ -108,5 +123,6 @@ fn finish(subject: &Subject) -> Result<()> {
     let (cluster, volume) = (subject.address.connect()?, subject.volume);
     let leader = cluster.meta(&cluster.status()?, volume.into())?;
     leader.call_blocking(&Request::FinishRestore, ATTEMPT, Instant::now() + PATIENCE)??;
-    say(format!("Volume {volume} will now delete the data that was written after its backup."))
+    let text = format!("Volume {volume} will now delete the data that was written after its backup.");
+    subject.output.report(&json!({ "volume": volume }), text)
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use catena_types::{ClientId, Moment};
 use catena_wire::manager::{self, Manager};
 use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, Unwritten, VolumeId};
-use catena_wire::{Caller, Leader, runtime};
+use catena_wire::{Leader, runtime};
 
 use super::{Joined, Link, Session};
 use crate::client::Core;
@@ -27,6 +27,8 @@ pub(crate) struct Keeper {
     session: Arc<Session>,
     /// Its connections carry no calls, so a renewal never queues behind one.
     servers: Leader<Meta>,
+    /// The same servers, by the connections that calls take.
+    callers: Leader<Meta>,
     discovered: Moment,
     client: ClientId,
     received: Serial,
@@ -40,9 +42,9 @@ enum Step {
 
 impl Keeper {
     pub fn new(core: Arc<Core>, session: Arc<Session>) -> Self {
-        let servers = Leader::new(&core.endpoint, &[]);
+        let [servers, callers] = [(); 2].map(|()| Leader::new(&core.endpoint, &[]));
         let client = ClientId(rand::random());
-        Self { core, session, servers, discovered: Moment::ZERO, client, received: Serial(0) }
+        Self { core, session, servers, callers, discovered: Moment::ZERO, client, received: Serial(0) }
     }
 
     pub fn run(mut self) {
@@ -89,8 +91,11 @@ impl Keeper {
             return;
         }
         self.discovered = Moment::now();
-        let search =
-            find_servers(self.core.chunks.manager().clone(), self.session.volume, self.servers.clone());
+        let search = find_servers(
+            self.core.chunks.manager().clone(),
+            self.session.volume,
+            [self.servers.clone(), self.callers.clone()],
+        );
         if self.servers.addresses().is_empty() {
             return runtime().block_on(search);
         }
@@ -180,7 +185,7 @@ impl Keeper {
     /// Sends calls to the server that has just answered a request that was `sent` at that moment.
     fn renew(&self, serial: Serial, sent: Moment) {
         let Some(&address) = self.servers.addresses().first() else { return };
-        let caller = Caller::new(&self.core.endpoint, address);
+        let caller = self.callers.caller(address);
         self.publish(Link::Joined(Joined { caller, client: self.client, serial }), Some(sent + LEASE));
     }
 
@@ -215,7 +220,7 @@ fn page_length(appends: &[Unwritten]) -> usize {
     appends.iter().take(meta::PAGE_ITEMS_MAX).take_while(fits).count()
 }
 
-async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: Leader<Meta>) {
+async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: [Leader<Meta>; 2]) {
     let answer =
         managers.call(&manager::Request::Metas, DISCOVERY_LIMIT, Instant::now() + DISCOVERY_LIMIT).await;
     let Ok(manager::Response::Metas(metas)) = answer else { return };
@@ -223,6 +228,10 @@ async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: Lead
     let addresses: Vec<_> = of_volume.clone().map(|meta| meta.address).collect();
     // A manager that has only just taken over may not have heard from every server yet.
     let known =
-        if of_volume.clone().any(|meta| meta.term.is_some()) { Vec::new() } else { servers.addresses() };
-    servers.set_addresses(&[addresses, known].concat());
+        if of_volume.clone().any(|meta| meta.term.is_some()) { Vec::new() } else { servers[0].addresses() };
+    let addresses = [addresses, known].concat();
+    for servers in servers {
+        servers.set_addresses(&addresses);
+        servers.dial_all();
+    }
 }

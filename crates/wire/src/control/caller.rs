@@ -84,6 +84,11 @@ impl<S: Service> Caller<S> {
         connection.outbox.try_write(&frame) || connection.outbox.try_push(frame)
     }
 
+    /// Opens the connection in the background, unless it is open.
+    pub(super) fn dial(&self) {
+        self.connection();
+    }
+
     /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
     pub(super) async fn connected(&self) -> Result<(), Error> {
         self.retire_outdated();

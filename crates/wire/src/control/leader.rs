@@ -46,6 +46,17 @@ impl<S: Service> Leader<S> {
         }
     }
 
+    /// Connects to every server ahead of need. Otherwise a new leader begins with a handshake for each client.
+    pub fn dial_all(&self) {
+        self.candidates.lock().iter().for_each(Caller::dial);
+    }
+
+    /// The connection to one server, whether or not it leads.
+    pub fn caller(&self, address: SocketAddr) -> Caller<S> {
+        let known = self.candidates.lock().iter().find(|caller| caller.address() == address).cloned();
+        known.unwrap_or_else(|| Caller::new(&self.endpoint, address))
+    }
+
     /// The presumed leader comes first.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.candidates.lock().iter().map(Caller::address).collect()
