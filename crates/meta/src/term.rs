@@ -1,9 +1,10 @@
 //! One term as leader: drives a [`Volume`] with the clock, the store and the worker.
 //!
-//! Requests run the volume on their own tasks, under one lock that is never held across I/O. One task
-//! commits, so each group holds whatever arrived while the one before it was on its way.
+//! The volume is under one lock, which is never held across I/O. Requests do not wait for it: they are left in an
+//! inbox, which one task at a time empties, so however long that takes the other threads keep connections alive.
+//! One task commits, so each group holds whatever arrived while the one before it was on its way.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -26,11 +27,13 @@ use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
+const REQUESTS_PER_TURN: usize = 32;
 
 pub struct Term {
     leader: Leader,
     pub chunks: ChunkClient,
     state: Mutex<State>,
+    inbox: Mutex<Inbox>,
     changed: Notify,
     ended: AtomicBool,
     durable_revision: AtomicU64,
@@ -40,6 +43,22 @@ struct State {
     volume: Volume,
     waiting: HashMap<Ticket, oneshot::Sender<Response>>,
     tickets: u64,
+}
+
+impl State {
+    fn ticket_for(&mut self, sender: oneshot::Sender<Response>) -> Ticket {
+        self.tickets += 1;
+        self.waiting.insert(Ticket(self.tickets), sender);
+        Ticket(self.tickets)
+    }
+}
+
+/// Bounded by the calls that each connection may have in flight.
+#[derive(Default)]
+struct Inbox {
+    /// With no request, a barrier.
+    questions: VecDeque<(Option<Request>, oneshot::Sender<Response>)>,
+    is_being_served: bool,
 }
 
 fn now() -> Time {
@@ -61,6 +80,7 @@ impl Term {
             leader,
             chunks,
             state,
+            inbox: Mutex::default(),
             changed: Notify::new(),
             ended: AtomicBool::new(false),
             durable_revision,
@@ -96,13 +116,13 @@ impl Term {
     }
 
     pub async fn request(self: &Arc<Self>, request: Request) -> Response {
-        self.ask(|volume, ticket| volume.request(ticket, request, now())).await
+        self.ask(Some(request)).await
     }
 
     /// Waits until all that the volume has decided so far is durable, and known not to have been overtaken
     /// by another leader.
     pub async fn barrier(self: &Arc<Self>) -> Response {
-        self.ask(Volume::barrier).await
+        self.ask(None).await
     }
 
     /// Whether a [`Self::barrier`] has passed. For plain threads.
@@ -114,19 +134,43 @@ impl Term {
         self.with_state(|state| action(&mut state.volume))
     }
 
-    async fn ask(self: &Arc<Self>, question: impl FnOnce(&mut Volume, Ticket)) -> Response {
+    async fn ask(self: &Arc<Self>, question: Option<Request>) -> Response {
         let (sender, answer) = oneshot::channel();
-        self.with_state(|state| {
-            if !self.has_ended() {
-                state.tickets += 1;
-                state.waiting.insert(Ticket(state.tickets), sender);
-                question(&mut state.volume, Ticket(state.tickets));
-            }
-        });
+        let is_being_served = {
+            let mut inbox = self.inbox.lock();
+            inbox.questions.push_back((question, sender));
+            std::mem::replace(&mut inbox.is_being_served, true)
+        };
+        if !is_being_served {
+            self.serve_inbox();
+        }
         let response = answer.await.map_err(|_| Error::NotLeader)?;
         let leads = self.leader.is_valid(Moment::now())
             || timeout(VALIDITY_WAIT, self.leader.valid()).await == Ok(Ok(()));
         if leads { response } else { Err(Error::NotLeader) }
+    }
+
+    /// Takes one turn, and leaves the rest to a new task.
+    fn serve_inbox(self: &Arc<Self>) {
+        let mut inbox = self.inbox.lock();
+        let count = inbox.questions.len().min(REQUESTS_PER_TURN);
+        let questions = Vec::from_iter(inbox.questions.drain(..count));
+        drop(inbox);
+        self.with_state(|state| {
+            for (question, sender) in questions.into_iter().filter(|_| !self.has_ended()) {
+                let ticket = state.ticket_for(sender);
+                match question {
+                    Some(request) => state.volume.request(ticket, request, now()),
+                    None => state.volume.barrier(ticket),
+                }
+            }
+        });
+        let mut inbox = self.inbox.lock();
+        inbox.is_being_served = !inbox.questions.is_empty();
+        if inbox.is_being_served {
+            let term = self.clone();
+            runtime().spawn(async move { term.serve_inbox() });
+        }
     }
 
     fn with_state<T>(self: &Arc<Self>, action: impl FnOnce(&mut State) -> T) -> T {

@@ -1,7 +1,7 @@
 //! The table of inodes. Their numbers are given out in order, so they are kept in pages of neighbours: finding one
 //! among ten million then costs a cache miss or two, where a B-tree of them cost one at every level.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Index;
 
 use catena_types::InodeId;
@@ -15,7 +15,9 @@ const PAGE_STEP: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inodes {
     /// None is empty.
-    pages: BTreeMap<u64, Page>,
+    pages: HashMap<u64, Page>,
+    /// The keys of `pages`.
+    order: BTreeSet<u64>,
     count: usize,
 }
 
@@ -80,6 +82,7 @@ impl Inodes {
     /// For a number that is not in the table.
     pub fn insert(&mut self, number: InodeId, inode: Inode) {
         let page = self.pages.entry(number.0 / PAGE_NUMBERS).or_default();
+        self.order.extend(page.inodes.is_empty().then_some(number.0 / PAGE_NUMBERS));
         let position = page.position(number).expect_err("an inode is inserted once");
         if page.inodes.len() == page.inodes.capacity() {
             page.inodes.reserve_exact(PAGE_STEP);
@@ -96,6 +99,7 @@ impl Inodes {
         self.count -= 1;
         if page.inodes.is_empty() {
             self.pages.remove(&(number.0 / PAGE_NUMBERS));
+            self.order.remove(&(number.0 / PAGE_NUMBERS));
         } else if page.inodes.capacity() - page.inodes.len() > PAGE_STEP {
             page.inodes.shrink_to_fit();
         }
@@ -104,7 +108,8 @@ impl Inodes {
 
     /// In order, from `first` on.
     pub fn iter_from(&self, first: InodeId) -> impl Iterator<Item = (InodeId, &Inode)> {
-        self.pages.range(first.0 / PAGE_NUMBERS..).flat_map(move |(&number, page)| {
+        self.order.range(first.0 / PAGE_NUMBERS..).flat_map(move |&number| {
+            let page = &self.pages[&number];
             let (start, last) =
                 (first.0.max(number * PAGE_NUMBERS), number * PAGE_NUMBERS + (PAGE_NUMBERS - 1));
             let (Ok(position) | Err(position)) = page.position(InodeId(start));
@@ -117,7 +122,7 @@ impl Inodes {
     }
 
     pub fn last_number(&self) -> Option<InodeId> {
-        let (&number, _) = self.pages.last_key_value()?;
+        let number = self.order.last()?;
         self.iter_from(InodeId(number * PAGE_NUMBERS)).last().map(|(inode, _)| inode)
     }
 }
@@ -132,6 +137,8 @@ impl Index<&InodeId> for Inodes {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use catena_wire::meta::Kind;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};

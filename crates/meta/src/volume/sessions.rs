@@ -23,7 +23,7 @@ pub const EXPIRE_AFTER: Duration = Duration::from_secs(3600);
 const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
 const SESSIONS_MAX: usize = 100_000;
 /// A new leader must hear of every hold before it lets most changes through, so this bounds a failover.
-pub const HOLDS_MAX: usize = 500_000;
+pub const HOLDS_MAX: usize = 300_000;
 const RATIONING_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
@@ -235,8 +235,9 @@ impl Volume {
     }
 
     fn reclaim(&mut self, client: ClientId, claim: Claim, lapsed: bool) {
-        let Ok(inode) = self.inode(claim.inode) else { return };
-        let unlinked = inode.record.links == 0;
+        if !self.tree.inodes.contains_key(&claim.inode) {
+            return;
+        }
         let valid = !lapsed && self.stands(client, &claim);
         self.edit_hold(claim.inode, client, |hold| {
             hold.described = claim.serial;
@@ -257,7 +258,7 @@ impl Volume {
         {
             self.doubt_writer(claim.inode, client);
         }
-        if unlinked {
+        if self.tree.orphans.contains(&claim.inode) {
             self.tell_unlinked(claim.inode, client);
         }
     }
