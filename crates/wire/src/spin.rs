@@ -47,7 +47,7 @@ impl Spin {
     }
 }
 
-/// Whether the whole machine's runnable threads would leave a third of this process's cores idle.
+/// Whether the whole machine's runnable threads would leave a quarter of this process's cores idle.
 pub fn has_spare_cores() -> bool {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -56,7 +56,7 @@ pub fn has_spare_cores() -> bool {
     let now = Moment::now().0;
     if *CORES >= LEAST_CORES && now.as_nanos() as u64 >= NEXT_CENSUS_NS.load(Relaxed) {
         NEXT_CENSUS_NS.store((now + CENSUS_INTERVAL).as_nanos() as u64, Relaxed);
-        VERDICT.store(runnable_threads().is_some_and(|threads| 3 * threads <= 2 * *CORES), Relaxed);
+        VERDICT.store(runnable_threads().is_some_and(|threads| 4 * threads <= 3 * *CORES), Relaxed);
     }
     VERDICT.load(Relaxed)
 }
