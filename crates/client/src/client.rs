@@ -18,6 +18,7 @@ use crate::cache::Cache;
 use crate::file::Handles;
 use crate::inode::Inode;
 use crate::pool::Pool;
+use crate::roster::Rosters;
 use crate::session::{Keeper, Session};
 use crate::upkeep::{CHORE_THREADS, RECALL_THREADS};
 use crate::write::{Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
@@ -113,6 +114,8 @@ pub(crate) struct Core {
     pub cache: Cache,
     /// Every inode for which a chore may fall due. Locked after an inode's state, never before.
     pub watched: Mutex<HashMap<InodeId, Arc<Inode>>>,
+    /// Locked after an inode's state, never before.
+    pub rosters: Mutex<Rosters>,
     pub handles: Handles,
     pub write_budget: Arc<Budget>,
     /// The part of the write budget that is on its way to the chains.
@@ -219,6 +222,7 @@ impl Core {
             sessions: Mutex::default(),
             cache: Cache::default(),
             watched: Mutex::default(),
+            rosters: Mutex::default(),
             handles: Handles::default(),
             write_budget: Budget::new(
                 config.write_behind_mib.saturating_mul(1 << 20).max(LEAST_BUDGET_BYTES),

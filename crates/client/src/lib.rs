@@ -30,6 +30,7 @@ mod piece;
 mod pool;
 mod read;
 mod read_ahead;
+mod roster;
 mod session;
 mod upkeep;
 mod write;

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_types::InodeId;
-use catena_wire::meta::{self, Kind, NewInode, Node, Operation, Release, RenameMode, Reply, VolumeId, Want};
+use catena_types::{InodeId, Moment};
+use catena_wire::meta::{
+    self, Created, Kind, NewInode, Node, Operation, Release, RenameMode, Reply, VolumeId, Want,
+};
 use rustix::io::Errno;
 
 use crate::client::Core;
@@ -128,7 +130,7 @@ impl Client {
 impl Creator {
     pub(crate) fn new_inode(self, kind: Kind) -> NewInode {
         let Self { uid, gid, permissions } = self;
-        NewInode { kind, permissions, uid, gid, device: 0, target: None, own: false }
+        NewInode { kind, permissions, uid, gid, device: 0, target: None, own: false, renew_parent: false }
     }
 }
 
@@ -155,7 +157,9 @@ impl Core {
         }
         let directory = self.inode(parent)?;
         let state = directory.state.lock();
-        if state.lacks(name) && directory.session.is_valid() {
+        let is_off_roster =
+            || state.knows_contents() && self.rosters.lock().lacks(&directory, state.tenure, name);
+        if (state.lacks(name) || is_off_roster()) && directory.session.is_valid() {
             return Err(meta::Error::NotFound.into());
         }
         let (tenure, Walk { expected, ahead }) = (state.tenure, state.walk);
@@ -186,8 +190,10 @@ impl Core {
 
     pub fn create(self: &Arc<Self>, parent: InodeId, name: &[u8], inode: NewInode) -> Result<Found> {
         let session = self.session(VolumeId::of(parent))?;
+        let offer = self.offer_directory(parent);
+        let inode = NewInode { renew_parent: offer.is_some(), ..inode };
         let operation = Operation::Create { parent, name: name.to_vec(), inode };
-        self.call_for_entry(&session, Vec::from_iter(self.offer_directory(parent)), operation, parent, name)
+        self.call_for_entry(&session, Vec::from_iter(offer), operation, parent, name)
     }
 
     /// Makes a call that finds or makes the entry `name` in `parent`.
@@ -221,12 +227,24 @@ impl Core {
                 self.inode(parent)?.state.lock().walk = Walk { expected: found.next, ahead };
                 Ok(adopt(name, &found.node))
             }
+            Reply::Created(created) => {
+                self.adopt_parent(&self.cache.get_or_insert(parent, session), name, &created, ticket.sent);
+                Ok(adopt(name, &created.node))
+            }
             Reply::Volume(volume) => {
                 self.cache.add_graft(parent, name, volume);
                 self.root_of(volume)
             }
             _ => Err(Error::unexpected_reply()),
         }
+    }
+
+    fn adopt_parent(&self, directory: &Arc<Inode>, name: &[u8], created: &Created, sent: Moment) {
+        let mut state = directory.state.lock();
+        let before = state.tenure;
+        self.adopt(directory, &mut state, &created.parent, sent);
+        let tenure = (state.tenure != before).then_some(state.tenure);
+        self.rosters.lock().note(directory, tenure, name, created);
     }
 
     fn offer_directory(&self, directory: InodeId) -> Option<Release> {

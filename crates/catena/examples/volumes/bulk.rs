@@ -149,6 +149,7 @@ impl Session {
 
     fn create(&mut self, parent: InodeId, numbers: Range<u64>, own: bool) -> Result<Vec<Node>> {
         let new = NewInode {
+            renew_parent: false,
             kind: Kind::File,
             permissions: 0o644,
             uid: 1000,

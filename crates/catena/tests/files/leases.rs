@@ -3,7 +3,7 @@
 use std::process::{Child, Command, Stdio};
 
 use catena_chunk_client::{ChunkClient, Patience};
-use catena_client::{Interrupt, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId};
+use catena_client::{Client, Interrupt, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId};
 use catena_types::{ChainId, ChunkId, Epoch, InodeId};
 use catena_wire::Role;
 
@@ -205,4 +205,31 @@ fn killing_a_process_that_punches_a_hole_loses_nobodys_writes() {
     assert_eq!(errno(client.setattr(puncher.inode, Some(puncher.handle), resize)), Some(libc::EIO));
     writer.close();
     assert_same(&load(&cluster.client(), "file"), &[&[0; 9], &bytes[9..]].concat());
+}
+
+#[test]
+fn names_that_were_fetched_ahead_or_known_to_be_absent_are_never_stale() {
+    let cluster = Cluster::up();
+    let [filler, walker] = cluster.clients();
+    let directory = filler.mkdir(ROOT, b"many", CREATOR).unwrap().inode;
+    let name = |number: usize| number.to_string().into_bytes();
+    let find =
+        |client: &Client, number| client.lookup(directory, &name(number)).map(|found| found.inode).ok();
+    let create = |client: &Client, number| {
+        client.getattr(directory).unwrap();
+        assert_eq!(find(client, number), None);
+        client.mkdir(directory, &name(number), CREATOR).unwrap().inode
+    };
+    let made = Vec::from_iter((0..40).map(|number| create(&filler, number)));
+    let theirs = create(&walker, 100);
+    // Long enough that the directory is leased again.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    create(&filler, 40);
+    assert_eq!(find(&filler, 100), Some(theirs));
+
+    (0..20).for_each(|number| assert_eq!(find(&walker, number), Some(made[number])));
+    for number in 20..39 {
+        filler.rename(directory, &name(number + 1), directory, &name(number), RenameMode::Replace).unwrap();
+        assert_eq!([number, number + 1].map(|number| find(&walker, number)), [Some(made[number + 1]), None]);
+    }
 }

@@ -123,7 +123,11 @@ impl Tree {
         names.join(&b'/')
     }
 
-    pub fn entries_from(&self, directory: InodeId, cookie: u64) -> impl Iterator<Item = (u64, &Link)> {
+    pub fn entries_from(
+        &self,
+        directory: InodeId,
+        cookie: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Link)> {
         self.entries.range((directory, cookie)..=(directory, u64::MAX)).map(|(key, link)| (key.1, link))
     }
 

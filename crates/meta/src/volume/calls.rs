@@ -215,12 +215,16 @@ impl Volume {
     /// Makes the reply afresh from the present state, because a stored one would grant stale leases.
     fn explain(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
         match (&waiter.operation, outcome) {
-            (Operation::Create { parent, name, .. }, Outcome::Created(inode)) => {
+            (Operation::Create { parent, name, inode: new }, Outcome::Created(inode)) => {
                 let mut node = self.new_entry(waiter.asker(), *parent, name, inode)?;
                 if node.grant.is_none() {
                     self.restate_ownership(waiter.client, &mut node);
                 }
-                Ok(reply(node))
+                Ok(if new.renew_parent {
+                    self.with_parent(waiter.asker(), (*parent, name), node)
+                } else {
+                    reply(node)
+                })
             }
             (Operation::Link { inode, parent, name }, _) => {
                 self.new_entry(waiter.asker(), *parent, name, *inode).map(reply)

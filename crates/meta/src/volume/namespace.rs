@@ -4,8 +4,8 @@
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
-    Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, NewInode, RenameMode, Reply, TARGET_BYTES_MAX,
-    VolumeId, Want,
+    Created, Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, NewInode, Node, RenameMode, Reply,
+    TARGET_BYTES_MAX, VolumeId, Want,
 };
 
 use super::calls::reply;
@@ -34,6 +34,7 @@ impl Volume {
             device: 0,
             target: None,
             own: false,
+            renew_parent: false,
         };
         let record = Some(self.new_record(&root));
         self.change(Change::Inode { inode: self.settings.volume.root(), record });
@@ -133,6 +134,17 @@ impl Volume {
             self.edit_hold(inode, client, |hold| hold.mode = Mode::Owned(epoch));
         }
         Ok(inode)
+    }
+
+    /// Adds a lease on the parent to a create's answer, unless by the time of a retry the parent has gone.
+    pub(super) fn with_parent(&mut self, asker: Asker, (parent, name): Path, node: Node) -> Reply {
+        let entries = || self.tree.entries_from(parent, 0).rev();
+        let newest = entries().next().map_or(0, |(cookie, _)| cookie);
+        let newest_other = entries().find(|(_, link)| *link.name != *name).map(|(cookie, _)| cookie);
+        match self.acquire(asker, parent, Want::Name) {
+            Ok(parent) => Reply::Created(Box::new(Created { node, parent, newest, newest_other })),
+            Err(_) => reply(node),
+        }
     }
 
     pub(super) fn link(&mut self, inode: InodeId, parent: InodeId, name: &[u8]) -> Attempt {

@@ -42,6 +42,7 @@ impl Meta {
             device: 0,
             target: None,
             own: false,
+            renew_parent: false,
         };
         meta.inode = meta.node(Operation::Create { parent, name: "checkpoint".into(), inode }).inode;
         meta

@@ -118,6 +118,8 @@ pub struct NewInode {
     pub target: Option<Bytes>,
     /// For a regular file: grant `Owned` in the same reply. (A retry may come back without it.)
     pub own: bool,
+    /// The caller gives up its lease on the parent with this call, and would like it back.
+    pub renew_parent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -206,7 +206,7 @@ pub enum Operation {
         after: u64,
         limit: u32,
     },
-    /// Answered with [`Reply::Node`].
+    /// Answered with [`Reply::Node`], or for [`NewInode::renew_parent`] with [`Reply::Created`].
     Create {
         parent: InodeId,
         name: Name,
@@ -382,6 +382,7 @@ pub enum Reply {
     /// Continue at this volume's root. A graft never changes, so this may be cached without a lease.
     Volume(VolumeId),
     Found(Box<Found>),
+    Created(Box<Created>),
     Listing(Listing),
     Bytes(Bytes),
     Names(Vec<Name>),
@@ -420,6 +421,15 @@ pub struct Ordered {
     pub serial: Serial,
     /// The client's records from `oldest` up to this one are durable.
     pub durable_below: Serial,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Created {
+    pub node: Node,
+    pub parent: Node,
+    /// The highest cookie in the parent, and the highest of an entry with another name.
+    pub newest: u64,
+    pub newest_other: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,7 +66,16 @@ fn later(time: Time, span: Duration) -> Time {
 }
 
 fn new_inode(kind: Kind) -> NewInode {
-    NewInode { kind, permissions: 0o644, uid: 5, gid: 6, device: 0, target: None, own: false }
+    NewInode {
+        kind,
+        permissions: 0o644,
+        uid: 5,
+        gid: 6,
+        device: 0,
+        target: None,
+        own: false,
+        renew_parent: false,
+    }
 }
 
 fn create(parent: InodeId, name: &str, inode: NewInode) -> Operation {

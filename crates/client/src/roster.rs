@@ -1,0 +1,75 @@
+//! All the names in the few directories that this client is filling alone.
+//!
+//! A kernel looks a name up before it creates it, and only meta could say that it is not there. But a client that
+//! has made every entry itself knows. Cookies only rise, so the answer to each create shows whether anyone else has
+//! made one since the last, and brings the lease under which nobody can.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use catena_wire::meta::{Created, NAME_BYTES_MAX};
+
+use crate::inode::Inode;
+
+const DIRECTORIES_MAX: usize = 64;
+/// A name that is wrongly thought to be there only costs a call. At 50,000 names, one in sixty is.
+const FILTER_BITS: usize = 1 << 19;
+
+#[derive(Default)]
+pub(crate) struct Rosters {
+    /// The last used at the back.
+    directories: VecDeque<Roster>,
+    hasher: RandomState,
+}
+
+struct Roster {
+    directory: Arc<Inode>,
+    /// While the directory's lease is this one, it has no other names.
+    tenure: Option<u64>,
+    /// The filter holds the name of every entry up to this cookie.
+    newest: u64,
+    filter: Vec<u64>,
+}
+
+impl Rosters {
+    /// `tenure` is that of the lease which came with `created`, if one did.
+    pub fn note(&mut self, directory: &Arc<Inode>, tenure: Option<u64>, name: &[u8], created: &Created) {
+        let earlier = self.position(directory).and_then(|position| self.directories.remove(position));
+        let mut filter = match (earlier, created.newest_other) {
+            (_, None) => vec![0; FILTER_BITS / 64],
+            (Some(earlier), Some(other)) if other <= earlier.newest => earlier.filter,
+            _ => return,
+        };
+        self.bits(name).for_each(|(word, bit)| filter[word] |= bit);
+        if self.directories.len() == DIRECTORIES_MAX {
+            self.directories.pop_front();
+        }
+        self.directories.push_back(Roster {
+            directory: directory.clone(),
+            tenure,
+            newest: created.newest,
+            filter,
+        });
+    }
+
+    /// Whether the directory has no such name, for as long as the lease of this `tenure` lasts.
+    pub fn lacks(&self, directory: &Arc<Inode>, tenure: u64, name: &[u8]) -> bool {
+        let is_ordinary =
+            name.len() <= NAME_BYTES_MAX && !matches!(name, b"" | b"." | b"..") && !name.contains(&b'/');
+        let roster = self.position(directory).map(|position| &self.directories[position]);
+        roster
+            .filter(|roster| is_ordinary && roster.tenure == Some(tenure))
+            .is_some_and(|roster| self.bits(name).any(|(word, bit)| roster.filter[word] & bit == 0))
+    }
+
+    fn position(&self, directory: &Arc<Inode>) -> Option<usize> {
+        self.directories.iter().rposition(|roster| Arc::ptr_eq(&roster.directory, directory))
+    }
+
+    fn bits(&self, name: &[u8]) -> impl Iterator<Item = (usize, u64)> + use<> {
+        let hash = self.hasher.hash_one(name);
+        let places = [hash, hash >> 21, hash >> 42].map(|part| part as usize % FILTER_BITS);
+        places.into_iter().map(|place| (place / 64, 1 << (place % 64)))
+    }
+}
