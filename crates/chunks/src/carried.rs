@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::runs::{Run, length};
 
 /// Past this, writing the bytes twice and checkpointing more often cost more than a sync.
-const MOST_BYTES: usize = 32 << 10;
+pub const MOST_BYTES: usize = 32 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Piece {

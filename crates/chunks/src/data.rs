@@ -1,7 +1,7 @@
 //! The files that hold chunks' bytes, behind one space of addresses.
 //!
-//! Writes are direct, where the host's file system allows it, but for those that are [welcome](crate::welcome) in
-//! the page cache. A direct write fails if a neighbour dirties a large folio that both touch. So a buffered write
+//! Writes are direct, where the host's file system allows it, but for small new chunks and those that are
+//! [welcome](crate::welcome) in the page cache. A direct write fails if a neighbour dirties a large folio that both touch. So a buffered write
 //! goes only where nothing is cached, and the folios that it makes then lie wholly within it.
 
 use std::collections::BTreeMap;

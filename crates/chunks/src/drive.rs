@@ -10,6 +10,7 @@ use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version,
 };
 
+use crate::carried;
 use crate::data::{Source, Stay};
 use crate::directory::Directory;
 use crate::disk::{Disk, HostDisk};
@@ -461,6 +462,10 @@ impl Drive {
         let (data, now) = (&self.engine.data, Instant::now());
         if base.state.length > 0 && data.heat.lock().note_overwrite(reservation.key, now) {
             return Stay::Hot;
+        }
+        // The log will carry it, so its writer need not wait for the device twice.
+        if base.state.length == 0 && reservation.patch.length as usize <= carried::MOST_BYTES / 2 {
+            return Stay::Cached;
         }
         let is_new = base.state.length == 0 && reservation.is_home;
         if is_new && data.welcome.lock().is_open(now, memory_is_free) { Stay::Cached } else { Stay::Nowhere }
