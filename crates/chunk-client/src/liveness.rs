@@ -4,7 +4,7 @@
 //! cluster. So a quiet server is pinged on another lane, in the background. A busy one answers at once,
 //! because a ping touches no drive. Nothing here affects correctness, only where requests go.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,8 +19,13 @@ pub const QUIET: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// On a host that is short of processor time, a first handshake alone can outlast `SILENT_AFTER`.
 const STOPPED_AFTER: Duration = Duration::from_millis(400);
-/// On full links every probe is slow. Both limits grow by this many times what probes have lately taken.
-const USUAL_PROBES_FORGIVEN: u32 = 4;
+/// Probes that take longer than this are queueing on full links, which also drop some, and TCP takes many round
+/// trips to make up for that. Every limit here then grows by a multiple of the excess.
+const QUICK_PROBE: Duration = Duration::from_millis(10);
+const EXCESSES_FORGIVEN: u32 = 16;
+/// By then the manager has evicted a server that really stopped.
+const MOST_FORGIVEN: Duration = Duration::from_secs(2);
+const PROBES_REMEMBERED: usize = 8;
 const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,25 +50,32 @@ struct Server {
 }
 
 impl Server {
-    fn standing(&self, now: Instant, silent_after: Duration) -> Standing {
+    fn standing(&self, now: Instant, silent_after: impl Fn() -> Duration) -> Standing {
         match self.probing_since {
             _ if self.failed > self.heard => Standing::Down,
-            Some(since) if Some(since) > self.heard && now - since >= silent_after => Standing::Silent,
+            Some(since) if Some(since) > self.heard && now - since >= silent_after() => Standing::Silent,
             Some(since) if Some(since) > self.heard => Standing::Questioned,
             _ => Standing::Answering,
         }
     }
 }
 
-/// When the last two probes were answered, and how long each took.
+/// When the latest probes were answered, and how long each took.
 #[derive(Default)]
-struct Answers([Option<(Instant, Duration)>; 2]);
+struct Answers(VecDeque<(Instant, Duration)>);
 
 impl Answers {
-    /// The quicker, so that one server's hiccup does not count.
-    fn usual(&self, now: Instant) -> Duration {
-        let recent = self.0.map(|answer| answer.filter(|&(at, _)| now - at < PROBES_REMEMBERED_FOR));
-        recent.iter().map(|answer| answer.map_or(Duration::ZERO, |(_, took)| took)).min().unwrap_or_default()
+    fn note(&mut self, took: Duration, now: Instant) {
+        self.0.truncate(PROBES_REMEMBERED - 1);
+        self.0.push_front((now, took));
+    }
+
+    /// It goes by the second slowest, so that one server's hiccup does not count.
+    fn allowance(&self, now: Instant) -> Duration {
+        let recent = self.0.iter().filter(|&&(at, _)| now - at < PROBES_REMEMBERED_FOR);
+        let two_slowest = |[first, second]: [Duration; 2], &(_, took)| [first.max(took), second.max(first.min(took))];
+        let [_, second_slowest] = recent.fold([Duration::ZERO; 2], two_slowest);
+        (second_slowest.saturating_sub(QUICK_PROBE) * EXCESSES_FORGIVEN).min(MOST_FORGIVEN)
     }
 }
 
@@ -99,7 +111,7 @@ impl Liveness {
     }
 
     fn standing_within(&self, address: SocketAddr, now: Instant, limit: Duration) -> Standing {
-        let limit = limit + self.answers.lock().usual(now) * USUAL_PROBES_FORGIVEN;
+        let limit = || limit + self.answers.lock().allowance(now);
         self.servers.lock().get(&address).map_or(Standing::Answering, |server| server.standing(now, limit))
     }
 
@@ -121,7 +133,7 @@ impl Liveness {
 
     fn probe(&self, address: SocketAddr) {
         let began = Instant::now();
-        let outcome = self.ping(address);
+        let outcome = self.ping(address, began);
         if outcome.is_err() {
             self.lanes.close_idle(address);
         }
@@ -133,8 +145,7 @@ impl Liveness {
         *if outcome.is_ok() { &mut server.heard } else { &mut server.failed } = Some(now);
         drop(servers);
         if outcome.is_ok() && !was_down {
-            let mut answers = self.answers.lock();
-            answers.0 = [answers.0[1], Some((now, now - began))];
+            self.answers.lock().note(now - began, now);
         }
         match outcome {
             Ok(()) if was_down => tracing::info!(%address, "a storage server answers again"),
@@ -143,12 +154,32 @@ impl Liveness {
         }
     }
 
-    fn ping(&self, address: SocketAddr) -> io::Result<()> {
-        let mut lane = self.lanes.get(address, Instant::now() + PROBE_TIMEOUT)?;
+    fn ping(&self, address: SocketAddr, began: Instant) -> io::Result<()> {
+        let deadline = began + PROBE_TIMEOUT + self.answers.lock().allowance(began);
+        let mut lane = match self.lanes.get(address, deadline) {
+            // A refusal comes at once. Silence may be one packet that a full link has dropped.
+            Err(_) if began.elapsed() >= STOPPED_AFTER => self.lanes.get(address, deadline),
+            outcome => outcome,
+        }?;
         lane.send(&Request::Ping)?;
         if lane.receive::<Response>()? == Response::Pong {
             self.lanes.put(lane);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_probes_earn_patience_only_if_several_are_and_not_for_ever() {
+        let (mut answers, now) = (Answers::default(), Instant::now());
+        [2, 900, 3].into_iter().for_each(|took| answers.note(Duration::from_millis(took), now));
+        assert_eq!(answers.allowance(now), Duration::ZERO);
+        answers.note(Duration::from_millis(100), now);
+        assert!(answers.allowance(now) > Duration::from_secs(1));
+        assert_eq!(answers.allowance(now + PROBES_REMEMBERED_FOR), Duration::ZERO);
     }
 }
