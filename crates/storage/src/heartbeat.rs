@@ -57,6 +57,7 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
         let with_holdings = with_chains || heartbeat.applied.is_none() || asked >= holdings_due;
         heartbeat.targets =
             server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
+        server.peers.losses.lock().hold_back_complaints(&mut heartbeat.targets, asked);
         let request = Request::Heartbeat(heartbeat.clone());
         let complaint =
             match manager.call_blocking(&request, ATTEMPT, Instant::now() + ATTEMPT + HEARTBEAT_INTERVAL) {

@@ -14,6 +14,7 @@
 mod budget;
 mod heartbeat;
 mod lineage;
+mod losses;
 mod meter;
 mod metrics;
 mod peers;

@@ -31,7 +31,7 @@ pub struct Server {
     pub metrics: Metrics,
     /// Each replica has a copy of its own, and goes by that.
     pub lease_until: Mutex<Moment>,
-    peers: Arc<Peers>,
+    pub peers: Arc<Peers>,
     /// One for each drive.
     bays: Vec<RwLock<Bay>>,
 }
