@@ -18,7 +18,7 @@ mod write;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, ChunkId, Epoch, InodeId, Operation, Payload, Version};
 use catena_wire::manager::{Manager, Space};
@@ -156,6 +156,11 @@ impl ChunkClient {
     /// asking also has the others probed: ask again while the write waits.
     pub fn has_gone_silent(&self, chain: ChainId) -> bool {
         placement::has_gone_silent(&self.0, chain)
+    }
+
+    /// Whether even pings have lately had to queue. Bytes that are sent twice then delay everyone's.
+    pub fn links_are_full(&self) -> bool {
+        self.0.liveness.probes_are_slow(Instant::now())
     }
 
     /// Whether the manager advises against one of the chain's targets. Unlike this client's own impressions,

@@ -73,7 +73,8 @@ impl Answers {
     /// It goes by the second slowest, so that one server's hiccup does not count.
     fn allowance(&self, now: Instant) -> Duration {
         let recent = self.0.iter().filter(|&&(at, _)| now - at < PROBES_REMEMBERED_FOR);
-        let two_slowest = |[first, second]: [Duration; 2], &(_, took)| [first.max(took), second.max(first.min(took))];
+        let two_slowest =
+            |[first, second]: [Duration; 2], &(_, took)| [first.max(took), second.max(first.min(took))];
         let [_, second_slowest] = recent.fold([Duration::ZERO; 2], two_slowest);
         (second_slowest.saturating_sub(QUICK_PROBE) * EXCESSES_FORGIVEN).min(MOST_FORGIVEN)
     }
@@ -113,6 +114,10 @@ impl Liveness {
     fn standing_within(&self, address: SocketAddr, now: Instant, limit: Duration) -> Standing {
         let limit = || limit + self.answers.lock().allowance(now);
         self.servers.lock().get(&address).map_or(Standing::Answering, |server| server.standing(now, limit))
+    }
+
+    pub fn probes_are_slow(&self, now: Instant) -> bool {
+        !self.answers.lock().allowance(now).is_zero()
     }
 
     /// Probes a server unless it has been heard after `since`.

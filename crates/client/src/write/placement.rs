@@ -181,7 +181,8 @@ impl Round<'_> {
         let mut next = Some(first);
         while let Some(chain) = next.filter(|_| !self.is_over()) {
             let (began, was_avoided) = (Moment::now(), self.core.chunks.is_avoided(chain));
-            let has_turned_bad = || !was_avoided && self.core.chunks.is_avoided(chain);
+            let has_turned_bad =
+                || !was_avoided && self.core.chunks.is_avoided(chain) && !self.core.chunks.links_are_full();
             let while_waiting = || {
                 if !has_hedged.get() && !self.is_over() && (has_turned_bad() || self.lags(chain, began)) {
                     has_hedged.set(self.hedge(scope, rank + 1));
@@ -217,7 +218,7 @@ impl Round<'_> {
         if Moment::now() - began >= SILENCE_AFTER && self.core.chunks.has_gone_silent(chain) {
             return true;
         }
-        let is_suspect = !self.core.chunks.looks_healthy(chain);
+        let is_suspect = !self.core.chunks.looks_healthy(chain) && !self.core.chunks.links_are_full();
         self.core.hedging.lock().should_hedge(
             self.new.payload.bytes().len(),
             began,
