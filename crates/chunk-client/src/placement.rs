@@ -1,6 +1,7 @@
 //! Chooses chains for new data.
 
 use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -90,20 +91,24 @@ fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
     })
 }
 
-/// Repeatedly takes the chain whose busiest target is least burdened.
+/// Repeatedly takes the chain whose busiest target is least burdened, and among those the one whose servers have been
+/// taken least often: a server's drives share its link.
 fn spread(
     mut candidates: Vec<Arc<Chain>>,
     mut burdens: HashMap<TargetId, u64>,
     count: usize,
 ) -> Vec<ChainId> {
+    let mut taken: HashMap<SocketAddr, u64> = HashMap::new();
     let next = || {
         let cost = |chain: &Chain| {
             let burdens = || targets(chain).map(|id| burdens[&id]);
-            (burdens().max(), burdens().sum::<u64>())
+            let servers_taken: u64 = chain.write_path().filter_map(|member| taken.get(&member.address)).sum();
+            (burdens().max(), servers_taken + burdens().sum::<u64>())
         };
         let (index, _) = candidates.iter().enumerate().min_by_key(|(_, chain)| cost(chain))?;
         let chain = candidates.swap_remove(index);
         targets(&chain).for_each(|id| *burdens.entry(id).or_default() += 1);
+        chain.write_path().for_each(|member| *taken.entry(member.address).or_default() += 1);
         Some(chain.id)
     };
     std::iter::from_fn(next).take(count).collect()
