@@ -71,8 +71,7 @@ impl Cluster {
     }
 
     pub fn meta(&self, status: &Status, volume: u32) -> Result<Leader<Meta>> {
-        let metas = status.metas.iter().filter(|meta| meta.volume == volume);
-        let addresses: Vec<_> = metas.map(|meta| meta.address).collect();
+        let addresses = status.metas_of(volume);
         ensure!(
             !addresses.is_empty(),
             "volume {volume} has no meta server: start `catena meta --volume {volume}`"

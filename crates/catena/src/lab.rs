@@ -167,14 +167,16 @@ fn up(place: &Place, options: &Options, output: Output) -> Result<()> {
     lab.up()?;
     graft_volumes(&lab)?;
     step.end();
+    let page = format!("http://{}/", lab.plan().page_address(lab.leader(Kind::Manager)?));
     if output.json {
         let (mounts, managers) = (lab.mounts(), lab.plan().managers());
         let credentials = lab.directory().credentials();
         return say(
-            serde_json::json!({ "mounts": mounts, "managers": managers, "credentials": credentials }),
+            serde_json::json!({ "mounts": mounts, "managers": managers, "credentials": credentials, "page": page }),
         );
     }
-    lab.mounts().iter().try_for_each(|mount| say(format!("Mounted at {}", mount.display())))
+    lab.mounts().iter().try_for_each(|mount| say(format!("Mounted at {}", mount.display())))?;
+    say(format!("Status page at {page}"))
 }
 
 fn print_environment(lab: &Lab) -> Result<()> {

@@ -9,6 +9,7 @@ mod doctor;
 mod drives;
 mod graft;
 mod lab;
+mod locate;
 mod logging;
 mod mount_helper;
 mod quota;
@@ -16,6 +17,7 @@ mod settings;
 mod status;
 mod supervisor;
 mod terminal;
+mod top;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -49,6 +51,10 @@ enum Command {
     Mount(catena_mount::Config),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
+    /// Watch a cluster live: rates, laggards, hot files and repairs
+    Top(top::Options),
+    /// Show which chains, servers and drives hold a file's chunks
+    Locate(locate::Options),
     /// Check this host's kernel, limits, credentials and reach to the cluster, and say what to do
     Doctor(doctor::Options),
     /// Move every copy off a server or a drive, so that it can be removed
@@ -165,6 +171,8 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
     match command {
         Command::Mount(config) => catena_mount::run(config, supervisor::ready),
         Command::Status(options) => status::run(&options),
+        Command::Top(options) => top::run(&options),
+        Command::Locate(options) => locate::run(&options),
         Command::Doctor(options) => doctor::run(&options, settings),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),

@@ -73,6 +73,17 @@ pub fn bytes(count: u64) -> String {
     HumanBytes(count).to_string()
 }
 
+pub fn rate(bytes_per_second: u64) -> String {
+    format!("{}/s", bytes(bytes_per_second))
+}
+
+/// Anyone can name a file, and must not get to send commands to the operator's terminal.
+pub fn printable(name: &str) -> String {
+    let spell =
+        |letter: char| if letter.is_control() { letter.escape_default().to_string() } else { letter.into() };
+    name.chars().map(spell).collect()
+}
+
 pub fn span(seconds: u64) -> String {
     match seconds {
         0..120 => format!("{seconds} s"),

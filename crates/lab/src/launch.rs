@@ -32,6 +32,7 @@ pub(crate) fn command(lab: &Lab, node: Node) -> Command {
 fn manager(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let mut command = server(lab, plan, node);
     add_store(&mut command, lab, plan, node, 0);
+    command.arg(format!("--status-listen={}", plan.page_address(node)));
     command.arg(format!("--expect-servers={}", plan.founders));
     command.arg(format!("--rebuild-after-seconds={REBUILD_AFTER_SECONDS}"));
     if plan.founders < COPIES {

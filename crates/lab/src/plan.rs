@@ -212,6 +212,10 @@ impl Plan {
         (self.address(node).ip(), self.port + offset).into()
     }
 
+    pub fn page_address(&self, manager: Node) -> SocketAddr {
+        (self.address(manager).ip(), self.port + 3).into()
+    }
+
     pub fn node_at(&self, address: SocketAddr) -> Option<Node> {
         self.all_nodes().into_iter().find(|node| self.address(*node) == address)
     }

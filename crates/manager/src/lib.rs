@@ -2,12 +2,14 @@
 //!
 //! Every decision is made in [`planner`], which does no I/O. The rest of the crate is the process around it:
 //! `office` wins elections and commits the planner's batches, and `service` answers the network. `restore`
-//! fills a new store when the old one is lost.
+//! fills a new store when the old one is lost. `metrics` and `page` show what `lookout` sees.
 
 mod expiries;
+mod hot_files;
 mod lookout;
 mod metrics;
 mod office;
+mod page;
 pub mod planner;
 pub mod restore;
 mod service;
@@ -67,6 +69,10 @@ pub struct Config {
     #[arg(long, value_name = "SECONDS", default_value_t = Settings::default().rebuild_after.as_secs())]
     pub rebuild_after_seconds: u64,
 
+    /// Where the status page is served. It has no password, and names the busiest files
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7080")]
+    pub status_listen: SocketAddr,
+
     #[command(flatten)]
     pub monitor: catena_monitor::Config,
 }
@@ -103,6 +109,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 /// Starts what is served over HTTP.
 fn show(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> std::io::Result<()> {
     let (office, latest) = (service.office.clone(), lookout::start(service));
+    page::serve(config.status_listen, endpoint, latest.clone())?;
     let (credentials, etcd_certificate) = (endpoint.credentials.clone(), config.store.certificate());
     config.monitor.serve(Identity { role: "manager", credentials, etcd_certificate }, move |sheet| {
         let status = latest.borrow().clone();

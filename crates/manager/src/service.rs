@@ -11,6 +11,7 @@ use catena_wire::{Handler, Peer, Role};
 use parking_lot::Mutex;
 
 use crate::expiries::Expiries;
+use crate::hot_files::HotFiles;
 use crate::office::{FORMAT, Office, PLAN_INTERVAL, stored_records};
 use crate::planner::Planner;
 
@@ -31,6 +32,7 @@ pub struct Service {
     store: catena_store::Role,
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
+    hot_files: HotFiles,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
     /// When the pages that have been handed out will all have left, at their rate.
@@ -42,6 +44,7 @@ impl Handler<Manager> for Service {
         self.expiries.heard(peer, Moment::now());
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
+                self.hot_files.heard(&heartbeat, Moment::now());
                 self.office.while_leading(|planner, now| planner.heartbeat(&heartbeat, now))
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
@@ -80,6 +83,7 @@ impl Service {
             store,
             metas: Mutex::default(),
             expiries: Expiries::default(),
+            hot_files: HotFiles::default(),
             turnstile: tokio::sync::Mutex::default(),
             pages_sent_at: Instant::now().into(),
         }
@@ -115,11 +119,21 @@ impl Service {
 
     /// Nothing, unless this manager leads.
     pub async fn status(&self) -> Option<Status> {
-        let (status, now) = self.in_turn(|planner, now| (planner.status(now), now)).await?;
+        let (status, founded, now) =
+            self.in_turn(|planner, now| (planner.status(now), planner.volumes(), now)).await?;
         let (leader, sent_bytes) = (self.office.address.to_string(), catena_wire::control_bytes_sent());
-        let mut status = Status { leader, sent_bytes, metas: self.metas(now), ..status };
-        let volumes = status.volumes().into_iter();
-        status.warnings.extend(volumes.flat_map(|(volume, usage)| usage.warnings(volume)));
+        let mut status = Status {
+            leader,
+            sent_bytes,
+            metas: self.metas(now),
+            file_traffic: self.hot_files.busiest(now),
+            ..status
+        };
+        let volumes = status.volumes();
+        status.warnings.extend(founded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
+            format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")
+        }));
+        status.warnings.extend(volumes.into_iter().flat_map(|(volume, usage)| usage.warnings(volume)));
         status.warnings.extend(self.expiries.warnings(now));
         Some(status)
     }

@@ -156,9 +156,14 @@ impl Office {
 /// Every member of the cluster may use the file system, whatever its role.
 impl Handler<Meta> for Office {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
-        let is_for_admins =
-            matches!(request, Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore);
-        if is_for_admins && peer.role != catena_wire::Role::Admin {
+        let is_for_admins = matches!(
+            request,
+            Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore | Request::Layout(_)
+        );
+        let is_for_the_page = matches!(request, Request::Paths { .. });
+        if is_for_admins && peer.role != catena_wire::Role::Admin
+            || is_for_the_page && peer.role == catena_wire::Role::Client
+        {
             return Err(Error::NeedsAdmin);
         }
         if matches!(request, Request::Poll(_)) && self.term.borrow().is_none() {

@@ -9,6 +9,7 @@
 
 mod histogram;
 pub mod http;
+mod names;
 mod process;
 mod sheet;
 
@@ -18,6 +19,7 @@ use std::path::PathBuf;
 
 use catena_wire::Credentials;
 pub use histogram::{Histogram, Timer};
+pub use names::{HotFile, Names};
 pub use sheet::{Labels, Sheet};
 
 use crate::http::Document;

@@ -24,6 +24,7 @@ mod requests;
 mod server;
 mod slot;
 mod target;
+mod traffic;
 mod upkeep;
 mod workers;
 

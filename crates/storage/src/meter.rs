@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use catena_chunks::Drive;
 use catena_monitor::Histogram;
-use catena_types::Moment;
-use catena_types::heartbeat::Counters;
+use catena_types::heartbeat::{Counters, FileTraffic};
+use catena_types::{InodeId, Moment};
 use parking_lot::{Mutex, MutexGuard};
+
+use crate::traffic::Traffic;
 
 /// Clients count as active for this long after their last request.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
@@ -25,6 +27,7 @@ pub struct Meter {
 #[derive(Default)]
 struct Totals {
     counters: Counters,
+    traffic: Traffic,
     /// Writes and probes in progress.
     busy: u32,
     /// When the counters were last brought up to date, and what the drive had moved by then.
@@ -34,6 +37,23 @@ struct Totals {
 impl Meter {
     pub fn count(&self, change: impl FnOnce(&mut Counters)) {
         change(&mut self.totals.lock().counters);
+    }
+
+    pub fn count_read(&self, inode: InodeId, bytes: u64, as_tail: bool) {
+        let Totals { counters, traffic, .. } = &mut *self.totals.lock();
+        counters.reads += 1;
+        counters.read_bytes += bytes;
+        counters.read_bytes_as_tail += if as_tail { bytes } else { 0 };
+        traffic.note(inode, bytes, 0);
+    }
+
+    /// For the head alone, so that a write counts once.
+    pub fn count_ordered(&self, inode: InodeId, bytes: u64) {
+        self.totals.lock().traffic.note(inode, 0, bytes);
+    }
+
+    pub fn take_hot_files(&self) -> Vec<FileTraffic> {
+        self.totals.lock().traffic.take(Moment::now())
     }
 
     /// Busy time includes that of writes still in progress, so that a stalled drive shows.

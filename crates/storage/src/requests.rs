@@ -70,12 +70,7 @@ impl Server {
         }
         let is_known = read.known == Some(version) && !read.verify;
         let (offset, length) = read.span(pinned.length());
-        meter.count(|counters| {
-            let bytes = if is_known { 0 } else { u64::from(length) };
-            counters.reads += 1;
-            counters.read_bytes += bytes;
-            counters.read_bytes_as_tail += if as_tail { bytes } else { 0 };
-        });
+        meter.count_read(read.chunk.inode, if is_known { 0 } else { length.into() }, as_tail);
         let chunk_length = pinned.length();
         let data = Data {
             version,
@@ -126,6 +121,7 @@ impl Server {
         if let Some(head) = other_head {
             return relay(lane, &slot, head, route, write, &payload);
         }
+        slot.target.meter.count_ordered(write.chunk.inode, length.into());
         let answers = slot.ask(slot.prepare(write.chunk, patch), |ticket| Event::Write {
             ticket,
             chain_version: route.version,

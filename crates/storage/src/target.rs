@@ -141,6 +141,7 @@ impl Target {
             counters: self.meter.counters(&self.drive),
             probe: self.latest_probe(),
             holdings: with_holdings.then(|| self.drive.holdings()),
+            hot_files: with_holdings.then(|| self.meter.take_hot_files()),
             notes: self.slots.read().values().flat_map(|slot| slot.notes()).collect(),
         }
     }

@@ -3,12 +3,14 @@
 //! A server has one heartbeat in flight. It applies a grant whole, chains first and lease last, and
 //! times the lease from the moment at which it sent the heartbeat.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, TargetId, Version};
+use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, InodeId, TargetId, Version};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub const PROBE_BYTES: u32 = CHUNK_BYTES;
@@ -52,6 +54,8 @@ pub struct TargetReport {
     pub probe: Probe,
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
     pub holdings: Option<Vec<Holding>>,
+    /// Sent with the holdings.
+    pub hot_files: Option<Vec<FileTraffic>>,
     /// Repeated in every heartbeat for as long as they hold.
     pub notes: Vec<ReplicaNote>,
 }
@@ -100,6 +104,27 @@ pub struct Counters {
     pub repaired_chunks: u64,
 }
 
+impl Counters {
+    /// Applies `combine` to each pair of counters.
+    pub fn zip(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            reads: combine(self.reads, other.reads),
+            read_bytes: combine(self.read_bytes, other.read_bytes),
+            read_bytes_as_tail: combine(self.read_bytes_as_tail, other.read_bytes_as_tail),
+            dirty_reads: combine(self.dirty_reads, other.dirty_reads),
+            version_queries: combine(self.version_queries, other.version_queries),
+            writes: combine(self.writes, other.writes),
+            written_bytes: combine(self.written_bytes, other.written_bytes),
+            write_us: combine(self.write_us, other.write_us),
+            busy_us: combine(self.busy_us, other.busy_us),
+            busy_bytes: combine(self.busy_bytes, other.busy_bytes),
+            copied_bytes: combine(self.copied_bytes, other.copied_bytes),
+            scrubbed_bytes: combine(self.scrubbed_bytes, other.scrubbed_bytes),
+            repaired_chunks: combine(self.repaired_chunks, other.repaired_chunks),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holding {
     pub chain: ChainId,
@@ -107,6 +132,32 @@ pub struct Holding {
     pub bytes: u64,
     /// The newest version that the drive ever held of this chain, staged or committed.
     pub highest: Version,
+}
+
+/// In bytes a second, counting one copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileTraffic {
+    pub inode: InodeId,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+impl FileTraffic {
+    const LISTED: usize = 12;
+
+    /// Adds up the parts of each file's traffic, and returns the few files with the most, busiest first.
+    pub fn busiest(parts: impl Iterator<Item = Self>) -> Vec<Self> {
+        let mut files = BTreeMap::new();
+        for part in parts.filter(|part| part.read_bytes > 0 || part.written_bytes > 0) {
+            let file = files.entry(part.inode).or_insert(Self { inode: part.inode, ..Self::default() });
+            file.read_bytes = file.read_bytes.saturating_add(part.read_bytes);
+            file.written_bytes = file.written_bytes.saturating_add(part.written_bytes);
+        }
+        let mut files = Vec::from_iter(files.into_values());
+        files.sort_by_key(|file| Reverse(file.read_bytes.saturating_add(file.written_bytes)));
+        files.truncate(Self::LISTED);
+        files
+    }
 }
 
 /// Something that a replica needs from the manager. It counts only at the chain version that it names.

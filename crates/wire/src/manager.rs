@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::heartbeat::{Counters, Grant, Heartbeat, Lineage};
+use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
 use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
 use serde::{Deserialize, Serialize};
 
@@ -203,6 +203,8 @@ pub struct Status {
     pub activities: Vec<Activity>,
     pub servers: Vec<ServerStatus>,
     pub metas: Vec<MetaServer>,
+    /// The busiest first.
+    pub file_traffic: Vec<FileTraffic>,
     /// Sentences for the operator: why the cluster has not formed, why evictions are on hold, and the like.
     pub warnings: Vec<String>,
 }
@@ -213,6 +215,25 @@ impl Status {
         self.chains.total > 0 && self.chains.whole == self.chains.total
     }
 
+    pub fn health(&self) -> Health {
+        match self.chains {
+            chains if chains.total == 0 => Health::Forming,
+            chains if chains.unavailable > 0 => Health::Unavailable,
+            _ if self.is_whole() => Health::Healthy,
+            _ => Health::Degraded,
+        }
+    }
+
+    pub fn metas_of(&self, volume: u32) -> Vec<SocketAddr> {
+        self.metas.iter().filter(|meta| meta.volume == volume).map(|meta| meta.address).collect()
+    }
+
+    pub fn drive(&self, id: TargetId) -> Option<(&ServerStatus, &TargetStatus)> {
+        self.servers
+            .iter()
+            .find_map(|server| Some((server, server.targets.iter().find(|target| target.id == id)?)))
+    }
+
     pub fn targets(&self) -> impl Iterator<Item = &TargetStatus> + Clone {
         self.servers.iter().flat_map(|server| &server.targets)
     }
@@ -221,6 +242,16 @@ impl Status {
     pub fn volumes(&self) -> BTreeMap<u32, Usage> {
         self.metas.iter().rev().filter_map(|meta| Some((meta.volume, meta.usage?))).collect()
     }
+}
+
+/// The verdict on the chains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Forming,
+    Healthy,
+    Degraded,
+    Unavailable,
 }
 
 /// Chains by the number of members that answer. The last four add up to the first.
@@ -306,6 +337,10 @@ pub struct TargetStatus {
     pub counters: Counters,
     /// How much each counter grew in a recent second.
     pub rates: Counters,
+}
+
+pub fn rates_of<'a>(targets: impl IntoIterator<Item = &'a TargetStatus>) -> Counters {
+    targets.into_iter().fold(Counters::default(), |sum, target| sum.zip(target.rates, u64::saturating_add))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

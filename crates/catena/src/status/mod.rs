@@ -1,13 +1,15 @@
 //! `catena status`: the manager's view of a cluster, and what it means for files.
 
-mod render;
+pub mod render;
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use catena_monitor::{HotFile, Names};
 use catena_types::ChainId;
-use catena_wire::manager::Status;
-use catena_wire::meta::{Reply, Request};
+use catena_wire::manager::{Health, Status};
+use catena_wire::meta::{Reply, Request, VolumeId};
+use catena_wire::runtime;
 pub use render::{losses, progress};
 use serde::Serialize;
 
@@ -17,6 +19,7 @@ use crate::terminal::{Output, Step};
 /// Longer than a lease, since a server that has only just stopped still looks healthy.
 const STEADY: Duration = Duration::from_secs(3);
 const SEARCH: Duration = Duration::from_secs(60);
+const NAMING_LIMIT: Duration = Duration::from_secs(2);
 /// Files at risk beyond these are only counted.
 const MAX_PATHS: usize = 100_000;
 
@@ -24,7 +27,10 @@ const MAX_PATHS: usize = 100_000;
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// List every drive, in place of every server
+    /// List every server, however many there are
+    #[arg(long, conflicts_with = "drives")]
+    servers: bool,
+    /// List every drive
     #[arg(long)]
     drives: bool,
     /// First wait until every chain has all its copies and a meta server leads, as after a restart
@@ -38,21 +44,13 @@ pub struct Options {
 }
 
 #[derive(Serialize)]
-struct Report {
-    health: Health,
+pub struct Report {
+    pub health: Health,
     #[serde(flatten)]
-    status: Status,
+    pub status: Status,
+    pub hot_files: Vec<HotFile>,
     /// Only while some chain serves nothing.
     files_at_risk: Option<FilesAtRisk>,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Health {
-    Forming,
-    Healthy,
-    Degraded,
-    Unavailable,
 }
 
 /// The files with data on chains that serve nothing.
@@ -73,8 +71,10 @@ pub fn run(options: &Options) -> Result<()> {
         let print = |path: String| options.output.report(&path, &path);
         return search(&cluster, &status, &status.abandoned, Duration::MAX, print);
     }
-    let report = Report::gather(&cluster)?;
-    options.output.report(&report, render::report(&report, options.drives))
+    let mut report = Report::fetch(&cluster, &Names::new(cluster.endpoint.clone()))?;
+    report.files_at_risk =
+        (report.health == Health::Unavailable).then(|| files_at_risk(&cluster, &report.status));
+    options.output.report(&report, render::report(&report, options))
 }
 
 fn await_health(cluster: &Cluster) {
@@ -94,16 +94,14 @@ fn await_health(cluster: &Cluster) {
 }
 
 impl Report {
-    fn gather(cluster: &Cluster) -> Result<Self> {
+    pub fn fetch(cluster: &Cluster, names: &Names) -> Result<Self> {
         let status = cluster.status()?;
-        let health = match status.chains {
-            chains if chains.total == 0 => Health::Forming,
-            chains if chains.unavailable > 0 => Health::Unavailable,
-            _ if status.is_whole() => Health::Healthy,
-            _ => Health::Degraded,
-        };
-        let files_at_risk = (health == Health::Unavailable).then(|| files_at_risk(cluster, &status));
-        Ok(Self { health, status, files_at_risk })
+        runtime().block_on(names.learn(&status, NAMING_LIMIT));
+        Ok(Self::new(status, names))
+    }
+
+    pub fn new(status: Status, names: &Names) -> Self {
+        Self { health: status.health(), hot_files: names.hot_files(&status), status, files_at_risk: None }
     }
 }
 
@@ -135,14 +133,13 @@ fn search(
     let began = Instant::now();
     for volume in volumes(status)? {
         let leader = cluster.meta(status, volume)?;
-        let prefix = if volume == 0 { String::new() } else { format!("volume {volume}: ") };
         let mut page = Some(None);
         while let Some(after) = page {
             ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());
             let request = Request::Survey { chains: chains.into(), after };
             let reply = leader.call_blocking(&request, ATTEMPT, Instant::now() + PATIENCE)??;
             let Reply::Survey { paths, next } = reply else { bail!("the meta answered {reply:?}") };
-            paths.iter().try_for_each(|path| found(format!("{prefix}{}", String::from_utf8_lossy(path))))?;
+            paths.iter().try_for_each(|path| found(VolumeId(volume as u16).show_path(path)))?;
             page = next.map(Some);
         }
     }

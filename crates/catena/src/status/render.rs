@@ -1,15 +1,22 @@
 //! A cluster's status as text: the verdict first, then whatever needs attention, then the servers.
 
-use catena_types::TargetId;
-use catena_wire::manager::{Activity, ServerStatus, Status, TargetState, TargetStatus};
+use std::collections::BTreeMap;
 
-use super::{FilesAtRisk, Health, Report};
-use crate::terminal::{bytes, plural, span, table};
+use catena_monitor::HotFile;
+use catena_types::TargetId;
+use catena_wire::manager::{Activity, Health, ServerStatus, Status, TargetState, TargetStatus, rates_of};
+
+use super::{FilesAtRisk, Options, Report};
+use crate::terminal::{bytes, plural, printable, rate, span, table};
 
 /// A list in the text is cut to this many lines. The JSON has them all.
 const LIST_LINES: usize = 20;
+const HOT_FILES: usize = 5;
+/// With more servers than this, the table has a row for each failure domain.
+const SERVER_LINES: usize = 24;
+const NAMED_METAS: usize = 3;
 
-pub fn report(report: &Report, every_drive: bool) -> String {
+pub fn report(report: &Report, options: &Options) -> String {
     let status = &report.status;
     let sections = [
         summary(report),
@@ -17,8 +24,13 @@ pub fn report(report: &Report, every_drive: bool) -> String {
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
         report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
+        hot_files(&report.hot_files[..report.hot_files.len().min(HOT_FILES)]),
         volumes(status),
-        if every_drive { drives(status) } else { servers(status) },
+        match status.servers.len() {
+            _ if options.drives => drives(status),
+            count if options.servers || count <= SERVER_LINES => servers(status),
+            _ => domains(status),
+        },
     ];
     sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n\n")
 }
@@ -33,7 +45,19 @@ pub fn progress(status: &Status) -> String {
     [chains].into_iter().chain(status.activities.iter().map(activity)).collect::<Vec<_>>().join("; ")
 }
 
-fn summary(Report { health, status, .. }: &Report) -> String {
+fn summary(report: &Report) -> String {
+    let (status, rates) = (&report.status, rates_of(report.status.targets()));
+    let (reads, writes) = (rate(rates.read_bytes), rate(rates.written_bytes));
+    let rest = [
+        labelled("Traffic", format!("reading {reads}, writing {writes} counting every copy")),
+        labelled("Manager", format!("{} leads in term {}", status.leader, status.term)),
+        labelled("Meta", metas(status)),
+    ];
+    [&vitals(report)[..], &rest].concat().join("\n")
+}
+
+/// The verdict comes first.
+pub fn vitals(Report { health, status, .. }: &Report) -> [String; 4] {
     let verdict = match health {
         Health::Forming => "forming: the chains have not been placed yet",
         Health::Healthy => "healthy",
@@ -41,19 +65,33 @@ fn summary(Report { health, status, .. }: &Report) -> String {
         Health::Unavailable => "UNAVAILABLE: some chains serve nothing",
     };
     let (free, capacity) = (bytes(status.space.free_bytes), bytes(status.space.capacity_bytes));
-    let targets = status.targets();
-    let stored = bytes(targets.clone().map(|target| target.stored_bytes).sum());
-    let up = status.servers.iter().filter(|server| server.up).count();
-    let (reads, writes) = rates(targets);
-    let rows = [
-        ("Health", verdict.into()),
-        ("Chains", chains(status)),
-        ("Space", format!("{free} of {capacity} free for files; {stored} stored, counting every copy")),
-        ("Servers", format!("{up} of {} up; reading {reads}, writing {writes}", status.servers.len())),
-        ("Manager", format!("{} leads in term {}", status.leader, status.term)),
-        ("Meta", metas(status)),
-    ];
-    rows.map(|(name, value)| format!("{name:<9}{value}")).join("\n")
+    let stored = bytes(status.targets().map(|target| target.stored_bytes).sum());
+    let (up, all) = (status.servers.iter().filter(|server| server.up).count(), status.servers.len());
+    let drives_up = status.targets().filter(|target| target.state == TargetState::Up).count();
+    [
+        labelled("Health", verdict.into()),
+        labelled("Chains", chains(status)),
+        labelled(
+            "Space",
+            format!("{free} of {capacity} free for files; {stored} stored, counting every copy"),
+        ),
+        labelled(
+            "Servers",
+            format!("{up} of {all} up, with {drives_up} of {} drives", status.targets().count()),
+        ),
+    ]
+}
+
+fn labelled(label: &str, text: String) -> String {
+    format!("{label:<9}{text}")
+}
+
+pub fn hot_files(files: &[HotFile]) -> String {
+    let rows = files.iter().map(|file| {
+        let name = file.path.as_deref().map_or_else(|| format!("(inode {})", file.inode), printable);
+        vec![name, rate(file.read_bytes), rate(file.written_bytes)]
+    });
+    if files.is_empty() { String::new() } else { table(&["HOT FILE"], &["READING", "WRITING"], rows) }
 }
 
 fn chains(status: &Status) -> String {
@@ -70,6 +108,14 @@ fn chains(status: &Status) -> String {
 }
 
 fn metas(status: &Status) -> String {
+    if status.metas.len() > NAMED_METAS {
+        let standbys = status.metas.iter().filter(|meta| meta.term.is_none()).count() as u64;
+        return format!(
+            "{}, {}",
+            plural(status.volumes().len() as u64, "leader"),
+            plural(standbys, "standby")
+        );
+    }
     let metas = status.metas.iter().map(|meta| {
         let role = if meta.term.is_some() { "leads" } else { "stands by for" };
         format!("{} {role} volume {}", meta.address, meta.volume)
@@ -82,7 +128,7 @@ fn volumes(status: &Status) -> String {
     if volumes.is_empty() { String::new() } else { crate::quota::render(volumes.into_iter()) }
 }
 
-fn activity(activity: &Activity) -> String {
+pub fn activity(activity: &Activity) -> String {
     let name = activity.kind;
     let total = u64::from(activity.chains_done) + u64::from(activity.chains_left);
     let filled = (20 * u64::from(activity.chains_done) / total.max(1)) as usize;
@@ -94,8 +140,8 @@ fn activity(activity: &Activity) -> String {
     format!("{name} [{bar:.<20}] {} of {total} chains, up to {left} to copy {pace}", activity.chains_done)
 }
 
-fn troubled_drives(status: &Status) -> Vec<String> {
-    let lines = status.servers.iter().flat_map(|server| {
+pub fn troubled_drives(status: &Status) -> Vec<String> {
+    let lines = in_order(status).into_iter().flat_map(|server| {
         if !server.up {
             return vec![format!("{}: down, silent for {}", server.name, span(server.silent_ms / 1000))];
         }
@@ -122,10 +168,7 @@ fn unavailable_chains(status: &Status) -> Vec<String> {
 }
 
 fn drive_name(status: &Status, id: TargetId) -> String {
-    let name = status.servers.iter().find_map(|server| {
-        let target = server.targets.iter().find(|target| target.id == id)?;
-        Some(format!("{} drive {}", server.name, target.slot))
-    });
+    let name = status.drive(id).map(|(server, target)| format!("{} drive {}", server.name, target.slot));
     name.unwrap_or_else(|| format!("the drive that was target {id}"))
 }
 
@@ -134,14 +177,47 @@ fn files_at_risk(files: &FilesAtRisk) -> String {
         FilesAtRisk::Known { count: 0, .. } => "No file has data on those chains.".into(),
         FilesAtRisk::Known { count, paths } => {
             let title = format!("{} at risk, with data on those chains", plural(*count, "file"));
-            list(&title, paths.clone())
+            list(&title, paths.iter().map(|path| printable(path)).collect())
         }
         FilesAtRisk::Unknown { reason } => format!("The files at risk cannot be named now: {reason}"),
     }
 }
 
+/// So that storage-9 comes before storage-10.
+pub fn in_order(status: &Status) -> Vec<&ServerStatus> {
+    let mut servers = Vec::from_iter(&status.servers);
+    servers.sort_by_key(|server| natural(&server.name));
+    servers
+}
+
+fn natural(name: &str) -> (&str, usize, &str) {
+    (name.trim_end_matches(|letter: char| letter.is_ascii_digit()), name.len(), name)
+}
+
+/// Those with trouble come first, since there may be too many to show.
+fn domains(status: &Status) -> String {
+    let mut domains = BTreeMap::<_, Vec<_>>::new();
+    status.servers.iter().for_each(|server| domains.entry(natural(&server.domain)).or_default().push(server));
+    let mut rows = Vec::from_iter(domains.into_values().map(|servers| {
+        let targets = Vec::from_iter(servers.iter().flat_map(|server| server.targets.clone()));
+        let up = servers.iter().filter(|server| server.up).count();
+        let drives_up = targets.iter().filter(|target| target.state == TargetState::Up).count();
+        let names = vec![
+            servers[0].domain.clone(),
+            format!("{up} of {}", servers.len()),
+            format!("{drives_up} of {}", targets.len()),
+        ];
+        (drives_up == targets.len(), [names, figures(&targets)].concat())
+    }));
+    rows.sort_by_key(|(is_well, _)| *is_well);
+    let more = rows.len().checked_sub(SERVER_LINES + 1).map(|more| format!("And {} more. ", more + 1));
+    let rows = rows.into_iter().take(SERVER_LINES).map(|(_, row)| row);
+    let table = table(&["DOMAIN", "SERVERS UP", "DRIVES UP"], &FIGURES, rows);
+    format!("{table}\n{}For each one, add --servers or --drives.", more.unwrap_or_default())
+}
+
 fn servers(status: &Status) -> String {
-    let rows = status.servers.iter().map(|server| {
+    let rows = in_order(status).into_iter().map(|server| {
         let names =
             [server.name.clone(), server.domain.clone(), server.address.to_string(), server_state(server)];
         [names.to_vec(), figures(&server.targets)].concat()
@@ -149,7 +225,7 @@ fn servers(status: &Status) -> String {
     table(&["SERVER", "DOMAIN", "ADDRESS", "STATE"], &FIGURES, rows)
 }
 
-fn server_state(server: &ServerStatus) -> String {
+pub fn server_state(server: &ServerStatus) -> String {
     let Some(first) = server.targets.first().filter(|_| server.up) else { return "down".into() };
     if server.targets.iter().all(|target| target.state == first.state) {
         return first.state.to_string();
@@ -159,7 +235,7 @@ fn server_state(server: &ServerStatus) -> String {
 }
 
 fn drives(status: &Status) -> String {
-    let rows = status.servers.iter().flat_map(|server| {
+    let rows = in_order(status).into_iter().flat_map(|server| {
         server.targets.iter().map(|target| {
             let names = [
                 server.name.clone(),
@@ -177,30 +253,28 @@ const FIGURES: [&str; 6] = ["CHAINS", "JOINING", "STORED", "FREE", "READING", "W
 
 fn figures(targets: &[TargetStatus]) -> Vec<String> {
     let sum = |figure: fn(&TargetStatus) -> u64| targets.iter().map(figure).sum::<u64>();
-    let (reads, writes) = rates(targets.iter());
     vec![
         sum(|target| target.chains.into()).to_string(),
         sum(|target| target.joining.into()).to_string(),
         bytes(sum(|target| target.stored_bytes)),
         bytes(sum(|target| target.free_bytes)),
-        reads,
-        writes,
+        rate(sum(|target| target.rates.read_bytes)),
+        rate(sum(|target| target.rates.written_bytes)),
     ]
 }
 
-fn rates<'a>(targets: impl Iterator<Item = &'a TargetStatus> + Clone) -> (String, String) {
-    let reads = targets.clone().map(|target| target.rates.read_bytes).sum();
-    let writes = targets.map(|target| target.rates.written_bytes).sum();
-    (format!("{}/s", bytes(reads)), format!("{}/s", bytes(writes)))
+pub fn list(title: &str, lines: Vec<String>) -> String {
+    if lines.is_empty() {
+        String::new()
+    } else {
+        format!("{title}\n  {}", cut(lines, LIST_LINES).join("\n  "))
+    }
 }
 
-fn list(title: &str, mut lines: Vec<String>) -> String {
-    if lines.is_empty() {
-        return String::new();
-    }
-    if lines.len() > LIST_LINES {
-        let more = lines.drain(LIST_LINES - 1..).count();
+pub fn cut(mut lines: Vec<String>, most: usize) -> Vec<String> {
+    if lines.len() > most {
+        let more = lines.drain(most - 1..).count();
         lines.push(format!("and {more} more: see --json"));
     }
-    format!("{title}\n  {}", lines.join("\n  "))
+    lines
 }

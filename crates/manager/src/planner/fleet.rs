@@ -419,21 +419,5 @@ impl Fleet {
 }
 
 fn rates(before: Counters, after: Counters, span_ms: u64) -> Counters {
-    let rate =
-        |of: fn(&Counters) -> u64| of(&after).saturating_sub(of(&before)).saturating_mul(1000) / span_ms;
-    Counters {
-        reads: rate(|counters| counters.reads),
-        read_bytes: rate(|counters| counters.read_bytes),
-        read_bytes_as_tail: rate(|counters| counters.read_bytes_as_tail),
-        dirty_reads: rate(|counters| counters.dirty_reads),
-        version_queries: rate(|counters| counters.version_queries),
-        writes: rate(|counters| counters.writes),
-        written_bytes: rate(|counters| counters.written_bytes),
-        write_us: rate(|counters| counters.write_us),
-        busy_us: rate(|counters| counters.busy_us),
-        busy_bytes: rate(|counters| counters.busy_bytes),
-        copied_bytes: rate(|counters| counters.copied_bytes),
-        scrubbed_bytes: rate(|counters| counters.scrubbed_bytes),
-        repaired_chunks: rate(|counters| counters.repaired_chunks),
-    }
+    after.zip(before, |after, before| after.saturating_sub(before).saturating_mul(1000) / span_ms)
 }

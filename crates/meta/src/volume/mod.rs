@@ -228,6 +228,8 @@ impl Volume {
             Request::Survey { chains, after } => {
                 self.reply_when_durable(ticket, Ok(self.survey(chains, after)))
             }
+            Request::Paths { inodes, after } => self.reply(ticket, Ok(self.paths(inodes, after))),
+            Request::Layout(inode) => self.reply_when_durable(ticket, self.published_layout(inode)),
             Request::FinishRestore => {
                 self.change(Change::SparedBelow(0));
                 self.reply_when_durable(ticket, Ok(Reply::Done));

@@ -87,6 +87,7 @@ impl Bay {
             free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },
             failure: self.has_failed.then(|| "a sync failed".to_owned()),
             holdings: with_holdings.then(|| drive.holdings()),
+            hot_files: None,
             notes: self.target.replicas.values().flat_map(|replica| replica.notes()).collect(),
             counters: self.counters,
             probe: self.probe,

@@ -37,6 +37,12 @@ impl VolumeId {
     pub const fn root(self) -> InodeId {
         self.inode(1)
     }
+
+    /// A path from the volume's root, as operators are shown it.
+    pub fn show_path(self, path: &[u8]) -> String {
+        let prefix = if self.0 == 0 { String::new() } else { format!("volume {}: ", self.0) };
+        prefix + &String::from_utf8_lossy(path)
+    }
 }
 
 /// Wall-clock time. It is shown to users, and nothing depends on it.

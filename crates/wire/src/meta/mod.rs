@@ -100,6 +100,13 @@ pub enum Request {
     },
     /// For admins. Lets the volume delete the chunks that were written after the backup that it came from.
     FinishRestore,
+    /// For admins and servers. Searches for the names of these files. Answered with [`Reply::Paths`].
+    Paths {
+        inodes: Vec<InodeId>,
+        after: Option<SurveyCursor>,
+    },
+    /// For admins. Answered with [`Reply::Layout`], and recalls nothing.
+    Layout(InodeId),
 }
 
 pub type Response = Result<Reply, Error>;
@@ -402,6 +409,17 @@ pub enum Reply {
     /// Replaces [`Node::allowance`].
     Allowance(u64),
     Backup(BackupPage),
+    /// As `Survey`.
+    Paths {
+        paths: Vec<(InodeId, Name)>,
+        next: Option<SurveyCursor>,
+    },
+    /// As last published.
+    Layout {
+        size: u64,
+        layout: Layout,
+        is_being_written: bool,
+    },
 }
 
 /// Also a stored format.

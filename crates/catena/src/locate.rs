@@ -1,0 +1,166 @@
+//! `catena locate`: where a file's chunks are. It takes no lease on them, so it disturbs no writer.
+
+use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use catena_chunk_client::{ChunkClient, Patience};
+use catena_client::{Client, Config, ROOT};
+use catena_types::{CHUNK_BYTES, Chain, ChainId, InodeId, Layout, TargetId};
+use catena_wire::manager::{Status, TargetState};
+use catena_wire::meta::{Reply, Request, VolumeId};
+use serde::Serialize;
+
+use crate::cluster::{ATTEMPT, Address, PATIENCE};
+use crate::terminal::{Output, bytes, plural, printable, table};
+
+/// The text shows this many of a chain's chunks. The JSON has them all.
+const SHOWN_CHUNKS: usize = 4;
+
+#[derive(clap::Args)]
+#[command(allow_missing_positional = true)]
+pub struct Options {
+    #[command(flatten)]
+    address: Address,
+    /// A file on one of this host's mounts, or else a path from the root of the file system
+    file: PathBuf,
+    /// Only the chunk that holds this byte
+    #[arg(long, value_name = "BYTES", value_parser = catena_bench::parse_bytes)]
+    offset: Option<u64>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Report {
+    inode: InodeId,
+    volume: VolumeId,
+    size: u64,
+    chunk_bytes: u32,
+    /// Its writers may have chunks that they have not published yet.
+    is_being_written: bool,
+    chains: Vec<Holder>,
+}
+
+#[derive(Serialize)]
+struct Holder {
+    chain: ChainId,
+    /// Their indexes in the file.
+    chunks: Vec<u64>,
+    /// Head first.
+    members: Vec<Seat>,
+    joiner: Option<Seat>,
+    is_abandoned: bool,
+}
+
+#[derive(Serialize)]
+struct Seat {
+    server: String,
+    drive: u16,
+    target: TargetId,
+    state: TargetState,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let cannot = || format!("cannot locate {}", options.file.display());
+    let cluster = options.address.connect()?;
+    let (status, inode) = (cluster.status()?, find(options).with_context(cannot)?);
+    let (volume, deadline) = (VolumeId::of(inode), Instant::now() + PATIENCE);
+    let reply =
+        cluster.meta(&status, volume.0.into())?.call_blocking(&Request::Layout(inode), ATTEMPT, deadline)?;
+    let Reply::Layout { size, mut layout, is_being_written } = reply.with_context(cannot)? else {
+        bail!("the meta server gave an answer that this command does not know; run the same version on both")
+    };
+    if let Some(index) = options.offset.map(|offset| offset / u64::from(CHUNK_BYTES)) {
+        layout = layout.slice(index..index + 1);
+    }
+    let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
+    chunks.wait_for_table(Patience::within(PATIENCE))?;
+    let chains = holders(&layout, &status, |id| chunks.chain(id).as_deref().cloned().unwrap_or_default());
+    let report = Report { inode, volume, size, chunk_bytes: CHUNK_BYTES, is_being_written, chains };
+    options.output.report(&report, render(&report, &options.file))
+}
+
+fn find(options: &Options) -> Result<InodeId> {
+    if let Some(metadata) = options.file.metadata().ok().filter(|found| is_catena(found.dev())) {
+        return Ok(InodeId(metadata.ino()));
+    }
+    let (credentials, managers) = options.address.resolve()?;
+    let client = Client::connect(Config::new(credentials, managers))?;
+    let mut names = options.file.components().filter(|part| *part != Component::RootDir);
+    let found = names.try_fold(ROOT, |parent, name| {
+        client.lookup(parent, name.as_os_str().as_bytes()).map(|attributes| attributes.inode)
+    });
+    client.shutdown()?;
+    found.context("it is on no Catena mount of this host, and no path from the root of the file system")
+}
+
+fn is_catena(device: u64) -> bool {
+    let numbers = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+    let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let mounts = String::from_utf8_lossy(&mounts);
+    mounts.lines().any(|line| line.split(' ').nth(2) == Some(&numbers) && line.contains(" - fuse.catena "))
+}
+
+/// In the order of their first chunks.
+fn holders(layout: &Layout, status: &Status, chain_of: impl Fn(ChainId) -> Chain) -> Vec<Holder> {
+    let mut by_chain = BTreeMap::<_, Vec<_>>::new();
+    layout.places().for_each(|(index, place)| by_chain.entry(place.chain).or_default().push(index));
+    let seat = |id: TargetId| {
+        let (server, target) = status.drive(id)?;
+        Some(Seat { server: server.name.clone(), drive: target.slot, target: id, state: target.state })
+    };
+    let mut holders = Vec::from_iter(by_chain.into_iter().map(|(id, chunks)| {
+        let chain = chain_of(id);
+        let members = chain.members.iter().filter_map(|member| seat(member.target)).collect();
+        let joiner = chain.joiner.and_then(|joiner| seat(joiner.member.target));
+        Holder { chain: id, chunks, members, joiner, is_abandoned: chain.abandoned }
+    }));
+    holders.sort_by_key(|holder| holder.chunks[0]);
+    holders
+}
+
+fn render(report: &Report, file: &Path) -> String {
+    let Report { inode, volume, size, chains, .. } = report;
+    let (name, size) = (printable(&file.to_string_lossy()), bytes(*size));
+    let chunks = plural(chains.iter().map(|holder| holder.chunks.len() as u64).sum::<u64>(), "chunk");
+    let count = plural(chains.len() as u64, "chain");
+    let mut text = format!("{name}: inode {inode} in volume {}, {size}; {chunks} on {count}", volume.0);
+    if report.is_being_written {
+        text += "\nIt is being written, so it may have more chunks that are not yet published.";
+    }
+    if !chains.is_empty() {
+        let rows = chains
+            .iter()
+            .map(|holder| vec![holder.chain.to_string(), copies(holder), indexes(&holder.chunks)]);
+        text +=
+            &format!("\n\n{}", table(&["CHAIN", "SERVER/DRIVE, HEAD FIRST", "CHUNKS OF 4 MiB"], &[], rows));
+    }
+    text
+}
+
+fn copies(holder: &Holder) -> String {
+    let name = |seat: &Seat| match seat.state {
+        TargetState::Up => format!("{}/{}", seat.server, seat.drive),
+        state => format!("{}/{} ({state})", seat.server, seat.drive),
+    };
+    let joiner = holder.joiner.iter().map(|seat| format!("{} (joining)", name(seat)));
+    let names = Vec::from_iter(holder.members.iter().map(name).chain(joiner));
+    match names.is_empty() {
+        true if holder.is_abandoned => "ABANDONED: these chunks are lost".into(),
+        true => "UNAVAILABLE: see catena status".into(),
+        false => names.join(" > "),
+    }
+}
+
+fn indexes(chunks: &[u64]) -> String {
+    let shown = Vec::from_iter(chunks.iter().take(SHOWN_CHUNKS).map(u64::to_string)).join(", ");
+    if chunks.len() > SHOWN_CHUNKS {
+        format!("{shown} and {} more", chunks.len() - SHOWN_CHUNKS)
+    } else {
+        shown
+    }
+}

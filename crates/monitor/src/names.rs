@@ -1,0 +1,89 @@
+//! Puts paths to the hot files of a status.
+//!
+//! Storage servers know only inodes, and a file does not record its names, so meta has to search for them. That is
+//! done only for someone who is looking, and what is found is kept for a while.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use catena_types::InodeId;
+use catena_wire::manager::Status;
+use catena_wire::meta::{Meta, Reply, Request, VolumeId};
+use catena_wire::{Endpoint, Leader};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+/// A file that is renamed shows under its old name for this long.
+const MEMORY: Duration = Duration::from_secs(10);
+const ATTEMPT: Duration = Duration::from_secs(1);
+
+/// With rates in bytes a second, counting one copy.
+#[derive(Clone, Debug, Serialize)]
+pub struct HotFile {
+    pub inode: InodeId,
+    /// Nothing if it has been deleted, or not found yet.
+    pub path: Option<String>,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+pub struct Names {
+    endpoint: Endpoint,
+    known: Mutex<BTreeMap<InodeId, (Instant, Option<String>)>>,
+}
+
+impl Names {
+    /// It needs an admin's or a server's credentials.
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, known: Mutex::default() }
+    }
+
+    pub fn hot_files(&self, status: &Status) -> Vec<HotFile> {
+        let known = self.known.lock();
+        let files = status.file_traffic.iter().map(|file| HotFile {
+            inode: file.inode,
+            path: known.get(&file.inode).and_then(|(_, path)| path.clone()),
+            read_bytes: file.read_bytes,
+            written_bytes: file.written_bytes,
+        });
+        files.collect()
+    }
+
+    /// Finds as many as it can within the limit.
+    pub async fn learn(&self, status: &Status, limit: Duration) {
+        let (deadline, mut wanted) = (Instant::now() + limit, BTreeMap::<_, BTreeSet<_>>::new());
+        {
+            let mut known = self.known.lock();
+            known.retain(|_, (learnt, _)| learnt.elapsed() < 3 * MEMORY);
+            let is_fresh = |inode| known.get(&inode).is_some_and(|(learnt, _)| learnt.elapsed() < MEMORY);
+            for file in status.file_traffic.iter().filter(|file| !is_fresh(file.inode)) {
+                wanted.entry(VolumeId::of(file.inode)).or_default().insert(file.inode);
+            }
+        }
+        for (volume, inodes) in wanted {
+            self.search(status, volume, inodes, deadline).await;
+        }
+    }
+
+    async fn search(
+        &self,
+        status: &Status,
+        volume: VolumeId,
+        mut inodes: BTreeSet<InodeId>,
+        deadline: Instant,
+    ) {
+        let metas = status.metas_of(volume.0.into());
+        let (leader, mut page) = (Leader::<Meta>::new(&self.endpoint, &metas), Some(None));
+        while let Some(after) = page.filter(|_| !inodes.is_empty()) {
+            let request = Request::Paths { inodes: inodes.iter().copied().collect(), after };
+            let Ok(Ok(Reply::Paths { paths, next })) = leader.call(&request, ATTEMPT, deadline).await else {
+                return;
+            };
+            for (inode, path) in paths.into_iter().filter(|(inode, _)| inodes.remove(inode)) {
+                self.known.lock().insert(inode, (Instant::now(), Some(volume.show_path(&path))));
+            }
+            page = next.map(Some);
+        }
+        self.known.lock().extend(inodes.into_iter().map(|inode| (inode, (Instant::now(), None))));
+    }
+}
