@@ -23,11 +23,8 @@ use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, Version};
 use crate::replica::Step;
 use crate::{Action, Message, Replica, Scope, Stage};
 
-/// Copies that may be in transit or on their way to the disk. For large chunks it is one for each source: a chunk
-/// that is asked for late can go to whichever has proved less busy.
+/// Background copies that may be in transit or on their way to the disk.
 const COPY_WINDOW: usize = 4;
-const LARGE_COPY_WINDOW: usize = 2;
-const SMALL_COPY_BYTES: usize = 256 << 10;
 const LIST_RETRY: Duration = Duration::from_millis(100);
 const FETCH_RETRY: Duration = Duration::from_millis(500);
 /// A member that answers a fetch this many times and sends no copy may have a stalled drive.
@@ -42,8 +39,6 @@ pub(crate) struct Join {
     caught_up: bool,
     /// It has kept a version that is newer than its source's.
     is_ahead: bool,
-    /// Going by the last one.
-    are_copies_small: bool,
     last_nonce: u64,
     listing: Option<Asked>,
     /// Chunks that may differ, and are yet to be fetched.
@@ -213,11 +208,7 @@ impl Replica {
             _ => None,
         };
         let is_complete = payload.offset() == 0 && Some(payload.bytes().len()) == length;
-        if is_complete
-            && let Some(join) = &mut self.round.join
-            && join.end_fetch(nonce, chunk)
-        {
-            join.are_copies_small = payload.bytes().len() <= SMALL_COPY_BYTES;
+        if is_complete && self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
             self.installing.insert(chunk);
             step.actions.push(Action::Install { chunk, state, scope, payload });
         }
@@ -271,9 +262,7 @@ impl Replica {
     }
 
     fn start_fetches(&self, join: &mut Join) {
-        let has_choice = self.sources().len() > 1 && !join.are_copies_small;
-        let window = if has_choice { LARGE_COPY_WINDOW } else { COPY_WINDOW };
-        let room = window.saturating_sub(join.fetching.len() + self.installing.len());
+        let room = COPY_WINDOW.saturating_sub(join.fetching.len() + self.installing.len());
         let urgent = join.held.keys().filter(|chunk| join.wanted.contains(chunk));
         let candidates: Vec<_> = urgent.chain(join.wanted.iter().take(room)).copied().collect();
         for chunk in candidates {
