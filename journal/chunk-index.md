@@ -36,12 +36,23 @@ supply the disk. RocksDB was not tried, for its C++ build.
 - **Used space is a table of joined runs**, so opening reads no chunk's record. A bitmap of 4 KiB units would be
   1.3 GB for 42 TB.
 
-    TMPDIR=/dev/shm cargo test --release -p catena-chunks ten_million -- --ignored --nocapture
+    TMPDIR=/var/tmp cargo test --release -p catena-chunks ten_million -- --ignored --nocapture
 
-With 10 million whole chunks, a gap after every fourth (2.5 million free runs), and the index never closed: open
-0.36 s, peak memory 184 MiB, 13 µs for `state` and `pin` of a random chunk (a whole 4 KiB read took 5.7 µs on a drive of 2,000), 24 ms for a
-checkpoint of 400 random changes. The index is 11 GiB. It was on tmpfs: opening and lookups from a cold disk have not
-been measured. Memory grows with the number of free runs, so twice this fragmentation would pass 256 MiB.
+Whole chunks, with a gap after every fourth (2.5 million free runs). The index is never closed, and is dropped from the page cache. One run,
+on ext4 on a virtual disk, which its host may have cached:
+
+| Chunks | 1,000 | 10 million |
+|---|---|---|
+| Index | under 1 MiB | 11 GiB |
+| Open | 5 ms | 1.1 s |
+| Peak memory | 7 MiB | 185 MiB |
+| Find a random chunk, index in the page cache | 6 µs | 19 µs |
+| The same, just after opening | 16 µs | 289 µs |
+| Then read and verify 1 MiB from the page cache | 342 µs | 262 µs |
+| Checkpoint of 400 random changes | 45 ms | 54 ms |
+
+So a full drive reads as fast as an empty one while the kernel keeps its index, and otherwise a read costs a small one from the device
+first. Memory grows with the number of free runs, so twice this fragmentation would pass 256 MiB.
 
 ## Wrong guesses and limits
 

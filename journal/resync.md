@@ -51,6 +51,19 @@ We blamed lumpy chains, and the two trials did nothing. A trace of each drive th
 looks idle, so it scrubbed, and the copy queued behind that. The trials were not repeated after this fix. What is left probably is lumpiness:
 a chain averages two chunks here and the largest has six, all of which one spare must write. A real drive has 300,000 to a chain.
 
+A second attempt at the third also failed. A model that counts whole chunks put the busiest drive at 8 chunks, where the mean is 5.6, and
+blamed the sources: each chain splits its reads evenly, however busy a source is with other chains. It promised 8.4 s for 9.2 from asking late.
+
+| `rebuild --drive-mibps 4` | 6 servers | 24 servers | Medians |
+|---|---|---|---|
+| *Tried:* one large chunk in flight for each source (`a6e9d1f`), on a quiet machine | 30.2-34.1 s, six runs | 8.9-11.2 s, nine runs | 0.31 |
+| As it is, with `--server-mib 384`, on a busy one | 25.1 s | 8.0, 8.2, 8.2, 8.2, 11.0 s | 0.33 |
+| *Tried:* that change, likewise | | 8.1, 9.1, 11.0 s | |
+| *Tried:* no scrubbing during a repair (`306124c`), likewise | 23.1, 24.1, 25.2 s | 7.2, 8.1, 8.2 s | 0.34 |
+
+The first meets the third only by making six servers slower, and one of three `idle` runs fell to 70%, so it was taken out. In the model,
+sources that report their queues, with twice the chains, give 7.7 s. Neither was built: both even out chains of two chunks, which no real drive has.
+
 Fetching from any member is safe because it happens only in the background pass, and the live pass checks every version against the tail.
 
 ## Under load
@@ -78,6 +91,8 @@ would remember which files were hit. So `catena abandon` closes the chain for ev
 
 ## Not done
 
-- **Heads are skewed after a rolling restart:** from 23, 25, 31, 26, 23 to 67, 35, 21, 5, 0 chains on five servers. Rotating a head means
-  dropping to two copies with nothing wrong, or copying the whole chain. Every member writes the same bytes either way; the cost is in the
-  network and in the head's write memory, and we have not measured it.
+- **Heads are skewed after a rolling restart:** from about 21 chains on each of six servers to 64, 41, 19, 4, 0, 0. We left that, because it costs
+  next to nothing and rotating a head means dropping to two copies with nothing wrong. Around `catena lab roll`, `catena bench checkpoint` took
+  2.72 s before and after on drives of 100 MiB/s (1 GiB, medians of three). Unthrottled on tmpfs (2 GiB, 4 mounts, nine runs each) it took 0.59-1.05 s
+  before and 0.62-1.15 s after, with medians of 0.77 and 0.79. Every member receives and writes the same bytes, and only a tail sends none on. So a
+  server that is never a tail sends half as much again, which could show on a link that reads have already filled. That was not measured.

@@ -27,7 +27,8 @@ Ten minutes of the main job beside four spinning processes for each core. No cha
 | `7db6e96` | Four false cuts between servers, in the first seconds | The network thread answers probes; mail is read before silence is counted; 1.3 s of silence, not 0.7 |
 | `34d5b07` | Passed, but the test was weaker: its spinners shared one session, and so one share of the scheduler | Each spinner has a session again |
 | `aa73ae9` | One server lost its lease, after 2.1 s in which its heartbeat did not get through | The heartbeat and the control connections' threads run at a higher priority, where privileges allow |
-| With that | No lease lost and no false cut. But one healthy drive was demoted as slow in the first seconds, and returned, so the test still fails | None yet: a starved server looks like a slow drive |
+| With that | No lease lost and no false cut. But one healthy drive was demoted as slow in the first seconds, and returned, so the test still fails | [A probe is excused its wait for a processor](slow-disks.md#a-starved-server). Meta's threads, and those that urgent ones start, are back at the usual priority |
+| With that, under `taskset -c 28-31` on a shared machine at a load of 90 to 220 | Passed in one run: no chain changed. Drives were in doubt 358 times | |
 
 ## Chaos, and Linux 7.3
 

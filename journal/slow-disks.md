@@ -88,6 +88,16 @@ to 2.2 to 4.3 times. A drive that has just turned slow sends no answers to say s
 a target's silence counts as its pace. That left p99.9 at 1.0 to 2.35 times in six runs. Hedging each read by the percentile of its own
 size, and not of small reads too, gave the table's figures, which are little below the limit of 2.
 
+## A starved server
+
+Beside four spinning processes for each core, a healthy drive was [once demoted](separate-machines.md#a-saturated-processor). We could not make that
+happen again, but the cause was plain in 64 probes under the same load: they took 3 to 443 ms, and the kernel's account of the thread
+(`/proc/thread-self/schedstat`) put most of that down to waiting for a processor, as in 109 ms of 114 or 211 of 443. So the drive in doubt is excused
+twice that wait, since the threads ahead of it at the drive wait too. Its peers' probes are not, which errs on the side of keeping it.
+
+Giving no verdicts while a server is starved was rejected: on a small, busy machine a drive that is really slow would stay for ever. With the excuse,
+`scripts/slow-disks one-slow` gave 1.09, 1.07 and 1.10 at a load of over 100. Doubts are still raised, and a probe clears them in about 0.2 s.
+
 ## Checked
 
 `catena lab chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation; today, seed 3:
