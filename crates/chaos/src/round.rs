@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,7 +19,7 @@ use crate::recorder::{READY_FILE, SCRIPT_FILE, Script};
 const PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Round<'a> {
-    pub lab: &'a Lab,
+    pub lab: &'a Arc<Lab>,
     pub binary: &'a Path,
     pub directory: &'a Path,
     pub script: Script,

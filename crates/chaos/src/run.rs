@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -68,7 +69,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
             &Options { etcd: true, mounts: Some(4), ..Options::default() },
         )?,
     };
-    let plan = lab.plan();
+    let (plan, lab) = (lab.plan(), Arc::new(lab));
     ensure!(plan.mounts >= 2, "chaos needs two mounts, and a third to hit; use 'catena lab up --mounts 4'");
     let menu = Menu::new(&plan, &config.faults, &config.on, config.overlap.into());
     ensure!(config.overlap == 0 || !menu.is_empty(), "this lab has no node that could survive those faults");
@@ -78,7 +79,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     outcome.and(if was_down { lab.down() } else { Ok(()) })
 }
 
-fn play_rounds(config: &Config, lab: &Lab, binary: &Path, menu: &Menu) -> Result<()> {
+fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> Result<()> {
     let seed = config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
     let rounds = config.seconds.div_ceil(LONGEST_ROUND_SECONDS);
     let chosen: Vec<_> = workloads::named(&config.workloads).collect();

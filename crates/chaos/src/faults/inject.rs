@@ -1,7 +1,8 @@
 //! Carrying out episodes, and keeping the timeline of what was done.
 
 use std::path::PathBuf;
-use std::thread::sleep;
+use std::sync::Arc;
+use std::thread::{JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -15,15 +16,19 @@ use crate::Random;
 use crate::history::{Episode, Hit, NEVER, SECOND, Time, Timeline, now};
 
 const RECOVERY: Duration = Duration::from_secs(180);
+/// A mount needs a moment to learn what it has lost, and to reconnect.
+const RECONNECTING: Time = FAILOVER;
 
 pub struct Injector<'a> {
-    lab: &'a Lab,
+    lab: &'a Arc<Lab>,
+    /// Nodes on their way up. Each thread gives the time at which its node got there.
+    starting: Vec<(Node, JoinHandle<Result<Time>>)>,
     pub timeline: Timeline,
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(lab: &'a Lab) -> Self {
-        Self { lab, timeline: Timeline::default() }
+    pub fn new(lab: &'a Arc<Lab>) -> Self {
+        Self { lab, starting: Vec::new(), timeline: Timeline::default() }
     }
 
     /// Begins a time without faults.
@@ -48,11 +53,12 @@ impl<'a> Injector<'a> {
         let mut steps: Vec<_> = steps.collect();
         steps.sort_by_key(|(due, ..)| *due);
         let started = Instant::now();
-        for (due, fault, begins) in steps {
+        let played = steps.into_iter().try_for_each(|(due, fault, begins)| {
             sleep(due.saturating_sub(started.elapsed()));
             let outcome = if begins { self.inflict(fault) } else { self.relieve(fault) };
-            outcome.with_context(|| format!("in the fault '{}' on {}", fault.kind(), fault.node))?;
-        }
+            outcome.with_context(|| format!("in the fault '{}' on {}", fault.kind(), fault.node))
+        });
+        played.and(self.await_starts())?;
         self.recover(&faults, started)
     }
 
@@ -71,7 +77,7 @@ impl<'a> Injector<'a> {
 
     pub fn restart(&mut self) -> Result<()> {
         let outcome = self.lab.up();
-        self.lab.plan().nodes(Kind::Mount).into_iter().for_each(|mount| self.end_hit(mount, 0));
+        self.lab.plan().nodes(Kind::Mount).into_iter().for_each(|mount| self.end_hit(mount, now()));
         outcome.context("the cluster does not come back after everything was killed")
     }
 
@@ -113,7 +119,7 @@ impl<'a> Injector<'a> {
     fn relieve(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node) = (self.lab, fault.node);
         match fault.action {
-            Action::Kill | Action::Wipe => lab.start(node)?,
+            Action::Kill | Action::Wipe => self.start(node),
             Action::Pause => lab.resume(node)?,
             Action::Cut | Action::Mute | Action::Split => lab.heal(node, fault.neighbour)?,
             Action::Rewind => {}
@@ -122,9 +128,25 @@ impl<'a> Injector<'a> {
             Action::Slow => (0..lab.plan().drives).try_for_each(|drive| lab.slow(node, drive, None))?,
         }
         self.note(format!("end of {} {node}", fault.action.name()));
-        // A mount needs a moment to learn what it has lost, and to reconnect.
-        self.end_hit(node, FAILOVER);
+        if fault.action != Action::Kill {
+            self.end_hit(node, now() + RECONNECTING);
+        }
         Ok(())
+    }
+
+    /// Does not wait: a mount cannot come up without a manager, whose own fault may have yet to be ended.
+    fn start(&mut self, node: Node) {
+        let lab = self.lab.clone();
+        self.starting.push((node, std::thread::spawn(move || lab.start(node).map(|()| now()))));
+    }
+
+    fn await_starts(&mut self) -> Result<()> {
+        let mut outcome = Ok(());
+        for (node, thread) in std::mem::take(&mut self.starting) {
+            let up = thread.join().expect("starting a node does not panic");
+            outcome = outcome.and(up.map(|time| self.end_hit(node, time + RECONNECTING)));
+        }
+        outcome.context("a node does not come back")
     }
 
     fn flip(&mut self, server: Node, random: &mut Random) -> Result<()> {
@@ -185,9 +207,9 @@ impl<'a> Injector<'a> {
         }
     }
 
-    fn end_hit(&mut self, node: Node, grace: Time) {
+    fn end_hit(&mut self, node: Node, until: Time) {
         let hits = self.timeline.hits.iter_mut().filter(|hit| Kind::Mount.node(hit.mount) == node);
-        hits.filter(|hit| hit.until == NEVER).for_each(|hit| hit.until = now() + grace);
+        hits.filter(|hit| hit.until == NEVER).for_each(|hit| hit.until = until);
     }
 
     fn note(&mut self, text: String) {
