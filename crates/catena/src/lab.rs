@@ -82,6 +82,8 @@ pub enum Command {
     Roll(Place),
     /// Inject random faults under load, record every call, and check the record against the promises
     Chaos(catena_chaos::Config),
+    /// Record and check as chaos does, against a cluster elsewhere whose faults you inject (needs root)
+    Witness(catena_chaos::WitnessConfig),
     /// Check again the history that a round of chaos has left
     Recheck {
         /// Such as DIR/chaos/1
@@ -154,6 +156,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Add(place) => say(place.open()?.add()?),
         Command::Roll(place) => roll(&place.open()?),
         Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
+        Command::Witness(config) => catena_chaos::witness(&config, &std::env::current_exe()?),
         Command::Recheck { round } => catena_chaos::recheck(&round),
         Command::Fleet(config) => catena_fleet::run(&config, &std::env::current_exe()?),
         Command::Hosts => catena_fleet::serve_hosts(),

@@ -42,3 +42,8 @@ fn killing_the_meta_leader_gives_no_error_and_no_stale_answer() {
 fn every_promise_holds_under_random_faults() {
     chaos(4, true, "--seconds=25 --gibps=0.02");
 }
+
+#[test]
+fn unsynced_appends_outlive_everything_but_their_own_host() {
+    chaos(3, true, "--seconds=8 --overlap=1 --faults=chase,outage --on=meta --gibps=0 --workloads=append");
+}

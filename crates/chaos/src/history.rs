@@ -11,6 +11,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::faults::FAILOVER;
+
 pub type Time = u64;
 pub const SECOND: Time = 1_000_000_000;
 pub const NEVER: Time = Time::MAX;
@@ -30,7 +32,8 @@ pub type Stamp = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub id: u64,
-    pub mount: u16,
+    /// A mount's number, or that of its Python twin.
+    pub host: u16,
     /// Begins with the workload's name.
     pub path: String,
     /// The call that opened the descriptor. None for a call by path.
@@ -76,6 +79,11 @@ pub enum Request {
         size: u64,
     },
     Stat,
+    ChangeMode {
+        permissions: u32,
+    },
+    /// A `stat`, answered with [`Reply::Permissions`].
+    Permissions,
     List,
     /// Exclusively.
     Make(Kind),
@@ -129,6 +137,8 @@ pub enum Kind {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Done,
+    /// An append's offset, which only the Python package tells.
+    Landed(u64),
     Runs(Vec<Run>),
     /// How many of the leading bytes were as expected, and how many were read.
     Matched {
@@ -140,6 +150,7 @@ pub enum Reply {
         kind: Kind,
         size: u64,
     },
+    Permissions(u32),
     Absent,
     Names(Vec<String>),
     /// The name exists, or another holds the lock.
@@ -199,10 +210,10 @@ pub struct Episode {
     pub stall_limit: Option<Time>,
 }
 
-/// A time in which a mount was itself the victim.
+/// A time in which a host was itself the victim.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hit {
-    pub mount: u16,
+    pub host: u16,
     pub from: Time,
     pub until: Time,
     /// While it is being replaced, its paths lead to the empty directory beneath it.
@@ -235,7 +246,7 @@ impl History {
     pub fn new(mut calls: Vec<Call>, timeline: Timeline) -> Self {
         for call in &mut calls {
             let found_nothing = matches!(call.reply, Reply::Absent | Reply::Failed(libc::ENOENT));
-            if found_nothing && timeline.hits_during(call.mount, call.start, call.end).any(|hit| hit.killed) {
+            if found_nothing && timeline.hits_during(call.host, call.start, call.end).any(|hit| hit.killed) {
                 call.reply = Reply::Failed(libc::ENOTCONN);
             }
         }
@@ -260,7 +271,7 @@ impl History {
         call.writes()
             && call.answered()
             && !self.durable.contains(&call.id)
-            && self.timeline.hits_during(call.mount, opened, NEVER).next().is_some()
+            && self.timeline.hits_during(call.host, opened, NEVER).next().is_some()
     }
 
     /// When the call's descriptor was opened; for a call by path, its own start.
@@ -276,8 +287,26 @@ impl History {
 pub const FIRST_AUDIT_ID: u64 = 1_000_000_000;
 
 impl Timeline {
-    pub fn hits_during(&self, mount: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
-        self.hits.iter().filter(move |hit| hit.mount == mount && hit.from <= until && from <= hit.until)
+    pub fn begin(&mut self, kind: String, faults: usize, stall_limit: Option<Time>) {
+        self.episodes.push(Episode { start: now(), kind, faults, stall_limit });
+    }
+
+    /// Begins a time without faults.
+    pub fn calm(&mut self) {
+        self.begin("none".into(), 0, Some(FAILOVER));
+    }
+
+    pub fn begin_hit(&mut self, host: u16, killed: bool) {
+        self.hits.push(Hit { host, from: now(), until: NEVER, killed });
+    }
+
+    pub fn end_hit(&mut self, host: u16, until: Time) {
+        let open = self.hits.iter_mut().filter(|hit| hit.host == host && hit.until == NEVER);
+        open.for_each(|hit| hit.until = until);
+    }
+
+    pub fn hits_during(&self, host: u16, from: Time, until: Time) -> impl Iterator<Item = &Hit> {
+        self.hits.iter().filter(move |hit| hit.host == host && hit.from <= until && from <= hit.until)
     }
 
     pub fn origin(&self) -> Time {

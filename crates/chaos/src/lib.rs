@@ -1,27 +1,31 @@
 //! Random faults under load, with every call recorded and checked against the promises.
 //!
-//! This crate knows Catena only as its users do: by its documents, through system calls. It must never depend
-//! on a crate of the system, or it would come to share that crate's mistakes.
+//! This crate knows Catena only as its users do: by its documents, through system calls and the Python
+//! package. It must never depend on a crate of the system, or it would come to share that crate's mistakes.
 //!
-//! A run is a series of *rounds*. In each, a recorder process drives the `workloads` through every mount
+//! A run is a series of *rounds*. In each, a recorder process drives the `workloads` through every host
 //! and logs each call, while the main job runs and *episodes* of `faults` follow one another. Then every
 //! process of the cluster is killed at once, the cluster is restarted, and an *audit* reads everything back.
-//! The `check` is a pure function of the resulting `history`.
+//! The `check` is a pure function of the resulting `history`. A `witness` plays one round against a cluster elsewhere.
 //!
 //! The process that conducts a run makes no call into a mount, so nothing that a mount does can hang it.
 
 mod check;
 mod faults;
+mod helper;
 mod history;
 mod pattern;
+mod python;
 mod recorder;
 mod report;
 mod round;
 mod run;
+mod witness;
 mod workloads;
 
 pub use recorder::record;
 pub use run::{Config, recheck, run};
+pub use witness::{WitnessConfig, witness};
 
 /// The unit of atomicity that the documents give.
 const CHUNK: u64 = 4 << 20;

@@ -6,6 +6,7 @@ use std::fmt::{self, Write};
 use crate::check::stalls::{self, Tally};
 use crate::check::{self, Violation};
 use crate::history::{Call, History, NEVER, Reply, SECOND, Time, Timeline};
+use crate::python::FIRST_TWIN;
 use crate::workloads::Workload;
 
 /// Of each kind of violation, in each round.
@@ -61,7 +62,7 @@ impl fmt::Display for Report {
         }
         let each: Vec<_> = self.answered.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "Calls checked: {} ({})", self.answered.values().sum::<usize>(), each.join(", "))?;
-        writeln!(out, "Calls that failed: {} (allowed only on a mount that was hit)", self.excused_errors)?;
+        writeln!(out, "Calls that failed: {} (allowed only on a host that was hit)", self.excused_errors)?;
         let faults: usize = self.stalls.values().map(|tally| tally.faults).sum();
         writeln!(out, "Faults: {faults}; crashes of everything: {}", self.rounds)?;
         write!(out, "Violations: {}", self.violations)
@@ -89,14 +90,18 @@ fn story(calls: &[Call], timeline: &Timeline) -> Vec<String> {
     let mut lines: Vec<_> = notes.map(|(time, note)| (*time, format!("-- {note}"))).collect();
     for call in calls {
         let end = if call.end == NEVER { "never".into() } else { format!("{:.6}", since(call.end)) };
-        let (id, mount, path, request) = (call.id, call.mount, &call.path, &call.request);
+        let (id, host, path, request) = (call.id, host_name(call.host), &call.path, &call.request);
         lines.push((
             call.start,
-            format!("to {end}  #{id} mount-{mount} {path} {request:?} -> {}", describe(&call.reply)),
+            format!("to {end}  #{id} {host} {path} {request:?} -> {}", describe(&call.reply)),
         ));
     }
     lines.sort();
     lines.into_iter().map(|(time, line)| format!("  {:11.6} {line}", since(time))).collect()
+}
+
+fn host_name(host: u16) -> String {
+    host.checked_sub(FIRST_TWIN).map_or_else(|| format!("mount-{host}"), |mount| format!("python-{mount}"))
 }
 
 fn describe(reply: &Reply) -> String {

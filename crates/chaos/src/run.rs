@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use catena_lab::{Kind, Lab, Options};
-use clap::builder::PossibleValuesParser;
 use clap::value_parser;
 use rand::{RngExt, SeedableRng};
 
-use crate::faults::{Action, Menu};
+use crate::Random;
+use crate::faults::{Action, Injector, Menu};
 use crate::history::History;
+use crate::python::{Contact, Twins};
 use crate::recorder::Script;
 use crate::report::Report;
-use crate::round::Round;
-use crate::{Random, workloads};
+use crate::round::{Load, Round};
 
 /// Keeps each history small enough to read, and the files small enough for one machine.
 const LONGEST_ROUND_SECONDS: u64 = 120;
@@ -41,13 +41,8 @@ pub struct Config {
     /// The most faults at a time; 0 leaves only the killing of everything
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(0..=8))]
     pub overlap: u8,
-    /// Record only these [default: all]
-    #[arg(long, value_name = "NAME,...", value_delimiter = ',',
-          value_parser = PossibleValuesParser::new(workloads::ALL.iter().map(|workload| workload.name)))]
-    pub workloads: Vec<String>,
-    /// The rate at which the main job reads meanwhile; 0 does without it
-    #[arg(long, value_name = "N", default_value_t = 0.1)]
-    pub gibps: f64,
+    #[command(flatten)]
+    pub load: Load,
     /// Report stalls, but fail only for a call that hangs: for machines too busy to keep time
     #[arg(long)]
     pub ignore_stalls: bool,
@@ -82,7 +77,6 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
 fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> Result<()> {
     let seed = config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
     let rounds = config.seconds.div_ceil(LONGEST_ROUND_SECONDS);
-    let chosen: Vec<_> = workloads::named(&config.workloads).collect();
     let mut report = Report::default();
     for number in 0..rounds {
         // A generator for each round, since how many episodes fit into one depends on the machine.
@@ -95,16 +89,13 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
             directory.display()
         );
         let roots = lab.mounts().iter().map(|mount| mount.join(format!("chaos-{name}"))).collect();
-        let script = Script {
-            roots,
-            spared: menu.spared(),
-            seed: random.random(),
-            workloads: config.workloads.clone(),
-        };
+        let script = Script::new(roots, menu.spared(), random.random(), &config.load);
         let length = Duration::from_secs(config.seconds.div_ceil(rounds));
-        let round = Round { lab, binary, directory: &directory, script, menu, length, gibps: config.gibps };
-        round.play(&mut random)?;
-        let findings = report.add(&History::load(&directory)?, &chosen, config.ignore_stalls);
+        let round = Round { binary, directory: &directory, script, length, gibps: config.load.gibps };
+        fs::create_dir_all(&directory)?;
+        let twins = Twins::start(config.load.python.as_deref(), contact(lab), &directory, lab.plan().mounts)?;
+        round.play(&mut Injector::new(lab, menu, random, twins))?;
+        let findings = report.add(&History::load(&directory)?, &round.script.chosen(), config.ignore_stalls);
         let tell = |text: &str| if config.json { eprint!("{text}") } else { print!("{text}") };
         tell(&findings);
         if !findings.is_empty() {
@@ -122,6 +113,11 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
     conclude(&report, config.json)
 }
 
+fn contact(lab: &Lab) -> Contact {
+    let managers: Vec<_> = lab.plan().managers().iter().map(ToString::to_string).collect();
+    Contact { managers: managers.join(","), credentials: lab.directory().credentials().join("client.pem") }
+}
+
 fn vacant_directory(lab: &Lab) -> (u32, PathBuf) {
     let numbered = (1..).map(|number| (number, lab.directory().root().join(format!("chaos/{number}"))));
     numbered.into_iter().find(|(_, directory)| !directory.exists()).expect("some number is free")
@@ -130,12 +126,11 @@ fn vacant_directory(lab: &Lab) -> (u32, PathBuf) {
 /// Checks the history that a round left in `directory`.
 pub fn recheck(directory: &Path) -> Result<()> {
     let (script, mut report) = (Script::load(directory)?, Report::default());
-    let chosen: Vec<_> = workloads::named(&script.workloads).collect();
-    print!("{}", report.add(&History::load(directory)?, &chosen, false));
+    print!("{}", report.add(&History::load(directory)?, &script.chosen(), false));
     conclude(&report, false)
 }
 
-fn conclude(report: &Report, json: bool) -> Result<()> {
+pub fn conclude(report: &Report, json: bool) -> Result<()> {
     println!("{}", if json { serde_json::to_string_pretty(report)? } else { report.to_string() });
     ensure!(report.violations == 0, "promises were broken");
     Ok(())

@@ -1,4 +1,4 @@
-//! No error reaches an application, unless its own mount was hit; and a failed write-back is sticky.
+//! No error reaches an application, unless its own host was hit; and a failed write-back is sticky.
 
 use std::collections::HashMap;
 
@@ -15,8 +15,7 @@ pub fn check(history: &History) -> Vec<Violation> {
 }
 
 fn is_excused(history: &History, call: &Call) -> bool {
-    let was_hit =
-        || history.timeline.hits_during(call.mount, history.opened(call), call.end).next().is_some();
+    let was_hit = || history.timeline.hits_during(call.host, history.opened(call), call.end).next().is_some();
     match call.reply {
         Reply::Failed(errno) => HOST_LOST.contains(&errno) && was_hit(),
         Reply::ShortWrite(_) => was_hit(),

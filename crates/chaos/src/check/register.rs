@@ -111,7 +111,7 @@ mod tests {
                 if writes && random.random_bool(0.2) { Reply::Failed(libc::EIO) } else { Reply::Done };
             let (start, end) = (times[0].min(times[1]), times[0].max(times[1]));
             let (path, request) = (String::new(), Request::Stat);
-            let call = Call { id, mount: 0, path, handle: None, request, start, end, reply };
+            let call = Call { id, host: 0, path, handle: None, request, start, end, reply };
             Operation { writes, stamp: if writes { id + 1 } else { random.random_range(0..4) }, call }
         });
         operations.collect()

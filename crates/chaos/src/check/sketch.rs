@@ -12,20 +12,20 @@ pub struct Sketch {
 }
 
 impl Sketch {
-    pub fn call(&mut self, mount: u16, path: &str, request: Request, reply: Reply) -> &mut Call {
+    pub fn call(&mut self, host: u16, path: &str, request: Request, reply: Reply) -> &mut Call {
         self.clock += 10;
         let (start, path) = (self.clock, path.into());
         let id = start + if self.audits { FIRST_AUDIT_ID } else { 0 };
-        self.calls.push_mut(Call { id, mount, path, handle: None, request, start, end: start + 5, reply })
+        self.calls.push_mut(Call { id, host, path, handle: None, request, start, end: start + 5, reply })
     }
 
-    pub fn open(&mut self, mount: u16, path: &str) -> u64 {
-        self.call(mount, path, Request::Open(Mode::default()), Reply::Done).id
+    pub fn open(&mut self, host: u16, path: &str) -> u64 {
+        self.call(host, path, Request::Open(Mode::default()), Reply::Done).id
     }
 
     pub fn through(&mut self, handle: u64, request: Request, reply: Reply) -> &mut Call {
         let open = self.calls.iter().find(|call| call.id == handle).unwrap().clone();
-        let call = self.call(open.mount, &open.path, request, reply);
+        let call = self.call(open.host, &open.path, request, reply);
         call.handle = Some(handle);
         call
     }
@@ -39,19 +39,19 @@ impl Sketch {
         self.through(handle, Request::Sync { data_only: false }, Reply::Done);
     }
 
-    pub fn hit(&mut self, mount: u16) {
+    pub fn hit(&mut self, host: u16) {
         self.clock += 10;
-        self.hits.push((mount, self.clock));
+        self.hits.push((host, self.clock));
     }
 
     /// Later calls are the audit's.
     pub fn crash(&mut self) {
-        (0..3).for_each(|mount| self.hit(mount));
+        (0..3).for_each(|host| self.hit(host));
         self.audits = true;
     }
 
     pub fn history(&self) -> History {
-        let hits = self.hits.iter().map(|&(mount, from)| Hit { mount, from, until: from + 5, killed: false });
+        let hits = self.hits.iter().map(|&(host, from)| Hit { host, from, until: from + 5, killed: false });
         History::new(self.calls.clone(), Timeline { hits: hits.collect(), ..Timeline::default() })
     }
 
@@ -71,9 +71,9 @@ impl Sketch {
     }
 
     /// The sketch with one more call, through a new descriptor.
-    pub fn and(&self, mount: u16, path: &str, request: Request, reply: Reply) -> Self {
+    pub fn and(&self, host: u16, path: &str, request: Request, reply: Reply) -> Self {
         self.then(|sketch| {
-            let handle = sketch.open(mount, path);
+            let handle = sketch.open(host, path);
             sketch.through(handle, request, reply);
         })
     }

@@ -1,4 +1,4 @@
-//! How long calls waited, for each kind of fault. A mount's own time as a victim does not count.
+//! How long calls waited, for each kind of fault. A host's own time as a victim does not count.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ pub fn measure(history: &History) -> Stalls {
     let mut waits = Vec::new();
     for call in history.calls.iter().filter(|call| !history.is_audit(call)) {
         let end = call.end.min(timeline.crash);
-        let hits = timeline.hits_during(call.mount, call.start, end).filter(|hit| hit.from < timeline.crash);
+        let hits = timeline.hits_during(call.host, call.start, end).filter(|hit| hit.from < timeline.crash);
         let start = hits.map(|hit| hit.until).fold(call.start, Time::max);
         if end.saturating_sub(start) > HANG {
             stalls.hung.push(Violation::new("a call hung", [call]));
@@ -87,7 +87,7 @@ mod tests {
         let mut history = sketch.history();
         let episode = Episode { start: 0, kind: "kill".into(), faults: 1, stall_limit: Some(3 * SECOND) };
         history.timeline.episodes.push(episode);
-        history.timeline.hits.push(Hit { mount: victim, from: 0, until: 9 * SECOND, killed: false });
+        history.timeline.hits.push(Hit { host: victim, from: 0, until: 9 * SECOND, killed: false });
         history.timeline.crash = 2 * HANG;
         measure(&history)
     }

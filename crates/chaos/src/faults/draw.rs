@@ -116,7 +116,9 @@ fn applies(action: Action, kind: Kind) -> bool {
     match action {
         Action::Kill | Action::Pause | Action::Cut | Action::Mute | Action::Split => true,
         Action::Wipe => matches!(kind, Kind::Storage | Kind::Etcd),
-        Action::Rewind | Action::Flip | Action::Slow => kind == Kind::Storage,
+        Action::Rewind | Action::Flip | Action::Slow | Action::Rollback => kind == Kind::Storage,
+        Action::Chase => matches!(kind, Kind::Manager | Kind::Meta),
+        Action::Outage => kind == Kind::Meta,
     }
 }
 
@@ -124,7 +126,7 @@ fn applies(action: Action, kind: Kind) -> bool {
 ///
 /// A write is acknowledged by two servers at least, so one may always lose its disks. Two may only if nothing
 /// else can have put the third out of the chain. A server with flipped bits must not be the only one to ask.
-/// etcd needs a quorum to take a wiped member back.
+/// etcd needs a quorum to take a wiped member back. A fault that spreads leaves only the mounts to hit.
 fn is_survivable(faults: &[Fault]) -> bool {
     let touching = |kind: Kind| {
         let touches =
@@ -140,7 +142,9 @@ fn is_survivable(faults: &[Fault]) -> bool {
         .iter()
         .enumerate()
         .all(|(index, fault)| faults[..index].iter().all(|it| it.node != fault.node));
+    let on_servers = faults.iter().filter(|fault| fault.node.kind != Kind::Mount).count();
     distinct
+        && (on_servers == 1 || faults.iter().all(|fault| !fault.action.spreads()))
         && (destroyed <= 1 || (destroyed == 2 && faults.len() == 2))
         && (!has(Action::Flip, Kind::Storage) || touching(Kind::Storage) == 1)
         && (!has(Action::Wipe, Kind::Etcd) || touching(Kind::Etcd) == 1)

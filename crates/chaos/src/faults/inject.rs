@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::thread::{JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use catena_lab::{Cut, Goal, Kind, Lab, Node};
+use anyhow::{Context, Result, ensure};
+use catena_lab::{Cut, Goal, Kind, Lab, Node, poll};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
-use super::{Action, CLIENT_LEASE, FAILOVER, Fault, disks};
+use super::{Action, CLIENT_LEASE, FAILOVER, Fault, Menu, disks};
 use crate::Random;
-use crate::history::{Episode, Hit, NEVER, SECOND, Time, Timeline, now};
+use crate::history::{SECOND, Time, Timeline, now};
+use crate::python::{FIRST_TWIN, Twins};
+use crate::round::Stage;
 
 const RECOVERY: Duration = Duration::from_secs(180);
 /// A mount needs a moment to learn what it has lost, and to reconnect.
@@ -21,32 +23,66 @@ const RECONNECTING: Time = FAILOVER;
 
 pub struct Injector<'a> {
     lab: &'a Arc<Lab>,
+    menu: &'a Menu,
+    random: Random,
+    twins: Twins,
     /// Nodes on their way up. Each thread gives the time at which its node got there.
     starting: Vec<(Node, JoinHandle<Result<Time>>)>,
-    pub timeline: Timeline,
+    timeline: Timeline,
+}
+
+impl Stage for Injector<'_> {
+    fn timeline(&mut self) -> &mut Timeline {
+        &mut self.timeline
+    }
+
+    fn torment(&mut self, length: Duration) -> Result<()> {
+        let started = Instant::now();
+        sleep(Duration::from_secs(1));
+        while started.elapsed() < length && !self.menu.is_empty() {
+            let faults = self.menu.episode(&mut self.random);
+            self.episode(faults)?;
+        }
+        self.timeline.calm();
+        sleep(length.saturating_sub(started.elapsed()));
+        Ok(())
+    }
+
+    /// Kills every process of the cluster at the same moment.
+    fn crash(&mut self) -> Result<()> {
+        self.note("kill everything".into());
+        self.timeline.crash = now();
+        for mount in 0..self.lab.plan().mounts {
+            [mount, FIRST_TWIN + mount].into_iter().for_each(|host| self.timeline.begin_hit(host, true));
+        }
+        let killed = self.kill_together(&self.lab.plan().all_nodes());
+        self.timeline.mishaps.extend(self.twins.kill_all().err().map(|error| format!("{error:#}")));
+        killed
+    }
+
+    fn restart(&mut self) -> Result<()> {
+        let outcome = self.lab.up();
+        (0..self.lab.plan().mounts).for_each(|mount| self.timeline.end_hit(mount, now()));
+        outcome.context("the cluster does not come back after everything was killed")
+    }
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(lab: &'a Arc<Lab>) -> Self {
-        Self { lab, starting: Vec::new(), timeline: Timeline::default() }
-    }
-
-    /// Begins a time without faults.
-    pub fn calm(&mut self) {
-        self.begin("none".into(), 0, Some(FAILOVER));
+    pub fn new(lab: &'a Arc<Lab>, menu: &'a Menu, random: Random, twins: Twins) -> Self {
+        Self { lab, menu, random, twins, starting: Vec::new(), timeline: Timeline::default() }
     }
 
     /// Returns once the faults are over and the cluster is whole.
-    pub fn episode(&mut self, mut faults: Vec<Fault>) -> Result<()> {
+    fn episode(&mut self, mut faults: Vec<Fault>) -> Result<()> {
         for fault in &mut faults {
             fault.node = self.resolve(fault.node)?;
             fault.neighbour = fault.neighbour.map(|neighbour| self.resolve(neighbour)).transpose()?;
         }
         match &faults[..] {
-            [only] => self.begin(only.kind(), 1, only.stall_limit()),
-            _ => self.begin("several at once".into(), faults.len(), None),
+            [only] => self.timeline.begin(only.kind(), 1, only.stall_limit()),
+            _ => self.timeline.begin("several at once".into(), faults.len(), None),
         }
-        for fault in faults.iter().filter(|fault| fault.action == Action::Rewind) {
+        for fault in faults.iter().filter(|fault| matches!(fault.action, Action::Rewind | Action::Rollback)) {
             self.copy_disks(fault.node)?;
         }
         let steps = faults.iter().flat_map(|it| [(it.delay, it, true), (it.delay + it.length, it, false)]);
@@ -62,29 +98,6 @@ impl<'a> Injector<'a> {
         self.recover(&faults, started)
     }
 
-    /// Kills every process of the cluster at the same moment.
-    pub fn crash(&mut self) -> Result<()> {
-        let nodes = self.lab.plan().all_nodes();
-        let processes: Vec<_> =
-            nodes.iter().filter_map(|node| Pid::from_raw(self.lab.process_id(*node)? as i32)).collect();
-        self.note("kill everything".into());
-        self.timeline.crash = now();
-        nodes.iter().for_each(|node| self.begin_hit(*node, true));
-        // One that has ended already is as it should be.
-        processes.into_iter().for_each(|process| _ = kill_process(process, Signal::KILL));
-        nodes.iter().try_for_each(|node| self.lab.kill(*node))
-    }
-
-    pub fn restart(&mut self) -> Result<()> {
-        let outcome = self.lab.up();
-        self.lab.plan().nodes(Kind::Mount).into_iter().for_each(|mount| self.end_hit(mount, now()));
-        outcome.context("the cluster does not come back after everything was killed")
-    }
-
-    fn begin(&mut self, kind: String, faults: usize, stall_limit: Option<Time>) {
-        self.timeline.episodes.push(Episode { start: now(), kind, faults, stall_limit });
-    }
-
     fn resolve(&self, node: Node) -> Result<Node> {
         if matches!(node.kind, Kind::Storage | Kind::Mount) {
             return Ok(node);
@@ -97,18 +110,23 @@ impl<'a> Injector<'a> {
         let (lab, node, mut random) = (self.lab, fault.node, Random::seed_from_u64(fault.seed));
         let neighbour = fault.neighbour.map(|neighbour| format!(" from {neighbour}")).unwrap_or_default();
         self.note(format!("{} {node}{neighbour} for {:.1?}", fault.action.name(), fault.length));
-        self.begin_hit(node, fault.action == Action::Kill);
+        if node.kind == Kind::Mount {
+            self.timeline.begin_hit(node.index, fault.action == Action::Kill);
+            self.hit_twin(fault)?;
+        }
         match fault.action {
             Action::Kill => lab.kill(node),
             Action::Pause => lab.pause(node),
             Action::Cut | Action::Mute | Action::Split => lab.cut(cut(fault)),
             Action::Wipe => lab.wipe(node),
-            Action::Rewind => {
-                lab.kill(node)?;
+            Action::Rewind | Action::Rollback => {
+                self.kill_together(&self.victims(fault))?;
                 disks::replace(&lab.directory().data(node), &self.old_disks(node))?;
                 lab.start(node)
             }
             Action::Flip => self.flip(node, &mut random),
+            Action::Chase => self.chase(node.kind, &mut random),
+            Action::Outage => self.kill_together(&self.victims(fault)),
             Action::Slow => {
                 let mibps = [0, 2, 10, 30].choose(&mut random).copied();
                 lab.slow(node, random.random_range(0..lab.plan().drives), mibps)
@@ -119,7 +137,12 @@ impl<'a> Injector<'a> {
     fn relieve(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node) = (self.lab, fault.node);
         match fault.action {
-            Action::Kill | Action::Wipe => self.start(node),
+            Action::Kill | Action::Wipe | Action::Chase | Action::Outage | Action::Rollback => {
+                for victim in self.victims(fault) {
+                    lab.resume(victim)?;
+                    self.start(victim);
+                }
+            }
             Action::Pause => lab.resume(node)?,
             Action::Cut | Action::Mute | Action::Split => lab.heal(node, fault.neighbour)?,
             Action::Rewind => {}
@@ -131,6 +154,59 @@ impl<'a> Injector<'a> {
         if fault.action != Action::Kill {
             self.end_hit(node, now() + RECONNECTING);
         }
+        if node.kind == Kind::Mount { self.relieve_twin(fault) } else { Ok(()) }
+    }
+
+    /// The nodes that a fault may kill.
+    fn victims(&self, fault: &Fault) -> Vec<Node> {
+        let plan = self.lab.plan();
+        match fault.action {
+            Action::Chase | Action::Rollback => plan.nodes(fault.node.kind),
+            Action::Outage => plan.all_nodes().into_iter().filter(|node| node.kind != Kind::Mount).collect(),
+            _ => vec![fault.node],
+        }
+    }
+
+    fn kill_together(&self, nodes: &[Node]) -> Result<()> {
+        self.lab.fail_together(nodes, false)?;
+        nodes.iter().try_for_each(|node| self.lab.kill(*node))
+    }
+
+    /// The successor goes down while it is still taking over, and the first comes back as that happens.
+    fn chase(&mut self, kind: Kind, random: &mut Random) -> Result<()> {
+        let lab = self.lab;
+        let leader = lab.leader(kind)?;
+        lab.fail_together(&[leader], random.random())?;
+        let mut successor = leader;
+        let is_replaced = poll(RECOVERY, || {
+            successor = lab.leader(kind)?;
+            Ok(successor != leader)
+        })?;
+        ensure!(is_replaced, "nothing takes over from {leader}");
+        sleep(Duration::from_millis(random.random_range(0..20_u64).pow(2)));
+        lab.fail_together(&[successor], random.random())?;
+        self.note(format!("{leader} is followed by {successor}, which goes down too"));
+        lab.resume(leader)?;
+        lab.start(leader)
+    }
+
+    /// A twin has no address of its own, so it cannot be cut off.
+    fn hit_twin(&mut self, fault: &Fault) -> Result<()> {
+        let mount = fault.node.index;
+        if matches!(fault.action, Action::Kill | Action::Pause) {
+            self.timeline.begin_hit(FIRST_TWIN + mount, false);
+            self.twins.signal(mount, Signal::STOP);
+        }
+        if fault.action == Action::Kill { self.twins.kill(mount) } else { Ok(()) }
+    }
+
+    fn relieve_twin(&mut self, fault: &Fault) -> Result<()> {
+        let mount = fault.node.index;
+        if fault.action == Action::Kill {
+            self.twins.revive(mount)?;
+        }
+        self.twins.signal(mount, Signal::CONT);
+        self.timeline.end_hit(FIRST_TWIN + mount, now() + RECONNECTING);
         Ok(())
     }
 
@@ -201,15 +277,10 @@ impl<'a> Injector<'a> {
         self.lab.wait(Goal::Whole, RECOVERY).context("the cluster does not become whole again")
     }
 
-    fn begin_hit(&mut self, node: Node, killed: bool) {
-        if node.kind == Kind::Mount {
-            self.timeline.hits.push(Hit { mount: node.index, from: now(), until: NEVER, killed });
-        }
-    }
-
     fn end_hit(&mut self, node: Node, until: Time) {
-        let hits = self.timeline.hits.iter_mut().filter(|hit| Kind::Mount.node(hit.mount) == node);
-        hits.filter(|hit| hit.until == NEVER).for_each(|hit| hit.until = until);
+        if node.kind == Kind::Mount {
+            self.timeline.end_hit(node.index, until);
+        }
     }
 
     fn note(&mut self, text: String) {

@@ -40,6 +40,12 @@ pub enum Action {
     Flip,
     /// Slow or stall one of its drives
     Slow,
+    /// Kill or freeze a leader, and then its successor as soon as that leads
+    Chase,
+    /// Kill everything but the hosts
+    Outage,
+    /// Kill every storage server, and start one first, with an old copy of its disks
+    Rollback,
 }
 
 #[derive(Clone, Debug)]
@@ -57,7 +63,12 @@ pub struct Fault {
 
 impl Action {
     fn destroys(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rewind | Self::Flip)
+        matches!(self, Self::Wipe | Self::Rewind | Self::Flip | Self::Rollback)
+    }
+
+    /// Whether it hits servers beside its own.
+    fn spreads(self) -> bool {
+        matches!(self, Self::Chase | Self::Outage | Self::Rollback)
     }
 
     fn name(self) -> String {
@@ -67,6 +78,9 @@ impl Action {
 
 impl Fault {
     fn kind(&self) -> String {
+        if self.action == Action::Outage {
+            return self.action.name();
+        }
         let neighbour = self.neighbour.map(|neighbour| format!(" from {}", neighbour.kind.name()));
         format!("{} {}{}", self.action.name(), self.node.kind.name(), neighbour.unwrap_or_default())
     }
@@ -75,6 +89,7 @@ impl Fault {
     fn stall_limit(&self) -> Option<Time> {
         match (self.action, self.node.kind) {
             (Action::Slow | Action::Flip, _) => None,
+            (action, _) if action.spreads() => None,
             // A client that still renews its lease is not dead, but cannot write back what others wait for.
             (_, Kind::Mount) if self.neighbour.is_some_and(|other| other.kind == Kind::Storage) => None,
             (_, Kind::Mount) => Some(CLIENT_LEASE + FAILOVER),

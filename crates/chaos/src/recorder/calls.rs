@@ -1,25 +1,23 @@
-//! The system calls, each logged with what it sent and what came back.
+//! The calls, each logged with what it sent and what came back.
 
-use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
-
-use rustix::fs::{self, FileType, FlockOperation, OFlags};
+use rustix::fs::{FileType, FlockOperation};
 use rustix::io::{self, Errno};
 
+use super::host::{Descriptor, Status};
 use super::{Begun, Outcome, Recorder};
-use crate::history::{Access, Flush, Kind, Mode, Reply, Request, Stamp};
+use crate::history::{Kind, Mode, Reply, Request, Stamp};
 use crate::pattern::LONGEST_RECORD;
 
 const PAGE: usize = 4096;
-const PERMISSIONS: fs::Mode = fs::Mode::RWXU;
 
 /// Closed, on the record, when it is dropped.
 pub struct File<'a> {
     recorder: &'a Recorder,
-    mount: u16,
+    host: u16,
     path: String,
     handle: u64,
-    descriptor: RawFd,
-    closed: bool,
+    /// None once it is closed.
+    descriptor: Option<Box<dyn Descriptor>>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,56 +27,48 @@ pub enum LockStyle {
 }
 
 impl Recorder {
-    pub fn open(&self, mount: u16, path: &str, mode: Mode) -> Outcome<File<'_>> {
-        let begun = self.begin(mount, path, None, Request::Open(mode));
-        let (handle, mut descriptor) = (begun.id, -1);
-        begun.perform(|| {
-            descriptor = fs::open(self.place(mount, path), flags(mode), PERMISSIONS)?.into_raw_fd();
-            Ok(())
-        })?;
-        Ok(File { recorder: self, mount, path: path.into(), handle, descriptor, closed: false })
+    pub fn open(&self, host: u16, path: &str, mode: Mode) -> Outcome<File<'_>> {
+        let begun = self.begin(host, path, None, Request::Open(mode));
+        let (handle, mut descriptor) = (begun.id, None);
+        begun.perform(|| self.host(host).open(path, mode).map(|opened| descriptor = Some(opened)))?;
+        Ok(File { recorder: self, host, path: path.into(), handle, descriptor })
     }
 
-    pub fn stat(&self, mount: u16, path: &str) -> Outcome<Reply> {
-        let call = || unless(Errno::NOENT, fs::lstat(self.place(mount, path)));
-        self.begin(mount, path, None, Request::Stat).make(call, |stat| stat.map_or(Reply::Absent, found))
+    pub fn stat(&self, host: u16, path: &str) -> Outcome<Reply> {
+        let call = || unless(Errno::NOENT, self.host(host).lstat(path));
+        self.begin(host, path, None, Request::Stat).make(call, |stat| stat.map_or(Reply::Absent, found))
     }
 
-    pub fn list(&self, mount: u16, path: &str) -> Outcome<Reply> {
-        let call = || {
-            let directory = fs::open(self.place(mount, path), OFlags::DIRECTORY, PERMISSIONS)?;
-            let names = fs::Dir::new(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
-            names.collect::<io::Result<Vec<String>>>()
-        };
-        self.begin(mount, path, None, Request::List).make(call, Reply::Names)
+    pub fn permissions(&self, host: u16, path: &str) -> Outcome<Reply> {
+        self.begin(host, path, None, Request::Permissions).make(|| self.host(host).lstat(path), permissions)
     }
 
-    pub fn make(&self, mount: u16, path: &str, kind: Kind) -> Outcome<Reply> {
-        let place = self.place(mount, path);
-        let make = || match kind {
-            Kind::File => {
-                fs::open(&place, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY, PERMISSIONS).map(drop)
-            }
-            Kind::Directory => fs::mkdir(&place, PERMISSIONS),
-            Kind::Symlink => fs::symlink("nowhere", &place),
-        };
-        self.begin(mount, path, None, Request::Make(kind)).make(|| unless(Errno::EXIST, make()), won)
+    pub fn chmod(&self, host: u16, path: &str, permissions: u32) -> Outcome {
+        let begun = self.begin(host, path, None, Request::ChangeMode { permissions });
+        begun.perform(|| self.host(host).chmod(path, permissions))
     }
 
-    pub fn remove(&self, mount: u16, path: &str, kind: Kind) -> Outcome {
-        let place = self.place(mount, path);
-        let call = || if kind == Kind::Directory { fs::rmdir(place) } else { fs::unlink(place) };
-        self.begin(mount, path, None, Request::Remove(kind)).perform(call)
+    pub fn list(&self, host: u16, path: &str) -> Outcome<Reply> {
+        self.begin(host, path, None, Request::List).make(|| self.host(host).list(path), Reply::Names)
     }
 
-    pub fn link(&self, mount: u16, path: &str, to: &str) -> Outcome {
-        let begun = self.begin(mount, path, None, Request::Link { to: to.into() });
-        begun.perform(|| fs::link(self.place(mount, path), self.place(mount, to)))
+    pub fn make(&self, host: u16, path: &str, kind: Kind) -> Outcome<Reply> {
+        let call = || unless(Errno::EXIST, self.host(host).make(path, kind));
+        self.begin(host, path, None, Request::Make(kind)).make(call, won)
     }
 
-    pub fn rename(&self, mount: u16, path: &str, to: &str) -> Outcome {
-        let begun = self.begin(mount, path, None, Request::Rename { to: to.into() });
-        begun.perform(|| fs::rename(self.place(mount, path), self.place(mount, to)))
+    pub fn remove(&self, host: u16, path: &str, kind: Kind) -> Outcome {
+        self.begin(host, path, None, Request::Remove(kind)).perform(|| self.host(host).remove(path, kind))
+    }
+
+    pub fn link(&self, host: u16, path: &str, to: &str) -> Outcome {
+        self.begin(host, path, None, Request::Link { to: to.into() })
+            .perform(|| self.host(host).link(path, to))
+    }
+
+    pub fn rename(&self, host: u16, path: &str, to: &str) -> Outcome {
+        let begun = self.begin(host, path, None, Request::Rename { to: to.into() });
+        begun.perform(|| self.host(host).rename(path, to))
     }
 }
 
@@ -87,15 +77,16 @@ impl File<'_> {
         let mut buffer = Buffer::new(length, stamp);
         self.recorder.pattern().fill(buffer.bytes(), offset, stamp);
         let begun = self.begin(Request::Write { offset, length, stamp });
-        begun.make(|| io::pwrite(self.borrow(), buffer.bytes(), offset), written(length)).map(drop)
+        begun.make(|| self.descriptor().write(buffer.bytes(), offset), |reply| reply).map(drop)
     }
 
+    /// By `RWF_APPEND`, unless the file was opened to append.
     pub fn append(&self, length: u64) -> Outcome {
         let stamp = self.recorder.stamp();
         let mut buffer = Buffer::new(length, stamp);
         self.recorder.pattern().fill_record(buffer.bytes(), stamp);
         let begun = self.begin(Request::Append { length, stamp });
-        begun.make(|| io::write(self.borrow(), buffer.bytes()), written(length)).map(drop)
+        begun.make(|| self.descriptor().append(buffer.bytes()), |reply| reply).map(drop)
     }
 
     pub fn read(&self, offset: u64, length: u64) -> Outcome<Reply> {
@@ -120,16 +111,19 @@ impl File<'_> {
     }
 
     pub fn stat(&self) -> Outcome<Reply> {
-        self.begin(Request::Stat).make(|| fs::fstat(self.borrow()), found)
+        self.begin(Request::Stat).make(|| self.descriptor().stat(), found)
+    }
+
+    pub fn permissions(&self) -> Outcome<Reply> {
+        self.begin(Request::Permissions).make(|| self.descriptor().stat(), permissions)
     }
 
     pub fn truncate(&self, size: u64) -> Outcome {
-        self.begin(Request::Truncate { size }).perform(|| fs::ftruncate(self.borrow(), size))
+        self.begin(Request::Truncate { size }).perform(|| self.descriptor().truncate(size))
     }
 
     pub fn sync(&self, data_only: bool) -> Outcome {
-        let call = || if data_only { fs::fdatasync(self.borrow()) } else { fs::fsync(self.borrow()) };
-        self.begin(Request::Sync { data_only }).perform(call)
+        self.begin(Request::Sync { data_only }).perform(|| self.descriptor().sync(data_only))
     }
 
     pub fn lock(&self, style: LockStyle, shared: bool, wait: bool) -> Outcome<Reply> {
@@ -139,7 +133,7 @@ impl File<'_> {
             (false, true) => FlockOperation::LockExclusive,
             (false, false) => FlockOperation::NonBlockingLockExclusive,
         };
-        let call = || match self.set_lock(style, operation) {
+        let call = || match self.descriptor().lock(style, operation) {
             Err(Errno::AGAIN | Errno::ACCESS) if !wait => Ok(None),
             result => result.map(Some),
         };
@@ -147,7 +141,7 @@ impl File<'_> {
     }
 
     pub fn unlock(&self, style: LockStyle) -> Outcome {
-        self.begin(Request::Unlock).perform(|| self.set_lock(style, FlockOperation::Unlock))
+        self.begin(Request::Unlock).perform(|| self.descriptor().lock(style, FlockOperation::Unlock))
     }
 
     pub fn close(mut self) -> Outcome {
@@ -155,21 +149,8 @@ impl File<'_> {
     }
 
     fn release(&mut self) -> Outcome {
-        self.closed = true;
-        self.begin(Request::Close).perform(|| {
-            // SAFETY: this file owns the descriptor, and `closed` keeps it from being used again.
-            match unsafe { libc::close(self.descriptor) } {
-                0 => Ok(()),
-                _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
-            }
-        })
-    }
-
-    fn set_lock(&self, style: LockStyle, operation: FlockOperation) -> io::Result<()> {
-        match style {
-            LockStyle::Flock => fs::flock(self.borrow(), operation),
-            LockStyle::Fcntl => fs::fcntl_lock(self.borrow(), operation),
-        }
+        let Some(descriptor) = self.descriptor.take() else { return Ok(()) };
+        self.begin(Request::Close).perform(|| descriptor.close())
     }
 
     fn fetch(
@@ -180,26 +161,23 @@ impl File<'_> {
         describe: impl FnOnce(&[u8]) -> Reply,
     ) -> Outcome<Reply> {
         let mut buffer = Buffer::new(length, self.recorder.stamp());
-        let call = || io::pread(self.borrow(), buffer.bytes(), offset).map(|count| (buffer, count));
+        let call = || self.descriptor().read(buffer.bytes(), offset).map(|count| (buffer, count));
         self.begin(request).make(call, |(mut buffer, count)| describe(&buffer.bytes()[..count]))
     }
 
     fn begin(&self, request: Request) -> Begun<'_> {
-        self.recorder.begin(self.mount, &self.path, Some(self.handle), request)
+        self.recorder.begin(self.host, &self.path, Some(self.handle), request)
     }
 
-    fn borrow(&self) -> BorrowedFd<'_> {
-        // SAFETY: the descriptor stays open until this file is closed or dropped, which ends the borrow.
-        unsafe { BorrowedFd::borrow_raw(self.descriptor) }
+    fn descriptor(&self) -> &dyn Descriptor {
+        self.descriptor.as_deref().expect("closing consumes the file")
     }
 }
 
 impl Drop for File<'_> {
     fn drop(&mut self) {
-        if !self.closed {
-            // The log has the answer.
-            let _ = self.release();
-        }
+        // The log has the answer.
+        let _ = self.release();
     }
 }
 
@@ -224,22 +202,6 @@ impl Buffer {
     }
 }
 
-fn flags(mode: Mode) -> OFlags {
-    let access = match mode.access {
-        Access::Read => OFlags::RDONLY,
-        Access::Update => OFlags::RDWR,
-        Access::Create => OFlags::RDWR | OFlags::CREATE,
-        Access::Append => OFlags::WRONLY | OFlags::APPEND,
-    };
-    let flush = match mode.flush {
-        Flush::OnRequest => 0,
-        Flush::Always => libc::O_SYNC,
-        Flush::DataAlways => libc::O_DSYNC,
-    };
-    let direct = if mode.direct { OFlags::DIRECT } else { OFlags::empty() };
-    access | direct | OFlags::from_bits_retain(flush as u32)
-}
-
 /// Turns the one error that is an answer into none.
 fn unless<T>(answer: Errno, result: io::Result<T>) -> io::Result<Option<T>> {
     result.map(Some).or_else(|errno| if errno == answer { Ok(None) } else { Err(errno) })
@@ -249,15 +211,15 @@ fn won(outcome: Option<()>) -> Reply {
     outcome.map_or(Reply::Taken, |()| Reply::Done)
 }
 
-fn written(length: u64) -> impl FnOnce(usize) -> Reply {
-    move |count| if count as u64 == length { Reply::Done } else { Reply::ShortWrite(count as u64) }
+fn permissions(Status(mode, _): Status) -> Reply {
+    Reply::Permissions(mode & 0o7777)
 }
 
-fn found(stat: fs::Stat) -> Reply {
-    let kind = match FileType::from_raw_mode(stat.st_mode) {
+fn found(Status(mode, size): Status) -> Reply {
+    let kind = match FileType::from_raw_mode(mode) {
         FileType::Directory => Kind::Directory,
         FileType::Symlink => Kind::Symlink,
         _ => Kind::File,
     };
-    Reply::Found { kind, size: stat.st_size as u64 }
+    Reply::Found { kind, size }
 }

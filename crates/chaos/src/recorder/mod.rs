@@ -4,7 +4,11 @@
 //! is restarted would. The conductor kills the process when the round is over.
 
 mod calls;
+mod host;
+mod mounted;
+mod package;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::ops::Range;
@@ -13,13 +17,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 pub use self::calls::{File, LockStyle};
+use self::host::Host;
+use self::mounted::Mounted;
+use self::package::Package;
+use crate::Random;
 use crate::history::{self, Call, Entry, NEVER, Reply, Request, Stamp, now};
 use crate::pattern::Pattern;
-use crate::{Random, workloads};
+use crate::python::{self, FIRST_TWIN};
+use crate::round::Load;
+use crate::workloads::{self, Workload};
 
 pub const SCRIPT_FILE: &str = "script.json";
 /// Appears once every workload runs.
@@ -30,13 +41,38 @@ pub const READY_FILE: &str = "ready";
 pub struct Script {
     /// The round's directory, as each mount shows it.
     pub roots: Vec<PathBuf>,
-    /// The mounts below this number are never hit before the crash.
+    /// The mounts below this number, and their twins, are never hit before the crash.
     pub spared: u16,
     pub seed: u64,
     pub workloads: Vec<String>,
+    pub has_twins: bool,
 }
 
 impl Script {
+    pub fn new(roots: Vec<PathBuf>, spared: u16, seed: u64, load: &Load) -> Self {
+        Self { roots, spared, seed, workloads: load.workloads.clone(), has_twins: load.python.is_some() }
+    }
+
+    pub fn chosen(&self) -> Vec<&'static Workload> {
+        workloads::named(&self.workloads).collect()
+    }
+
+    /// The twins do not outlive the crash.
+    fn hosts(&self, round: &Path, audit: bool) -> BTreeMap<u16, Box<dyn Host>> {
+        let mut hosts: BTreeMap<u16, Box<dyn Host>> = BTreeMap::new();
+        for (mount, root) in (0..).zip(&self.roots) {
+            hosts.insert(mount, Box::new(Mounted(root.clone())));
+            if self.has_twins && !audit {
+                let root = format!("/{}", root.file_name().unwrap_or_default().display());
+                hosts.insert(
+                    FIRST_TWIN + mount,
+                    Box::new(Package { socket: python::socket(round, mount), root }),
+                );
+            }
+        }
+        hosts
+    }
+
     pub fn load(round: &Path) -> Result<Self> {
         let path = round.join(SCRIPT_FILE);
         let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -50,6 +86,7 @@ pub type Outcome<T = ()> = Result<T, Failed>;
 
 pub struct Recorder {
     script: Script,
+    hosts: BTreeMap<u16, Box<dyn Host>>,
     log: fs::File,
     next_id: AtomicU64,
 }
@@ -63,8 +100,9 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
         false => (history::CALLS_FILE, 1),
     };
     let log = fs::File::options().create(true).append(true).open(round.join(name))?;
-    let recorder: &Recorder = Box::leak(Box::new(Recorder { script, log, next_id: first_id.into() }));
-    let chosen = workloads::named(&recorder.script.workloads);
+    let hosts = script.hosts(round, audit);
+    let recorder: &Recorder = Box::leak(Box::new(Recorder { script, hosts, log, next_id: first_id.into() }));
+    let chosen = recorder.script.chosen().into_iter();
     if audit {
         let calls = history::load_calls(&round.join(history::CALLS_FILE))?;
         // A call that fails is in the log, where the check finds it.
@@ -96,12 +134,21 @@ fn end_with_conductor() {
 }
 
 impl Recorder {
+    pub fn hosts(&self) -> Vec<u16> {
+        self.hosts.keys().copied().collect()
+    }
+
+    /// The hosts that have locks and hard links.
     pub fn mounts(&self) -> Range<u16> {
         0..self.script.roots.len() as u16
     }
 
-    pub fn spared(&self) -> Range<u16> {
-        0..self.script.spared
+    pub fn spared(&self) -> Vec<u16> {
+        self.hosts.keys().copied().filter(|host| mount_beside(*host) < self.script.spared).collect()
+    }
+
+    pub fn any_spared(&self, random: &mut Random) -> u16 {
+        *self.spared().choose(random).expect("some hosts are spared")
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -135,13 +182,13 @@ impl Recorder {
         Pattern(self.script.seed)
     }
 
-    fn place(&self, mount: u16, path: &str) -> PathBuf {
-        self.script.roots[usize::from(mount)].join(path)
+    fn host(&self, host: u16) -> &dyn Host {
+        &*self.hosts[&host]
     }
 
-    fn begin(&self, mount: u16, path: &str, handle: Option<u64>, request: Request) -> Begun<'_> {
+    fn begin(&self, host: u16, path: &str, handle: Option<u64>, request: Request) -> Begun<'_> {
         let (id, path) = (self.stamp(), path.into());
-        let call = Call { id, mount, path, handle, request, start: now(), end: NEVER, reply: Reply::Silent };
+        let call = Call { id, host, path, handle, request, start: now(), end: NEVER, reply: Reply::Silent };
         self.write(&Entry::Began(call));
         Begun { recorder: self, id }
     }
@@ -177,6 +224,11 @@ impl Begun<'_> {
     fn perform(self, call: impl FnOnce() -> rustix::io::Result<()>) -> Outcome {
         self.make(call, |()| Reply::Done).map(drop)
     }
+}
+
+/// A mount itself, or the one whose twin it is.
+pub fn mount_beside(host: u16) -> u16 {
+    host % FIRST_TWIN
 }
 
 pub fn rest(random: &mut Random, milliseconds: Range<u64>) {

@@ -1,49 +1,62 @@
-//! Every mount appends records of 100 B to 1 MiB to one file, and tails it.
+//! Every host appends records of 100 B to 1 MiB to two files, by `O_APPEND` or `RWF_APPEND`.
+//!
+//! All tail one of them. But a look makes appends durable, as a sync does, so the other is seldom looked at or
+//! synced: whenever a fault comes, some of its appends have returned and are on no disk.
 //!
 //! The audit's reading of the file is the reference. It must hold each record once, whole, and in an order that
 //! agrees with the clock. Every earlier reading must be a part of it, and must reach at least as far as the
-//! appends that had returned.
+//! appends that had returned, and as the readings that had.
 
 use std::collections::{HashMap, HashSet};
 
 use rand::RngExt;
 
 use super::{Workload, either, plain};
-use crate::check::Violation;
-use crate::history::{Access, Call, History, Reply, Request, Rest, Run, Stamp, Time};
+use crate::check::{Violation, each_path};
+use crate::faults::CLIENT_LEASE;
+use crate::history::{Access, Call, History, NEVER, Reply, Request, Rest, Run, Stamp, Time};
 use crate::pattern::LONGEST_RECORD;
 use crate::recorder::{File, Outcome, Recorder, rest};
 use crate::{CHUNK, Random};
 
 pub const WORKLOAD: Workload = Workload { name: "append", start, audit, check };
 
-const PATH: &str = "append/log";
+const TAILED: &str = "append/tailed";
+const UNWATCHED: &str = "append/unwatched";
 
 fn start(recorder: &'static Recorder) -> Outcome {
-    recorder.open(0, PATH, plain(Access::Create))?;
-    for mount in recorder.mounts() {
-        recorder.spawn(move |random| {
-            let file = recorder.open(mount, PATH, either(Access::Append, random))?;
-            loop {
-                file.append(pick_length(random))?;
-                if random.random_bool(0.1) {
-                    file.sync(random.random())?;
+    for (path, syncs, pause_ms) in [(TAILED, 0.1, 100), (UNWATCHED, 0.002, 20_000)] {
+        recorder.open(0, path, plain(Access::Create))?;
+        for host in recorder.hosts() {
+            recorder.spawn(move |random| keep_appending(recorder, host, path, syncs, random));
+            recorder.spawn(move |random| {
+                let (file, mut offset) = (recorder.open(host, path, either(Access::Read, random))?, 0);
+                loop {
+                    offset = read_on(&file, offset)?;
+                    if random.random_bool(0.3) {
+                        file.stat()?;
+                    }
+                    rest(random, 0..pause_ms);
                 }
-                rest(random, 0..60);
-            }
-        });
-        recorder.spawn(move |random| {
-            let (file, mut offset) = (recorder.open(mount, PATH, either(Access::Read, random))?, 0);
-            loop {
-                offset = read_on(&file, offset)?;
-                if random.random_bool(0.3) {
-                    file.stat()?;
-                }
-                rest(random, 0..100);
-            }
-        });
+            });
+        }
     }
     Ok(())
+}
+
+/// Closes the file now and then, and so learns of any append that was dropped.
+fn keep_appending(recorder: &Recorder, host: u16, path: &str, syncs: f64, random: &mut Random) -> Outcome {
+    let by_flag = recorder.mounts().contains(&host) && random.random_bool(0.3);
+    let file =
+        recorder.open(host, path, either(if by_flag { Access::Update } else { Access::Append }, random))?;
+    for _ in 0..random.random_range(100..600) {
+        file.append(pick_length(random))?;
+        if random.random_bool(syncs) {
+            file.sync(random.random())?;
+        }
+        rest(random, 0..60);
+    }
+    file.close()
 }
 
 fn pick_length(random: &mut Random) -> u64 {
@@ -72,7 +85,8 @@ fn total(records: &[Run]) -> u64 {
 }
 
 fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
-    read_on(&recorder.open(0, PATH, plain(Access::Read))?, 0).map(drop)
+    let read = |path| read_on(&recorder.open(0, path, plain(Access::Read))?, 0).map(drop);
+    [TAILED, UNWATCHED].into_iter().try_for_each(read)
 }
 
 /// The file as the audit found it.
@@ -86,6 +100,10 @@ struct Log<'a> {
 type Appends<'a> = HashMap<Stamp, (u64, &'a Call)>;
 
 fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
+    each_path(calls, |calls| check_file(history, calls))
+}
+
+fn check_file(history: &History, calls: &[&Call]) -> Vec<Violation> {
     let appends = calls.iter().filter_map(|call| match call.request {
         Request::Append { length, stamp } => Some((stamp, (length, *call))),
         _ => None,
@@ -96,12 +114,26 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
         Ok(log) => log,
         Err(violation) => return vec![violation],
     };
-    let missing =
-        appends.iter().filter(|(stamp, _)| !log.offsets.contains_key(stamp)).map(|(_, (_, call))| *call);
-    let lost = missing.filter(|append| append.answered() && !history.may_be_lost(append));
+    let missing = appends.iter().filter(|(stamp, _)| !log.offsets.contains_key(stamp));
+    let missing: Vec<&Call> = missing.map(|(_, (_, call))| *call).collect();
+    let lost = missing.iter().filter(|append| append.answered() && !history.may_be_lost(append));
     let lost =
-        lost.min_by_key(|append| append.start).map(|append| Violation::new("a record was lost", [append]));
-    [lost, log.disorder(), log.wrong_look(history, &earlier, &appends)].into_iter().flatten().collect()
+        lost.min_by_key(|append| append.start).map(|append| Violation::new("a record was lost", [*append]));
+    let sure: Vec<&Call> =
+        earlier.iter().copied().filter(|look| !may_count(history, look, &missing)).collect();
+    let known = log.known(&sure);
+    let found =
+        [lost, log.disorder(), log.wrong_size(&sure), log.wrong_look(history, &earlier, &appends, &known)];
+    found.into_iter().flatten().collect()
+}
+
+/// Whether it is a size that may include a record which was then lost with its host.
+fn may_count(history: &History, look: &Call, missing: &[&Call]) -> bool {
+    let lingers = |append: &&Call| {
+        let loss = history.timeline.hits_during(append.host, append.start, NEVER).next();
+        append.start < look.end && loss.is_none_or(|hit| look.start < hit.until.saturating_add(CLIENT_LEASE))
+    };
+    look.request == Request::Stat && missing.iter().any(lingers)
 }
 
 impl<'a> Log<'a> {
@@ -117,6 +149,9 @@ impl<'a> Log<'a> {
                 };
                 if log.offsets.insert(record.stamp, size).is_some() {
                     return Err(Violation::new("a record is in the file twice", [append, scan]));
+                }
+                if matches!(append.reply, Reply::Landed(offset) if offset != size) {
+                    return Err(Violation::new("a record is not where its append said", [append, scan]));
                 }
                 size += record.length;
                 log.records.push((size, append));
@@ -142,17 +177,51 @@ impl<'a> Log<'a> {
         None
     }
 
-    fn wrong_look(&self, history: &History, calls: &[&Call], appends: &Appends) -> Option<Violation> {
-        // For each record, the earliest time at which it or a later one was known to be there.
-        let mut known: Vec<(Time, &Call)> =
-            self.records.iter().map(|(_, call)| (call.settled(), *call)).collect();
-        for index in (1..known.len()).rev() {
-            known[index - 1] = std::cmp::min_by_key(known[index - 1], known[index], |(time, _)| *time);
+    /// The record that ends there.
+    fn ending_at(&self, offset: u64) -> Option<usize> {
+        self.records.binary_search_by_key(&offset, |(end, _)| *end).ok()
+    }
+
+    fn wrong_size(&self, looks: &[&Call]) -> Option<Violation> {
+        let is_possible = |size: u64| size.is_multiple_of(CHUNK) || self.ending_at(size).is_some();
+        let wrong =
+            looks.iter().find(|look| matches!(look.reply, Reply::Found { size, .. } if !is_possible(size)));
+        wrong.map(|look| Violation::new("a size is not the end of any record", [*look]))
+    }
+
+    /// For each record, the earliest time at which it or a later one was known to be there, and how.
+    fn known(&self, looks: &[&'a Call]) -> Vec<(Time, &'a Call)> {
+        let mut known: Vec<_> = self.records.iter().map(|(_, call)| (call.settled(), *call)).collect();
+        let earliest = |one, other| std::cmp::min_by_key(one, other, |(time, _): &(Time, &Call)| *time);
+        for &look in looks {
+            let reach = match &look.reply {
+                Reply::Found { size, .. } => Some(*size),
+                Reply::Records(records, _) => {
+                    records.last().and_then(|last| Some(self.offsets.get(&last.stamp)? + last.length))
+                }
+                _ => None,
+            };
+            if let Some(index) = reach.and_then(|reach| self.ending_at(reach)) {
+                known[index] = earliest(known[index], (look.end, look));
+            }
         }
+        for index in (1..known.len()).rev() {
+            known[index - 1] = earliest(known[index - 1], known[index]);
+        }
+        known
+    }
+
+    fn wrong_look(
+        &self,
+        history: &History,
+        calls: &[&Call],
+        appends: &Appends,
+        known: &[(Time, &Call)],
+    ) -> Option<Violation> {
         let missed = |look: &Call, end: u64| {
-            let (time, append) = known.get(self.records.partition_point(|(reach, _)| *reach <= end))?;
+            let (time, proof) = known.get(self.records.partition_point(|(reach, _)| *reach <= end))?;
             (*time < look.start)
-                .then(|| Violation::new("a reader missed a record that was appended", [*append, look]))
+                .then(|| Violation::new("a reader missed a record that was there", [*proof, look]))
         };
         // Descriptors that saw a record which was then lost with their own host, and so lost their place.
         let mut astray = HashSet::new();
@@ -165,7 +234,7 @@ impl<'a> Log<'a> {
                     let found = self.offsets.get(&record.stamp);
                     let append = appends.get(&record.stamp).map(|(_, append)| *append);
                     if found.is_none()
-                        && append.is_some_and(|it| it.mount == look.mount && history.may_be_lost(it))
+                        && append.is_some_and(|it| it.host == look.host && history.may_be_lost(it))
                     {
                         astray.insert(look.handle);
                         return None;
@@ -243,5 +312,25 @@ mod tests {
         assert!(audited(&seen, &[1, 2], Rest::EndOfFile).contains("vanished"));
         let small = appended().and(0, "log", Request::Stat, Reply::Found { kind: Kind::File, size: 200 });
         assert!(audited(&small, &[1, 2, 3], Rest::EndOfFile).contains("missed"));
+    }
+
+    #[test]
+    fn what_was_seen_is_never_unseen_and_sizes_and_offsets_are_those_of_records() {
+        let sizing = |sketch: &Sketch, size| {
+            sketch.and(0, "log", Request::Stat, Reply::Found { kind: Kind::File, size })
+        };
+        let mut sketch = appended();
+        let file = sketch.open(1, "log");
+        sketch.begin(file, Request::Append { length: 100, stamp: 4 });
+        let verdict = |sketch: &Sketch| audited(sketch, &[1, 2, 3, 4], Rest::EndOfFile);
+        assert_eq!(verdict(&sizing(&sizing(&sketch, 300), 400)), "");
+        assert!(verdict(&sizing(&sizing(&sketch, 400), 300)).contains("missed"));
+        assert!(verdict(&sizing(&scanning(&sketch, &[1, 2, 3, 4], Rest::More), 300)).contains("missed"));
+        assert!(verdict(&sizing(&sketch, 350)).contains("not the end"));
+        let landing = |offset| {
+            appended().and(1, "log", Request::Append { length: 100, stamp: 4 }, Reply::Landed(offset))
+        };
+        assert_eq!(verdict(&landing(300)), "");
+        assert!(verdict(&landing(200)).contains("not where"));
     }
 }

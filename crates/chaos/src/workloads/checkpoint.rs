@@ -1,4 +1,4 @@
-//! Every mount publishes files under one name, by write, fsync or close, and rename; and opens that name.
+//! Every host publishes files under one name, by write, fsync or close, and rename; and opens that name.
 //!
 //! The name must be a linearizable register, written by the renames and read by the opens. Whatever was opened
 //! must be whole, and must stay so for as long as it is open, though another host replaces or unlinks it.
@@ -23,35 +23,35 @@ const KEPT_OPEN: usize = 20;
 
 fn start(recorder: &'static Recorder) -> Outcome {
     publish(recorder, 0, &mut recorder.random_for(0))?;
-    for mount in recorder.mounts() {
+    for host in recorder.hosts() {
         recorder.spawn(move |random| {
             rest(random, 0..800);
-            publish(recorder, mount, random)
+            publish(recorder, host, random)
         });
         recorder.spawn(move |random| {
             rest(random, 0..100);
-            read_whole(&recorder.open(mount, LATEST, either(Access::Read, random))?)
+            read_whole(&recorder.open(host, LATEST, either(Access::Read, random))?)
         });
-        recorder.spawn(move |random| outlive_names(recorder, mount, random));
+        recorder.spawn(move |random| outlive_names(recorder, host, random));
     }
     Ok(())
 }
 
-fn publish(recorder: &Recorder, mount: u16, random: &mut Random) -> Outcome {
-    let (path, file) = draft(recorder, mount, random)?;
+fn publish(recorder: &Recorder, host: u16, random: &mut Random) -> Outcome {
+    let (path, file) = draft(recorder, host, random)?;
     if random.random() {
         file.sync(false)?;
-        recorder.rename(mount, &path, LATEST)
+        recorder.rename(host, &path, LATEST)
     } else {
         file.close()?;
-        recorder.rename(mount, &path, LATEST)
+        recorder.rename(host, &path, LATEST)
     }
 }
 
-fn draft<'a>(recorder: &'a Recorder, mount: u16, random: &mut Random) -> Outcome<(String, File<'a>)> {
+fn draft<'a>(recorder: &'a Recorder, host: u16, random: &mut Random) -> Outcome<(String, File<'a>)> {
     let stamp = recorder.stamp();
     let path = format!("checkpoint/draft-{stamp}");
-    let file = recorder.open(mount, &path, either(Access::Create, random))?;
+    let file = recorder.open(host, &path, either(Access::Create, random))?;
     let longest = if random.random_bool(0.1) { LONGEST } else { 200_000 };
     let (size, mut offset) = (random.random_range(1..=longest / WORD) * WORD, 0);
     while offset < size {
@@ -62,16 +62,17 @@ fn draft<'a>(recorder: &'a Recorder, mount: u16, random: &mut Random) -> Outcome
     Ok((path, file))
 }
 
-fn outlive_names(recorder: &Recorder, mount: u16, random: &mut Random) -> Outcome {
-    let other = (mount + 1) % recorder.spared().end;
+fn outlive_names(recorder: &Recorder, host: u16, random: &mut Random) -> Outcome {
+    let spared = recorder.spared();
+    let other = spared[usize::from(host + 1) % spared.len()];
     let mut kept = VecDeque::new();
     loop {
         if random.random() {
-            kept.push_back(recorder.open(mount, LATEST, either(Access::Read, random))?);
+            kept.push_back(recorder.open(host, LATEST, either(Access::Read, random))?);
         } else {
             let (path, file) = draft(recorder, other, random)?;
             file.close()?;
-            kept.push_back(recorder.open(mount, &path, either(Access::Read, random))?);
+            kept.push_back(recorder.open(host, &path, either(Access::Read, random))?);
             recorder.remove(other, &path, Kind::File)?;
         }
         rest(random, 0..2000);
@@ -91,7 +92,10 @@ fn read_whole(file: &File) -> Outcome {
 }
 
 fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
-    recorder.mounts().try_for_each(|mount| read_whole(&recorder.open(mount, LATEST, plain(Access::Read))?))
+    recorder
+        .hosts()
+        .into_iter()
+        .try_for_each(|host| read_whole(&recorder.open(host, LATEST, plain(Access::Read))?))
 }
 
 fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {

@@ -1,4 +1,4 @@
-//! At each tick of the clock, every mount tries to create the same name exclusively. Exactly one may win.
+//! At each tick of the clock, every host tries to create the same name exclusively. Exactly one may win.
 //!
 //! A request that is retried across a failover is the danger: its sender must not lose to itself.
 
@@ -14,12 +14,12 @@ pub const WORKLOAD: Workload = Workload { name: "claims", start, audit, check };
 const TICK: Time = SECOND / 10;
 
 fn start(recorder: &'static Recorder) -> Outcome {
-    for mount in recorder.mounts() {
+    for host in recorder.hosts() {
         recorder.spawn(move |_| {
             std::thread::sleep(Duration::from_nanos(TICK - now() % TICK));
             let tick = now() / TICK;
             let kind = [Kind::File, Kind::Directory, Kind::File, Kind::Symlink][tick as usize % 4];
-            recorder.make(mount, &format!("claims/{tick}"), kind).map(drop)
+            recorder.make(host, &format!("claims/{tick}"), kind).map(drop)
         });
     }
     Ok(())
@@ -56,8 +56,8 @@ mod tests {
 
     fn race(replies: &[Reply]) -> Sketch {
         let mut sketch = Sketch::default();
-        for (mount, reply) in (0..).zip(replies) {
-            sketch.call(mount, "name", Request::Make(Kind::File), reply.clone());
+        for (host, reply) in (0..).zip(replies) {
+            sketch.call(host, "name", Request::Make(Kind::File), reply.clone());
         }
         sketch
     }

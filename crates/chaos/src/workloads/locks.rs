@@ -14,9 +14,9 @@ pub const WORKLOAD: Workload = Workload { name: "locks", start, audit, check };
 const FILES: [(&str, LockStyle); 2] = [("locks/flock", LockStyle::Flock), ("locks/fcntl", LockStyle::Fcntl)];
 
 fn start(recorder: &'static Recorder) -> Outcome {
-    for (mount, (path, style)) in recorder.mounts().flat_map(|mount| FILES.map(|file| (mount, file))) {
+    for (host, (path, style)) in recorder.mounts().flat_map(|host| FILES.map(|file| (host, file))) {
         recorder.spawn(move |random| {
-            let file = recorder.open(mount, path, plain(Access::Create))?;
+            let file = recorder.open(host, path, plain(Access::Create))?;
             loop {
                 rest(random, 0..100);
                 if file.lock(style, random.random_bool(0.3), random.random())? == Reply::Done {
@@ -72,7 +72,7 @@ fn holds<'a>(history: &History, calls: &[&'a Call]) -> Vec<Hold<'a>> {
         let (Request::Lock { shared, .. }, Reply::Done) = (&lock.request, &lock.reply) else { return None };
         let release = calls.get(index + 1).copied();
         let released = release.map_or(NEVER, |release| release.start);
-        let hits = history.timeline.hits_during(lock.mount, lock.start, released);
+        let hits = history.timeline.hits_during(lock.host, lock.start, released);
         Some(Hold {
             lock,
             release,

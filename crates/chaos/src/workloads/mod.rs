@@ -4,6 +4,7 @@ mod append;
 mod checkpoint;
 mod claims;
 mod locks;
+mod modes;
 mod names;
 mod overwrite;
 mod resize;
@@ -25,7 +26,7 @@ pub struct Workload {
     pub check: fn(&History, &[&Call]) -> Vec<Violation>,
 }
 
-pub static ALL: [Workload; 8] = [
+pub static ALL: [Workload; 9] = [
     overwrite::WORKLOAD,
     resize::WORKLOAD,
     names::WORKLOAD,
@@ -34,6 +35,7 @@ pub static ALL: [Workload; 8] = [
     checkpoint::WORKLOAD,
     claims::WORKLOAD,
     locks::WORKLOAD,
+    modes::WORKLOAD,
 ];
 
 /// All of them, if none is named.

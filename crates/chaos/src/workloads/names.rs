@@ -1,4 +1,4 @@
-//! One thread creates, links, renames and removes a few names, through any mount, while all look on.
+//! One thread creates, links, renames and removes a few names, through any host, while all look on.
 //!
 //! Every `stat`, and every name in or missing from a listing, must be right for some moment of the call. Each
 //! change is durable when it returns, so the same holds after the crash.
@@ -13,7 +13,7 @@ use crate::Random;
 use crate::check::Violation;
 use crate::check::sequence::Sequence;
 use crate::history::{Call, History, Kind, Reply, Request};
-use crate::recorder::{Outcome, Recorder, rest};
+use crate::recorder::{Outcome, Recorder, mount_beside, rest};
 
 pub const WORKLOAD: Workload = Workload { name: "names", start, audit, check };
 
@@ -75,10 +75,10 @@ impl Tree {
 fn start(recorder: &'static Recorder) -> Outcome {
     DIRECTORIES.iter().try_for_each(|directory| recorder.make(0, directory, Kind::Directory).map(drop))?;
     recorder.spawn_once(|random| keep_changing(recorder, random));
-    for mount in recorder.mounts() {
+    for host in recorder.hosts() {
         recorder.spawn(move |random| {
             rest(random, 0..30);
-            look(recorder, mount, pick_name(random), random)
+            look(recorder, host, pick_name(random), random)
         });
     }
     Ok(())
@@ -87,25 +87,24 @@ fn start(recorder: &'static Recorder) -> Outcome {
 fn keep_changing(recorder: &Recorder, random: &mut Random) -> Outcome {
     let mut tree = Tree::default();
     loop {
-        let (mount, path, to) =
-            (random.random_range(recorder.spared()), pick_name(random), pick_name(random));
+        let (host, path, to) = (recorder.any_spared(random), pick_name(random), pick_name(random));
         let change = tree.propose(path, to, random);
         match &change {
-            Request::Make(kind) => _ = recorder.make(mount, path, *kind)?,
-            Request::Remove(kind) => recorder.remove(mount, path, *kind)?,
-            Request::Link { to } => recorder.link(mount, path, to)?,
-            _ => recorder.rename(mount, path, to)?,
+            Request::Make(kind) => _ = recorder.make(host, path, *kind)?,
+            Request::Remove(kind) => recorder.remove(host, path, *kind)?,
+            Request::Link { to } => recorder.link(mount_beside(host), path, to)?,
+            _ => recorder.rename(host, path, to)?,
         }
         tree.apply(path, &change);
         for path in [path, to] {
-            look(recorder, random.random_range(recorder.spared()), path, random)?;
+            look(recorder, recorder.any_spared(random), path, random)?;
         }
         rest(random, 0..40);
     }
 }
 
-fn look(recorder: &Recorder, mount: u16, path: &str, random: &mut Random) -> Outcome {
-    if random.random_bool(0.2) { recorder.list(mount, parent(path)) } else { recorder.stat(mount, path) }
+fn look(recorder: &Recorder, host: u16, path: &str, random: &mut Random) -> Outcome {
+    if random.random_bool(0.2) { recorder.list(host, parent(path)) } else { recorder.stat(host, path) }
         .map(drop)
 }
 

@@ -1,4 +1,4 @@
-//! Every mount overwrites and reads the same blocks and whole chunks, through descriptors that stay open.
+//! Every host overwrites and reads the same blocks and whole chunks, through descriptors that stay open.
 //!
 //! The edges of all calls cut a file into *cells*. Each cell must be a linearizable register, and no read may
 //! show two writes side by side in one chunk where each should have hidden the other.
@@ -26,12 +26,12 @@ const BLOCKS: [u64; 5] = [0, CHUNK / 2 + 1000, CHUNK - 2 * BLOCK, CHUNK - BLOCK 
 fn start(recorder: &'static Recorder) -> Outcome {
     for (index, path) in (0..).zip(FILES) {
         recorder.open(0, path, plain(Access::Create))?.truncate(SIZE)?;
-        for (mount, direct) in recorder.mounts().flat_map(|mount| [(mount, false), (mount, true)]) {
+        for (host, direct) in recorder.hosts().into_iter().flat_map(|host| [(host, false), (host, true)]) {
             recorder.spawn(move |random| {
-                let file = recorder.open(mount, path, Mode { direct, ..plain(Access::Update) })?;
+                let file = recorder.open(host, path, Mode { direct, ..plain(Access::Update) })?;
                 loop {
                     rest(random, 0..80);
-                    let (may_read, may_write) = part(recorder, index, mount);
+                    let (may_read, may_write) = part(recorder, index, host);
                     let (offset, length) = pick_range(random);
                     match random.random_range(0..20) {
                         0 => file.sync(random.random())?,
@@ -46,10 +46,10 @@ fn start(recorder: &'static Recorder) -> Outcome {
     Ok(())
 }
 
-/// Whether the mount may now read and write. A file that is always contended would never be cached or owned.
-fn part(recorder: &Recorder, file: u64, mount: u16) -> (bool, bool) {
+/// Whether the host may now read and write. A file that is always contended would never be cached or owned.
+fn part(recorder: &Recorder, file: u64, host: u16) -> (bool, bool) {
     let mut random = recorder.random_for(now() / (2 * SECOND) * 2 + file);
-    let chosen = mount == random.random_range(recorder.mounts());
+    let chosen = recorder.hosts().choose(&mut random) == Some(&host);
     match random.random_range(0..4) {
         0 => (true, true),
         1 => (true, chosen),
@@ -67,8 +67,8 @@ fn pick_range(random: &mut Random) -> (u64, u64) {
 }
 
 fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
-    for (mount, path) in recorder.mounts().flat_map(|mount| FILES.map(|path| (mount, path))) {
-        recorder.open(mount, path, plain(Access::Read))?.read(0, SIZE)?;
+    for (host, path) in recorder.hosts().into_iter().flat_map(|host| FILES.map(|path| (host, path))) {
+        recorder.open(host, path, plain(Access::Read))?.read(0, SIZE)?;
     }
     Ok(())
 }
@@ -133,7 +133,7 @@ fn check_cell(
     let seen = |(read, view): &(_, View)| Some((view.iter().find(|(start, _)| *start == cell)?.1, *read));
     let mut reads: Vec<(Stamp, &Call)> = reads.iter().filter_map(seen).collect();
     let is_foreign =
-        |(stamp, read): &&(Stamp, &Call)| writes.get(stamp).is_some_and(|write| write.mount != read.mount);
+        |(stamp, read): &&(Stamp, &Call)| writes.get(stamp).is_some_and(|write| write.host != read.host);
     let published: HashSet<Stamp> = reads.iter().filter(is_foreign).map(|(stamp, _)| *stamp).collect();
     // A write that never left a host which was then lost may as well never have been made.
     let is_void = |stamp: &Stamp| {
@@ -160,8 +160,8 @@ mod tests {
     use super::*;
     use crate::check::sketch::{Sketch, runs, write};
 
-    fn seeing(sketch: &Sketch, mount: u16, seen: &[(Stamp, u64)]) -> Sketch {
-        sketch.and(mount, "file", Request::Read { offset: 0, length: 32 }, Reply::Runs(runs(seen)))
+    fn seeing(sketch: &Sketch, host: u16, seen: &[(Stamp, u64)]) -> Sketch {
+        sketch.and(host, "file", Request::Read { offset: 0, length: 32 }, Reply::Runs(runs(seen)))
     }
 
     fn written_once() -> (Sketch, u64) {

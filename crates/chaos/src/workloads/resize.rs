@@ -1,4 +1,4 @@
-//! One thread writes to a file and truncates it, now through one mount and now another, while all look on.
+//! One thread writes to a file and truncates it, now through one host and now another, while all look on.
 //!
 //! Every size and every read must be that of a state which the file could have had at the time. So truncated
 //! bytes never return, and holes read as zeros. The action is near chunk boundaries, and each call keeps to
@@ -26,12 +26,12 @@ fn start(recorder: &'static Recorder) -> Outcome {
     for (path, flush) in FILES {
         recorder.open(0, path, plain(Access::Create))?;
         recorder.spawn_once(move |random| keep_changing(recorder, path, flush, random));
-        for mount in recorder.mounts() {
+        for host in recorder.hosts() {
             recorder.spawn(move |random| {
-                let file = recorder.open(mount, path, either(Access::Read, random))?;
+                let file = recorder.open(host, path, either(Access::Read, random))?;
                 loop {
                     (0..20).try_for_each(|_| look(&file, random).inspect(|()| rest(random, 0..20)))?;
-                    recorder.stat(mount, path)?;
+                    recorder.stat(host, path)?;
                     rest(random, 0..2000);
                 }
             });
@@ -41,14 +41,14 @@ fn start(recorder: &'static Recorder) -> Outcome {
 }
 
 fn keep_changing(recorder: &Recorder, path: &str, flush: Flush, random: &mut Random) -> Outcome {
-    let open = |mount| recorder.open(mount, path, Mode { flush, ..either(Access::Update, random) });
-    let files = recorder.spared().map(open).collect::<Outcome<Vec<_>>>()?;
+    let open = |host| recorder.open(host, path, Mode { flush, ..either(Access::Update, random) });
+    let files = recorder.spared().into_iter().map(open).collect::<Outcome<Vec<_>>>()?;
     loop {
-        let file = files.choose(random).expect("some mounts are spared");
+        let file = files.choose(random).expect("some hosts are spared");
         for _ in 0..random.random_range(1..6) {
             change(file, recorder.stamp(), random)?;
         }
-        look(files.choose(random).expect("some mounts are spared"), random)?;
+        look(files.choose(random).expect("some hosts are spared"), random)?;
         rest(random, 0..60);
     }
 }

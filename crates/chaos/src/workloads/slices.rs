@@ -1,6 +1,6 @@
-//! The mounts fill a series of files together, in slices that begin and end anywhere.
+//! The hosts fill a series of files together, in slices that begin and end anywhere.
 //!
-//! Each slice is written once, made durable in one of the five ways, and read back through another mount. The
+//! Each slice is written once, made durable in one of the five ways, and read back through another host. The
 //! audit reads every slice again: neither a neighbour's write nor the crash may have disturbed it.
 
 use std::collections::HashMap;
@@ -21,7 +21,7 @@ const SLICES_IN_A_FILE: u64 = 96;
 
 fn start(recorder: &'static Recorder) -> Outcome {
     let next = Arc::new(AtomicU64::new(0));
-    for mount in recorder.mounts() {
+    for host in recorder.hosts() {
         let next = next.clone();
         // Closing makes a write durable too, which would hide an fsync that had not.
         let mut left_open = None;
@@ -31,7 +31,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
             let ways =
                 [Flush::OnRequest, Flush::OnRequest, Flush::OnRequest, Flush::Always, Flush::DataAlways];
             let flush = *ways.choose(random).expect("there are ways");
-            let file = recorder.open(mount, &path, Mode { flush, ..either(Access::Create, random) })?;
+            let file = recorder.open(host, &path, Mode { flush, ..either(Access::Create, random) })?;
             let stamp = recorder.stamp();
             file.write(offset, length, stamp)?;
             if flush == Flush::OnRequest && random.random_bool(0.3) {
@@ -43,11 +43,8 @@ fn start(recorder: &'static Recorder) -> Outcome {
                 left_open.replace(file);
             }
             if random.random() {
-                let reader = recorder.open(
-                    random.random_range(recorder.spared()),
-                    &path,
-                    either(Access::Read, random),
-                )?;
+                let reader =
+                    recorder.open(recorder.any_spared(random), &path, either(Access::Read, random))?;
                 reader.compare(offset, length, stamp)?;
             }
             Ok(())

@@ -1,0 +1,130 @@
+//! A host that is a mount: plain system calls.
+
+use std::io::IoSlice;
+use std::os::fd::{IntoRawFd, OwnedFd};
+use std::path::PathBuf;
+
+use rustix::fs::{self, FlockOperation, OFlags};
+use rustix::io::{self, Errno, ReadWriteFlags, Result};
+
+use super::LockStyle;
+use super::host::{Descriptor, Host, Status, written};
+use crate::history::{Access, Flush, Kind, Mode, Reply};
+
+const PERMISSIONS: fs::Mode = fs::Mode::RWXU;
+
+/// The round's directory, as the mount shows it.
+pub struct Mounted(pub PathBuf);
+
+struct Opened {
+    descriptor: OwnedFd,
+    access: Access,
+}
+
+impl Host for Mounted {
+    fn open(&self, path: &str, mode: Mode) -> Result<Box<dyn Descriptor>> {
+        let descriptor = fs::open(self.0.join(path), flags(mode), PERMISSIONS)?;
+        Ok(Box::new(Opened { descriptor, access: mode.access }))
+    }
+
+    fn lstat(&self, path: &str) -> Result<Status> {
+        fs::lstat(self.0.join(path)).map(status)
+    }
+
+    fn list(&self, path: &str) -> Result<Vec<String>> {
+        let directory = fs::open(self.0.join(path), OFlags::DIRECTORY, PERMISSIONS)?;
+        fs::Dir::new(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    fn make(&self, path: &str, kind: Kind) -> Result<()> {
+        let place = self.0.join(path);
+        match kind {
+            Kind::File => {
+                fs::open(&place, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY, PERMISSIONS).map(drop)
+            }
+            Kind::Directory => fs::mkdir(&place, PERMISSIONS),
+            Kind::Symlink => fs::symlink("nowhere", &place),
+        }
+    }
+
+    fn remove(&self, path: &str, kind: Kind) -> Result<()> {
+        if kind == Kind::Directory { fs::rmdir(self.0.join(path)) } else { fs::unlink(self.0.join(path)) }
+    }
+
+    fn link(&self, path: &str, to: &str) -> Result<()> {
+        fs::link(self.0.join(path), self.0.join(to))
+    }
+
+    fn rename(&self, path: &str, to: &str) -> Result<()> {
+        fs::rename(self.0.join(path), self.0.join(to))
+    }
+
+    fn chmod(&self, path: &str, permissions: u32) -> Result<()> {
+        fs::chmod(self.0.join(path), fs::Mode::from_raw_mode(permissions))
+    }
+}
+
+impl Descriptor for Opened {
+    fn write(&self, bytes: &[u8], offset: u64) -> Result<Reply> {
+        io::pwrite(&self.descriptor, bytes, offset).map(|count| written(bytes, count))
+    }
+
+    fn append(&self, bytes: &[u8]) -> Result<Reply> {
+        let count = match self.access {
+            Access::Append => io::write(&self.descriptor, bytes),
+            _ => io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND),
+        };
+        count.map(|count| written(bytes, count))
+    }
+
+    fn read(&self, bytes: &mut [u8], offset: u64) -> Result<usize> {
+        io::pread(&self.descriptor, bytes, offset)
+    }
+
+    fn stat(&self) -> Result<Status> {
+        fs::fstat(&self.descriptor).map(status)
+    }
+
+    fn truncate(&self, size: u64) -> Result<()> {
+        fs::ftruncate(&self.descriptor, size)
+    }
+
+    fn sync(&self, data_only: bool) -> Result<()> {
+        if data_only { fs::fdatasync(&self.descriptor) } else { fs::fsync(&self.descriptor) }
+    }
+
+    fn lock(&self, style: LockStyle, operation: FlockOperation) -> Result<()> {
+        match style {
+            LockStyle::Flock => fs::flock(&self.descriptor, operation),
+            LockStyle::Fcntl => fs::fcntl_lock(&self.descriptor, operation),
+        }
+    }
+
+    fn close(self: Box<Self>) -> Result<()> {
+        // SAFETY: the descriptor was owned, and is given up here.
+        match unsafe { libc::close(self.descriptor.into_raw_fd()) } {
+            0 => Ok(()),
+            _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+        }
+    }
+}
+
+fn flags(mode: Mode) -> OFlags {
+    let access = match mode.access {
+        Access::Read => OFlags::RDONLY,
+        Access::Update => OFlags::RDWR,
+        Access::Create => OFlags::RDWR | OFlags::CREATE,
+        Access::Append => OFlags::WRONLY | OFlags::APPEND,
+    };
+    let flush = match mode.flush {
+        Flush::OnRequest => 0,
+        Flush::Always => libc::O_SYNC,
+        Flush::DataAlways => libc::O_DSYNC,
+    };
+    let direct = if mode.direct { OFlags::DIRECT } else { OFlags::empty() };
+    access | direct | OFlags::from_bits_retain(flush as u32)
+}
+
+fn status(stat: fs::Stat) -> Status {
+    Status(stat.st_mode, stat.st_size as u64)
+}
