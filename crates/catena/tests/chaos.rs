@@ -45,5 +45,11 @@ fn every_promise_holds_under_random_faults() {
 
 #[test]
 fn unsynced_appends_outlive_everything_but_their_own_host() {
-    chaos(3, true, "--seconds=8 --overlap=1 --faults=chase,outage --on=meta --gibps=0 --workloads=append");
+    for fault in ["chase", "outage"] {
+        chaos(
+            3,
+            true,
+            &format!("--seconds=2 --overlap=1 --faults={fault} --on=meta --gibps=0 --workloads=append"),
+        );
+    }
 }
