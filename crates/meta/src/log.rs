@@ -7,6 +7,7 @@
 //! Invariants:
 //! - Segment numbers have no gaps, and the log always holds one whole rewrite or the whole history.
 //! - A group counts only once its closing segment is stored. A group that a leader left open is dropped.
+//! - A new leader carries on with the last one's rewrite, or failovers could grow the log without end.
 
 use anyhow::{Context, ensure};
 use catena_store::{Batch, Role};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::tree::{Change, Rewrite, Tree};
 
 /// Raised by any change to the log that another release would misread.
-pub const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 2;
 const PREFIX: &[u8] = b"log/";
 /// Below the smallest limit on a value among the stores that might back a volume.
 const SEGMENT_BYTES: usize = 64 << 10;
@@ -65,19 +66,30 @@ struct Extent {
     /// No segment below this is left.
     first: u64,
     next: u64,
-    stored_bytes: u64,
+    /// Ever, counting what each key costs.
+    written_bytes: u64,
+}
+
+/// How far the cleaning has come. A group's closing segment carries it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Chores {
+    pass: Option<Pass>,
+    /// Where the last whole rewrite began. What lies before is no longer needed.
+    needed_from: Extent,
+    /// How much larger that rewrite was than the tree's totals said.
+    uncounted_bytes: u64,
 }
 
 impl Extent {
     fn start_of(era: Era) -> Self {
-        Self { first: era.first_revision(), next: era.first_revision(), stored_bytes: 0 }
+        Self { first: era.first_revision(), next: era.first_revision(), written_bytes: 0 }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Header {
     opens: bool,
-    closes: bool,
+    closes: Option<Chores>,
     extent: Extent,
 }
 
@@ -116,6 +128,7 @@ pub async fn read_page(role: &Role, mut from: u64) -> Page {
 pub struct Reader {
     tree: Tree,
     extent: Extent,
+    chores: Chores,
     open: Option<Group>,
 }
 
@@ -170,8 +183,11 @@ impl Reader {
         if let Some(group) = &mut self.open {
             group.0.extend_from_slice(body);
         }
-        if let Some(group) = self.open.take_if(|_| header.closes) {
+        if let Some(group) = self.open.take_if(|_| header.closes.is_some()) {
             group.replay(&mut self.tree).context("the volume's log holds a damaged or unknown change")?;
+        }
+        if let Some(chores) = header.closes {
+            self.chores = chores;
         }
         Ok(())
     }
@@ -193,8 +209,7 @@ impl Reader {
     }
 
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
-        let writer = Writer { extent: self.extent, uncounted_bytes: 0, slack_bytes, pass: None, obsolete: 0 };
-        (self.tree, writer)
+        (self.tree, Writer { extent: self.extent, chores: self.chores, slack_bytes })
     }
 }
 
@@ -202,15 +217,11 @@ impl Reader {
 #[derive(Debug)]
 pub struct Writer {
     extent: Extent,
-    /// How much larger the last rewrite was than the tree's totals said.
-    uncounted_bytes: u64,
+    chores: Chores,
     slack_bytes: u64,
-    pass: Option<Pass>,
-    /// Segments below this are no longer needed.
-    obsolete: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Pass {
     rewrite: Rewrite,
     began: Extent,
@@ -222,7 +233,7 @@ impl Writer {
     pub fn restating(era: Era) -> Self {
         let extent = Extent::start_of(era);
         let pass = Some(Pass { rewrite: Rewrite::default(), began: extent, restated_bytes: 0 });
-        Self { extent, uncounted_bytes: 0, slack_bytes: SLACK_BYTES, pass, obsolete: 0 }
+        Self { extent, chores: Chores { pass, ..Chores::default() }, slack_bytes: SLACK_BYTES }
     }
 
     /// As [`Reader::revision`], once every batch so far has been committed.
@@ -231,26 +242,26 @@ impl Writer {
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.extent.stored_bytes
+        self.extent.written_bytes - self.chores.needed_from.written_bytes
     }
 
     /// What a rewrite has yet to add before anything can be trimmed: the one under way, or else the next.
     pub fn owed_bytes(&self, tree: &Tree) -> u64 {
-        let restated_bytes = self.pass.as_ref().map_or(0, |pass| pass.restated_bytes);
-        (tree.totals.record_bytes + self.uncounted_bytes).saturating_sub(restated_bytes)
+        let restated_bytes = self.chores.pass.as_ref().map_or(0, |pass| pass.restated_bytes);
+        (tree.totals.record_bytes + self.chores.uncounted_bytes).saturating_sub(restated_bytes)
     }
 
     /// Whether a commit would be useful even with no changes.
     pub fn has_chores(&self) -> bool {
-        self.pass.is_some() || self.extent.first < self.obsolete
+        self.chores.pass.is_some() || self.extent.first < self.chores.needed_from.next
     }
 
     /// `tree` has had `group` applied, and nothing later.
     pub fn write(&mut self, mut group: Group, tree: &Tree) -> Vec<Batch> {
         let mut batch = Batch::default();
         // Before the rewrite goes on: a rewrite that ends in this group is not durable yet.
-        let trimmed =
-            self.extent.first..self.obsolete.clamp(self.extent.first, self.extent.first + TRIM_SEGMENTS);
+        let trimmed = self.extent.first
+            ..self.chores.needed_from.next.clamp(self.extent.first, self.extent.first + TRIM_SEGMENTS);
         self.extent.first = trimmed.end;
         trimmed.for_each(|number| batch.delete(key(number)));
         self.rewrite(&mut group, tree);
@@ -270,19 +281,20 @@ impl Writer {
 
     fn segment(&mut self, body: &[u8], opens: bool, closes: bool) -> Vec<u8> {
         self.extent.next += 1;
-        self.extent.stored_bytes += body.len() as u64 + KEY_COST_BYTES;
-        let header = Header { opens, closes, extent: self.extent };
+        self.extent.written_bytes += body.len() as u64 + KEY_COST_BYTES;
+        let header = Header { opens, closes: closes.then(|| self.chores.clone()), extent: self.extent };
         let mut segment = postcard::to_extend(&header, vec![FORMAT]).expect("a vector never fills up");
         segment.extend_from_slice(body);
         segment
     }
 
     fn rewrite(&mut self, group: &mut Group, tree: &Tree) {
-        let live_bytes = tree.totals.record_bytes + self.uncounted_bytes;
-        if self.pass.is_none() && self.extent.stored_bytes > live_bytes / 2 * 3 + self.slack_bytes {
-            self.pass = Some(Pass { rewrite: Rewrite::default(), began: self.extent, restated_bytes: 0 });
+        let live_bytes = tree.totals.record_bytes + self.chores.uncounted_bytes;
+        if self.chores.pass.is_none() && self.stored_bytes() > live_bytes / 2 * 3 + self.slack_bytes {
+            self.chores.pass =
+                Some(Pass { rewrite: Rewrite::default(), began: self.extent, restated_bytes: 0 });
         }
-        let Some(pass) = &mut self.pass else { return };
+        let Some(pass) = &mut self.chores.pass else { return };
         let before = group.bytes();
         // Twice as much as the group itself, so that under any load the log stays within three times the tree.
         let page_bytes = PAGE_BYTES.min(self.slack_bytes as usize).max(2 * before);
@@ -294,10 +306,8 @@ impl Writer {
         }
         pass.restated_bytes += (group.bytes() - before) as u64;
         if over {
-            self.uncounted_bytes = pass.restated_bytes.saturating_sub(tree.totals.record_bytes);
-            self.obsolete = pass.began.next;
-            self.extent.stored_bytes -= pass.began.stored_bytes;
-            self.pass = None;
+            let uncounted_bytes = pass.restated_bytes.saturating_sub(tree.totals.record_bytes);
+            self.chores = Chores { pass: None, needed_from: pass.began, uncounted_bytes };
         }
     }
 }

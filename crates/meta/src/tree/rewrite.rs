@@ -5,12 +5,13 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use catena_types::{ClientId, InodeId, Layout};
 use catena_wire::meta::Name;
+use serde::{Deserialize, Serialize};
 
 use super::{Change, Inode, Inodes, Tree};
 
 /// One pass over a tree. Whatever exists for the whole of the pass is restated once; the rest is covered
 /// by the changes that make or remove it.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rewrite {
     begun: bool,
     inodes: Cursor<InodeId>,
@@ -79,7 +80,7 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     changes
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 enum Cursor<Key> {
     #[default]
     Start,

@@ -124,6 +124,22 @@ fn a_store_that_is_full_holds_creates_back_for_a_compaction_then_refuses_them_an
 }
 
 #[test]
+fn leaders_that_each_die_before_a_rewrite_ends_still_keep_the_log_short() {
+    let mut rig = Rig::new();
+    (0..300).for_each(|name| _ = rig.make(ROOT, &name.to_string(), Kind::File));
+    let record_bytes = rig.volume.usage().record_bytes as usize;
+    for _ in 0..300 {
+        rig.fail_over();
+        for _ in 0..3 {
+            rig.volume.seal().iter().for_each(|batch| rig.store.apply(batch));
+            rig.volume.committed();
+        }
+        assert!(rig.store.0.values().map(Vec::len).sum::<usize>() < 4 * record_bytes);
+    }
+    assert!(rig.store.load().tree() == &rig.volume.tree);
+}
+
+#[test]
 fn the_totals_are_near_the_size_of_a_rewrite() {
     let mut rig = Rig::new();
     rig.now.wall.seconds = 1_800_000_000;
