@@ -38,6 +38,9 @@ A figure is from the code of its day, and comes with its command and its conditi
 |---|---|
 | [Meta's leases](meta-leases.md) | Caches that are never stale, and the six bugs that a simulation found in them |
 | [Meta's log](meta-log.md) | Ten million files kept as a log that cleans itself, so that a standby is always ready |
+| [A volume at scale](meta-scale.md) | Ten million files and 3,000 clients on real etcd: a failover that took six seconds, and what an open costs |
+| [Quotas](quotas.md) | Refusing a write before it is buffered, and keeping etcd from its own limit |
+| [Backups](backup.md) | Restoring old metadata over chunks that have moved on, without a reused number or a false zero |
 | [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups, and where we are still behind |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |

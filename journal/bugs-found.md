@@ -31,3 +31,6 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: 32 stuck files kept all others from being synced in the background | Each held one of the client's 32 threads for chores, for as long as its chain was down | The pools for chores and recalls add threads for those that are stuck | `more_stuck_files_than_threads_hold_up_no_other_files_sync` |
 | Review: large appends to a stuck file could block every large call to meta | A call keeps its share of 256 MiB while it waits, and a connection whose next frame finds none reads nothing more | Past half of that, those that would wait are turned away, and come again | `large_appends_to_a_stuck_file_leave_room_for_other_large_calls` |
 | The Python package gave other error numbers than the mount, for two calls | It checked permissions before a rename into itself, and after the type of a directory being opened | The kernel's order | `test_random_calls_by_several_users_end_as_through_the_mount` |
+| Killing a leader of ten million files during a rewrite: the log grew by the unfinished part | A new leader began its own rewrite, so frequent failovers would have filled etcd | The log says how far the rewrite has come | `leaders_that_each_die_before_a_rewrite_ends_still_keep_the_log_short` |
+| Review: extended attributes or hard links could fill etcd, and make it read-only | Only files were counted | [Records are weighed, and etcd is asked](quotas.md#etcds-own-quota) | `a_volume_that_fills_with_attributes_warns_then_refuses_and_its_log_stays_within_the_store` |
+| Review: `df -i` counted the free files twice | The client gave the limit where the mount expected the number in use | It gives the number in use | `a_quota_refuses_the_write_that_would_pass_it_and_loses_none_before_it` |

@@ -44,5 +44,5 @@ machine, one run. `--heartbeat-interval=50 --election-timeout=400 --pre-vote`.
 
 - `etcd-client` needs `protoc` to build. We use three calls, so we declare their fields with `prost` and call them through
   `tonic`, which also lets us bind a source address and replace a connection that has gone silent.
-- Leaders compact the history each minute. Left to a flag, an etcd started without it would fill with pulses alone.
+- Leaders compact the history every five seconds ([it was each minute](quotas.md#etcds-own-quota)). Left to a flag, an etcd started without it would fill with pulses alone.
 - The embedded store has no election: its directory is locked, so a restarted process leads at once.

@@ -33,9 +33,9 @@ and 115,000 opens a second). At such rates 420,000 opens a second need six volum
 
 **Failover**, on three etcd members and four mounts, under `catena bench append --writers 4 --tail` and `catena bench metadata`
 together, one run each. The longest call took 1.05 s when the leader was killed, 1.06 s when frozen and 1.05 s when cut
-off; 0.8 s of that is the election. That volume was small. A failover of ten million files on real etcd has not been run.
+off; 0.8 s of that is the election. That volume was small; for ten million files on real etcd, see [a volume at scale](meta-scale.md).
 
-**The price.** Up to twice the tree is stored, everything is written about twice, and `etcdctl` shows nothing readable. A meta server
+**The price.** Up to three times the tree is stored, everything is written about three times, and `etcdctl` shows nothing readable. A meta server
 with no standby is away for as long as it takes to load.
 
 ## Answering before the commit

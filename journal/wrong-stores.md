@@ -18,4 +18,4 @@ The first version had a hole, which wiping all three etcd members suggested. For
 have let an empty meta server found its volume anew. Now it answers for volumes only once it has chains.
 
 What remains: a copy less than a second or so old passes. So does an old manager's store for as long as only drives of the same age are up.
-And there is no way to accept a backup on purpose. That would have to skip the inode numbers and terms that the backup does not know of.
+Accepting a backup on purpose means skipping the inode numbers and terms that it does not know of: see [backups](backup.md).

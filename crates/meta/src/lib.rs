@@ -68,7 +68,7 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub volume: u16,
 
-    /// Creates are refused once the volume has this many files. Each takes about 400 bytes of memory
+    /// Creates are refused once the volume has this many files. Each takes about 360 bytes of memory
     #[arg(long, value_name = "N", default_value_t = Settings::default().inodes_max)]
     pub max_files: u64,
 
