@@ -35,7 +35,7 @@ reclaim. A fixed small cache would punish the lone client with a large working s
 which is unlimited until the volume is over its total, and then cuts only those who have most.
 
 With a total of 500,000 the longest call took 4.6 s on a small volume and **6.3 s** on the large one. We guessed handshakes: 3,000 clients make two each with a new leader. They now keep
-connections to standbys open, and a standby keeps a poll for 200 ms where it used to turn it away. The 6.3 s is from after that. The profile showed the real cause. Claims cost about 4 µs each, under the volume's lock, and all
+connections to standbys open, and a standby keeps a poll for 200 ms where it used to turn it away. The 6.3 s is from after that; the 4.6 s is from before. The profile showed the real cause. Claims cost about 4 µs each, under the volume's lock, and all
 four threads of the runtime queued for that lock. So nobody answered pings, clients gave up their connections, and they came back with new handshakes and the same claims.
 
 Requests now go into an inbox that one task empties while the other threads serve the network. A claim no longer reads its inode, and the total is 300,000. We changed these together, and did not time them apart.
@@ -76,6 +76,9 @@ A lease on a whole quiet volume, with standbys answering under it, would lift th
 |---|---|---|---|
 | 10 TB, sparse, with 200 pieces spread over it | 200 | 200 | 842 |
 | 192 MiB; one drive in six stalls after the first 16 MiB | 48 | 27 | 297 |
-LAYOUT_ROW
+| The same at 2 GiB (`CHUNKS=500`) | 500 | 231 | 1,293 |
+| At 2.3 GiB, twice | 600 | 79, 146 | 843, 978 |
 
-A hole costs nothing, and a piece about four bytes. A stalled drive costs one exception for each chunk that was already on its way there, and then a new stripe that leaves it out.
+A hole costs nothing, and a piece about four bytes. A stalled drive costs an exception for each chunk that is sent its way before it is known to be slow, here most of them
+within the first 130 chunks; then a new stripe leaves it out. While fewer than 64 chains are healthy, as in this small lab, the stripe is drawn again every four turns, for about 40 bytes.
+At that rate 10 TB would take under a megabyte, which is an extrapolation.

@@ -46,7 +46,7 @@ fn a_sparse_file_of_ten_terabytes_costs_a_few_bytes_for_each_piece() {
 
 /// `CHUNKS=500` makes it 2 GiB.
 #[test]
-fn a_file_written_around_a_stalled_drive_has_a_few_exceptions_and_then_a_new_stripe() {
+fn a_file_written_around_a_stalled_drive_keeps_a_small_layout() {
     let chunks: usize = std::env::var("CHUNKS").map_or(48, |text| text.parse().unwrap());
     let cluster = Cluster::with(Options { servers: Some(6), drives: Some(1), ..Options::default() });
     let (client, mut bytes) = (cluster.client(), pattern(1, CHUNK));
