@@ -88,6 +88,8 @@ pub enum Command {
     Recheck {
         /// Such as DIR/chaos/1
         round: PathBuf,
+        #[command(flatten)]
+        output: Output,
     },
     /// Run hundreds of servers and thousands of clients, kill a server, a rack and the manager, and show the cost
     Fleet(catena_fleet::Config),
@@ -157,7 +159,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Roll(place) => roll(&place.open()?),
         Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
         Command::Witness(config) => catena_chaos::witness(&config, &std::env::current_exe()?),
-        Command::Recheck { round } => catena_chaos::recheck(&round),
+        Command::Recheck { round, output } => catena_chaos::recheck(&round, output.json),
         Command::Fleet(config) => catena_fleet::run(&config, &std::env::current_exe()?),
         Command::Hosts => catena_fleet::serve_hosts(),
         Command::Record { round, audit } => catena_chaos::record(&round, audit),

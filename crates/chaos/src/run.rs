@@ -124,10 +124,15 @@ fn vacant_directory(lab: &Lab) -> (u32, PathBuf) {
 }
 
 /// Checks the history that a round left in `directory`.
-pub fn recheck(directory: &Path) -> Result<()> {
+pub fn recheck(directory: &Path, json: bool) -> Result<()> {
     let (script, mut report) = (Script::load(directory)?, Report::default());
-    print!("{}", report.add(&History::load(directory)?, &script.chosen(), false));
-    conclude(&report, false)
+    let counterexamples = report.add(&History::load(directory)?, &script.chosen(), false);
+    if json {
+        eprint!("{counterexamples}")
+    } else {
+        print!("{counterexamples}")
+    }
+    conclude(&report, json)
 }
 
 pub fn conclude(report: &Report, json: bool) -> Result<()> {

@@ -51,4 +51,7 @@ pub struct Config {
     /// Report stalls and evictions, but fail only for errors and wrong bytes: for machines too busy to keep time
     #[arg(long)]
     pub ignore_stalls: bool,
+    /// Print each figure as JSON, one object on each line
+    #[arg(long)]
+    pub json: bool,
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use catena_lab::Node;
+use serde_json::{Value, json};
 
 use crate::census::Census;
 use crate::hosts::Tally;
@@ -37,12 +38,12 @@ pub struct Phase {
 }
 
 impl Phase {
-    pub fn print_heading() -> Result<()> {
-        say(row("", HEADINGS.map(|(above, _)| above.into())))?;
-        say(row("phase", HEADINGS.map(|(_, below)| below.into())))
+    pub fn print_heading(printer: Printer) -> Result<()> {
+        printer.remark(row("", HEADINGS.map(|(above, _)| above.into())))?;
+        printer.remark(row("phase", HEADINGS.map(|(_, below)| below.into())))
     }
 
-    pub fn print(&self) -> Result<()> {
+    pub fn print(&self, printer: Printer) -> Result<()> {
         let (tally, seconds) = (self.tally, self.took.as_secs_f64());
         let cells = [
             format!("{seconds:.1}"),
@@ -56,7 +57,12 @@ impl Phase {
             tally.most_chains.to_string(),
             self.healthy_evicted.len().to_string(),
         ];
-        say(row(self.name, cells))
+        let figures = HEADINGS.iter().zip(&cells).map(|((above, below), cell)| {
+            let key = format!("{above} {below}").trim().replace(' ', "_").to_lowercase();
+            (key, cell.parse().unwrap_or(Value::Null))
+        });
+        let facts = figures.chain([("phase".into(), self.name.into())]).collect();
+        printer.report(facts, row(self.name, cells))
     }
 
     /// The promises about time that it broke.
@@ -70,20 +76,38 @@ impl Phase {
 }
 
 /// `count` is how many nodes the census covers.
-pub fn print_cost(name: &str, census: Census, count: usize) -> Result<()> {
+pub fn print_cost(printer: Printer, name: &str, census: Census, count: usize) -> Result<()> {
     let each = |total: u64| total as f64 / count as f64;
-    say(format!(
-        "{name:12}{:9.1} MiB{:8.0} connections{:6.0} threads",
-        each(census.memory_bytes) / MIB,
-        each(census.connections),
-        each(census.threads),
-    ))
+    let [memory_bytes, connections, threads] =
+        [census.memory_bytes, census.connections, census.threads].map(each);
+    let facts = json!({ "cost_of": name, "memory_bytes": memory_bytes, "connections": connections, "threads": threads });
+    printer.report(
+        facts,
+        format!(
+            "{name:12}{:9.1} MiB{:8.0} connections{:6.0} threads",
+            memory_bytes / MIB,
+            connections,
+            threads,
+        ),
+    )
 }
 
 fn row(name: &str, cells: [String; HEADINGS.len()]) -> String {
     cells.iter().fold(format!("{name:12}"), |row, cell| format!("{row}{cell:>9}"))
 }
 
-pub fn say(line: impl std::fmt::Display) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{line}")?)
+#[derive(Clone, Copy)]
+pub struct Printer {
+    pub json: bool,
+}
+
+impl Printer {
+    pub fn report(self, facts: Value, text: String) -> Result<()> {
+        Ok(writeln!(std::io::stdout(), "{}", if self.json { facts.to_string() } else { text })?)
+    }
+
+    /// For people only.
+    pub fn remark(self, text: String) -> Result<()> {
+        if self.json { Ok(()) } else { self.report(Value::Null, text) }
+    }
 }

@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use catena_lab::{Kind, Lab, Node, Options};
+use serde_json::json;
 
 use crate::Config;
 use crate::census::{Census, processor_time};
 use crate::crowd::Crowd;
 use crate::host::CHUNKS_IN_A_SHARD;
 use crate::hosts::{Order, Tally};
-use crate::report::{Phase, print_cost, say};
+use crate::report::{Phase, Printer, print_cost};
 use crate::watch::Watch;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,6 +45,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
 struct Run<'a> {
     config: &'a Config,
     lab: &'a Lab,
+    printer: Printer,
     crowd: Crowd,
     watch: Watch,
     dead: BTreeSet<SocketAddr>,
@@ -60,13 +62,18 @@ impl<'a> Run<'a> {
     fn new(config: &'a Config, lab: &'a Lab, binary: &Path, began: Instant) -> Result<Self> {
         let (ready, watch) = (began.elapsed(), Watch::new(lab)?);
         let (servers, drives, chains) = (config.servers, config.drives, watch.chain_count());
-        say(format!("{servers} servers of {drives} drives, {chains} chains: ready in {ready:.1?}"))?;
+        let printer = Printer { json: config.json };
+        let facts = json!({ "servers": servers, "drives": drives, "chains": chains, "ready_seconds": ready.as_secs_f64() });
+        printer.report(
+            facts,
+            format!("{servers} servers of {drives} drives, {chains} chains: ready in {ready:.1?}"),
+        )?;
         let crowd = Crowd::start(lab, binary, config.clients)?;
-        Ok(Self { config, lab, crowd, watch, dead: BTreeSet::new(), complaints: Vec::new() })
+        Ok(Self { config, lab, printer, crowd, watch, dead: BTreeSet::new(), complaints: Vec::new() })
     }
 
     fn play(mut self) -> Result<()> {
-        Phase::print_heading()?;
+        Phase::print_heading(self.printer)?;
         self.warm_up()?;
         self.phase("idle", |run| run.ride_out(&[]))?;
         let every = |in_a_minute| Duration::from_secs(60) / in_a_minute;
@@ -82,9 +89,11 @@ impl<'a> Run<'a> {
         self.phase("the manager", |run| run.ride_out(&[run.lab.leader(Kind::Manager)?]))?;
         self.phase("audit", |run| run.crowd.order(&Order::Audit))?;
 
-        costs.into_iter().try_for_each(|(name, census, count)| print_cost(name, census, count))?;
+        costs
+            .into_iter()
+            .try_for_each(|(name, census, count)| print_cost(self.printer, name, census, count))?;
         ensure!(self.config.ignore_stalls || self.complaints.is_empty(), "{}", self.complaints.join("; "));
-        say("Every byte was right.")
+        self.printer.remark("Every byte was right.".into())
     }
 
     fn warm_up(&mut self) -> Result<()> {
@@ -132,7 +141,7 @@ impl<'a> Run<'a> {
             healthy_evicted: evicted.difference(&self.dead).filter_map(|at| plan.node_at(*at)).collect(),
         };
         self.complaints.extend(phase.complaints());
-        phase.print()
+        phase.print(self.printer)
     }
 
     fn reading(&self) -> Result<Reading> {
