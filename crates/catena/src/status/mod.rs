@@ -97,11 +97,7 @@ impl Report {
     pub fn fetch(cluster: &Cluster, names: &Names) -> Result<Self> {
         let status = cluster.status()?;
         runtime().block_on(names.learn(&status, NAMING_LIMIT));
-        Ok(Self::new(status, names))
-    }
-
-    pub fn new(status: Status, names: &Names) -> Self {
-        Self { health: status.health(), hot_files: names.hot_files(&status), status, files_at_risk: None }
+        Ok(Self { health: status.health(), hot_files: names.hot_files(&status), status, files_at_risk: None })
     }
 }
 

@@ -132,12 +132,14 @@ pub fn activity(activity: &Activity) -> String {
     let name = activity.kind;
     let total = u64::from(activity.chains_done) + u64::from(activity.chains_left);
     let filled = (20 * u64::from(activity.chains_done) / total.max(1)) as usize;
-    let pace = match activity.seconds_left {
-        Some(seconds) => format!("at {}/s, about {} left", bytes(activity.bytes_per_second), span(seconds)),
-        None => "(nothing is being copied now)".into(),
+    let (outlook, pace) = match activity.seconds_left {
+        Some(seconds) => {
+            (format!("about {} left", span(seconds)), format!(" at {}", rate(activity.bytes_per_second)))
+        }
+        None => ("nothing is being copied now".into(), String::new()),
     };
-    let (bar, left) = ("#".repeat(filled), bytes(activity.bytes_left));
-    format!("{name} [{bar:.<20}] {} of {total} chains, up to {left} to copy {pace}", activity.chains_done)
+    let (bar, done, left) = ("#".repeat(filled), activity.chains_done, bytes(activity.bytes_left));
+    format!("{name} [{bar:.<20}] {outlook}: {done} of {total} chains, up to {left} to copy{pace}")
 }
 
 pub fn troubled_drives(status: &Status) -> Vec<String> {
@@ -167,7 +169,7 @@ fn unavailable_chains(status: &Status) -> Vec<String> {
     lines.collect()
 }
 
-fn drive_name(status: &Status, id: TargetId) -> String {
+pub fn drive_name(status: &Status, id: TargetId) -> String {
     let name = status.drive(id).map(|(server, target)| format!("{} drive {}", server.name, target.slot));
     name.unwrap_or_else(|| format!("the drive that was target {id}"))
 }

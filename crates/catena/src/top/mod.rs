@@ -1,20 +1,19 @@
 //! `catena top`: the cluster, live.
 //!
-//! One thread asks the manager and another asks meta for names, so that keys work while either is away.
+//! Another thread asks the cluster, so that keys work while it does not answer.
 
 mod frame;
 mod screen;
 
 use std::collections::VecDeque;
 use std::io::{IsTerminal, Write};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Result;
 use catena_monitor::Names;
 use catena_types::heartbeat::Counters;
-use catena_wire::manager::{Status, rates_of};
-use catena_wire::runtime;
+use catena_wire::manager::rates_of;
 
 use self::frame::{Frame, Order};
 use self::screen::{Input, Screen};
@@ -22,7 +21,6 @@ use crate::cluster::{Address, Cluster};
 use crate::status::Report;
 use crate::terminal::Output;
 
-const NAMING_LIMIT: Duration = Duration::from_secs(10);
 /// More than any screen is wide.
 const HISTORY_POINTS: usize = 512;
 /// The columns and lines of a frame that goes to a pipe.
@@ -67,19 +65,11 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn follow(cluster: Cluster, interval: Duration, names: Names) -> mpsc::Receiver<Result<Report>> {
-    let ((update, updates), (ask, questions)) = (mpsc::sync_channel(1), mpsc::sync_channel::<Status>(1));
-    let names = Arc::new(names);
-    let learner = names.clone();
+    let (update, updates) = mpsc::sync_channel(1);
     std::thread::spawn(move || {
-        questions.iter().for_each(|status| runtime().block_on(learner.learn(&status, NAMING_LIMIT)));
-    });
-    std::thread::spawn(move || {
-        loop {
+        std::thread::sleep(interval);
+        while update.send(Report::fetch(&cluster, &names)).is_ok() {
             std::thread::sleep(interval);
-            let status = cluster.status().inspect(|status| drop(ask.try_send(status.clone())));
-            if update.send(status.map(|status| Report::new(status, &names))).is_err() {
-                return;
-            }
         }
     });
     updates

@@ -1,6 +1,6 @@
 //! The status page: three files that never change, and one document that the page fetches each second.
 //!
-//! The document is made once for each of the [`lookout`](crate::lookout)'s statuses, however many browsers ask.
+//! The document is kept until there is news, however many browsers ask for it.
 //! Names in it come from users, and the script only ever sets them as text.
 
 use std::collections::VecDeque;
@@ -16,20 +16,18 @@ use catena_wire::Endpoint;
 use catena_wire::manager::{ServerStatus, Status, TargetStatus, rates_of};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::Notify;
 
 use crate::lookout::Latest;
 
 /// How far back the plots go.
 const HISTORY: Duration = Duration::from_secs(600);
+const WATCHED_FOR: Duration = Duration::from_secs(5);
 const NAMING_LIMIT: Duration = Duration::from_secs(10);
-const NAMING_REST: Duration = Duration::from_secs(1);
 
 struct Page {
     latest: Latest,
     names: Names,
-    /// Told whenever a browser asks.
-    watched: Notify,
+    asked_at: Mutex<Option<Instant>>,
     history: Mutex<VecDeque<Point>>,
     document: Mutex<Option<Bytes>>,
 }
@@ -42,8 +40,8 @@ struct Point {
 }
 
 pub fn serve(address: SocketAddr, endpoint: &Endpoint, latest: Latest) -> std::io::Result<()> {
-    let (names, (watched, history, document)) = (Names::new(endpoint.clone()), Default::default());
-    let page = Arc::new(Page { latest, names, watched, history, document });
+    let (names, (asked_at, history, document)) = (Names::new(endpoint.clone()), Default::default());
+    let page = Arc::new(Page { latest, names, asked_at, history, document });
     tokio::spawn(page.clone().keep_history());
     tokio::spawn(page.clone().name_hot_files());
     http::serve("status-listen", address, move |path| {
@@ -78,19 +76,21 @@ impl Page {
         }
     }
 
+    /// Goes to work as each status arrives, so that the names are there when a browser comes for it.
     async fn name_hot_files(self: Arc<Self>) {
-        loop {
-            self.watched.notified().await;
-            if let Some(status) = self.status() {
+        let mut latest = self.latest.clone();
+        while latest.changed().await.is_ok() {
+            let is_watched = self.asked_at.lock().is_some_and(|asked_at| asked_at.elapsed() < WATCHED_FOR);
+            if let Some(status) = self.status().filter(|_| is_watched) {
                 self.names.learn(&status, NAMING_LIMIT).await;
+                *self.document.lock() = None;
             }
-            tokio::time::sleep(NAMING_REST).await;
         }
     }
 
     /// No lock is held while it is made: the tasks above share their threads with heartbeats.
     fn document(&self) -> Bytes {
-        self.watched.notify_one();
+        *self.asked_at.lock() = Some(Instant::now());
         let made = self.document.lock().clone();
         made.unwrap_or_else(|| {
             let document = Bytes::from(

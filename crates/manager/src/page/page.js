@@ -115,7 +115,7 @@ function drawPlot(id, title, history, format, series) {
 
 function drawServer(server, busiest) {
   const cells = server.drives.map((drive) => {
-    const tone = drive.state === "up" && drive.joining ? "copied" : (TONES[drive.state] ?? "idle");
+    const tone = drive.state === "up" && drive.joining ? "read" : (TONES[drive.state] ?? "idle");
     const cell = make(`i.${tone}`);
     if (tone === "good") cell.style.opacity = 0.35 + (0.65 * traffic(drive)) / busiest;
     return titled(cell, `${server.name} drive ${drive.slot}: ${drive.state}\n` +
@@ -135,7 +135,7 @@ function drawFleet(servers) {
   find("fleet").className = drives.length > LARGE_FLEET_DRIVES ? "large" : "";
   const caption = (domain) => (servers.some((server) => server.name === domain) ? [] : make("small", domain));
   fill("fleet", [...domains].map(([domain, rows]) => make("div", caption(domain), rows)));
-  const key = { good: "up, stronger when busier", copied: "receiving copies", warn: "laggard or cut off", bad: "down", idle: "draining" };
+  const key = { good: "up, stronger when busier", read: "receiving copies", warn: "laggard or cut off", bad: "down", idle: "draining" };
   fill("key", Object.entries(key).map(([tone, name]) => make(`span.key.${tone}`, name)));
 }
 

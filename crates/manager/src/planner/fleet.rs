@@ -418,6 +418,8 @@ impl Fleet {
     }
 }
 
+/// To the nearest whole: rounded down, one request in 1,003 ms would be none.
 fn rates(before: Counters, after: Counters, span_ms: u64) -> Counters {
-    after.zip(before, |after, before| after.saturating_sub(before).saturating_mul(1000) / span_ms)
+    let rate = |count: u64| count.saturating_mul(1000).saturating_add(span_ms / 2) / span_ms;
+    after.zip(before, |after, before| rate(after.saturating_sub(before)))
 }
