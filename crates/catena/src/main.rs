@@ -7,6 +7,7 @@ mod credentials;
 mod demo;
 mod doctor;
 mod drives;
+mod fsck;
 mod graft;
 mod lab;
 mod locate;
@@ -55,6 +56,8 @@ enum Command {
     Top(top::Options),
     /// Show which chains, servers and drives hold a file's chunks
     Locate(locate::Options),
+    /// Check a running cluster: names against inodes, files against chunks, and copies against each other
+    Fsck(fsck::Options),
     /// Check this host's kernel, limits, credentials and reach to the cluster, and say what to do
     Doctor(doctor::Options),
     /// Move every copy off a server or a drive, so that it can be removed
@@ -173,6 +176,7 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
         Command::Status(options) => status::run(&options),
         Command::Top(options) => top::run(&options),
         Command::Locate(options) => locate::run(&options),
+        Command::Fsck(options) => fsck::run(&options),
         Command::Doctor(options) => doctor::run(&options, settings),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Forget(selection) => drives::forget(&selection),

@@ -6,6 +6,7 @@
 mod call;
 mod counters;
 mod error;
+mod inspect;
 mod list;
 mod liveness;
 mod load;

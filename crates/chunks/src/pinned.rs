@@ -43,6 +43,11 @@ impl Pinned {
         self.record.state.length
     }
 
+    /// One for each block.
+    pub fn checksums(&self) -> Vec<u32> {
+        self.record.checksums_in(0..self.length())
+    }
+
     /// The verified blocks that hold `range`, as far as the chunk reaches. If it holds none of the range,
     /// the payload is empty and at offset zero.
     pub fn read(&self, range: Range<u32>) -> Result<Payload> {

@@ -6,8 +6,10 @@
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
 //! - `office` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
 //! - `lineage` makes sure that the store is the volume's own, and `restore` fills a new one from a backup.
+//! - `check` compares a running cluster with itself, for `catena fsck`.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 
+pub mod check;
 mod collector;
 mod lineage;
 mod log;

@@ -13,6 +13,7 @@
 
 mod budget;
 mod heartbeat;
+mod inspect;
 mod lineage;
 mod losses;
 mod meter;

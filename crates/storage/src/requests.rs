@@ -36,7 +36,15 @@ impl LaneHandler for Server {
             Request::List { route, after, limit } if role != Role::Client => {
                 lane.send(&self.list(route, after, limit).map_or_else(Response::Refused, Response::Listed))
             }
-            Request::List { .. } => self.refuse(lane, Refusal::Forbidden),
+            Request::Inspect { route, after, reads_data } if role == Role::Admin => {
+                let slot = self.route(route).ok_or(Refusal::Unavailable);
+                let page = slot.and_then(|slot| {
+                    slot.may_serve(route.version).and_then(|()| slot.inspect(after, reads_data))
+                });
+                lane.set_deadline(Instant::now() + LONGEST_WAIT);
+                lane.send(&page.map_or_else(Response::Refused, Response::Inspected))
+            }
+            Request::List { .. } | Request::Inspect { .. } => self.refuse(lane, Refusal::Forbidden),
             Request::Peer => self.refuse_and_close(lane, Refusal::Forbidden),
         }
     }

@@ -30,6 +30,8 @@ pub enum Request {
     Ping,
     /// Like `Read`, but answered with `Crowded` if the server is sending to more than `most` readers.
     ReadUnlessCrowded { read: Read, most: u32 },
+    /// To any member, from admins only: a page of its own copies above `after`. Answered with `Inspected` or `Refused`.
+    Inspect { route: Route, after: Option<ChunkId>, reads_data: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +62,34 @@ pub enum Response {
     Refused(Refusal),
     /// With the number of readers that it is sending to.
     Crowded(u32),
+    Inspected(Inspection),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspection {
+    pub copies: Vec<ChunkCopy>,
+    /// Where to go on. Nothing at the end.
+    pub reached: Option<ChunkId>,
+}
+
+/// One member's committed version of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkCopy {
+    pub chunk: ChunkId,
+    pub version: Version,
+    pub length: u32,
+    /// Of its blocks' checksums.
+    pub digest: u32,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// Or its bytes were not read.
+    Sound,
+    Mended,
+    /// It has a bad block that no member can supply.
+    Corrupt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +113,7 @@ impl Request {
             Self::Read(Read { route, .. }) | Self::Write { route, .. } | Self::List { route, .. } => {
                 Some(*route)
             }
+            Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessCrowded { read, .. } => Some(read.route),
             Self::Peer | Self::Ping => None,
         }

@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use catena_wire::manager::{self, Status};
-use catena_wire::meta::{Reply, Request};
+use catena_wire::manager;
+use catena_wire::meta::{BackupPage, Reply, Request};
 use serde_json::json;
 
-use self::file::{Part, Writer};
+pub use self::file::Part;
+use self::file::Writer;
 use crate::cluster::{Address, Cluster};
 use crate::terminal::{Output, Step, bytes, plural};
 
@@ -35,15 +36,11 @@ pub fn run(options: &Options) -> Result<()> {
     let cannot_write = || format!("cannot write {}", options.to.display());
     let mut file = Writer::create(&options.to).with_context(cannot_write)?;
     let step = Step::begin("Backing up");
-    let manager::Response::Backup { format, records, volumes } = cluster.ask(&manager::Request::Backup)?
-    else {
-        bail!("the manager gave an answer that this command does not know; run the same version on both")
-    };
-    file.add(&Part::Table(format, records)).with_context(cannot_write)?;
-    let status = cluster.status()?;
+    let (table, volumes) = read_table(&cluster)?;
+    file.add(&table).with_context(cannot_write)?;
     for &volume in &volumes {
         step.report(format!("volume {volume}"));
-        copy_volume(&cluster, &status, volume, &mut file)
+        read_log(&cluster, volume, |page| file.add(&Part::Volume(volume, page)))
             .with_context(|| format!("cannot copy volume {volume}"))?;
     }
     let size = file.finish().with_context(cannot_write)?;
@@ -53,14 +50,27 @@ pub fn run(options: &Options) -> Result<()> {
     options.output.report(&json!({ "volumes": volumes, "bytes": size }), text)
 }
 
-/// Copies the log to its end, so the copy is the volume as it was at the instant of the last page.
-fn copy_volume(cluster: &Cluster, status: &Status, volume: u32, file: &mut Writer) -> Result<()> {
-    let (leader, mut next) = (cluster.meta(status, volume)?, Some(0));
+/// With the volumes that have been founded, in order.
+pub fn read_table(cluster: &Cluster) -> Result<(Part, Vec<u32>)> {
+    let manager::Response::Backup { format, records, volumes } = cluster.ask(&manager::Request::Backup)?
+    else {
+        bail!("the manager gave an answer that this command does not know; run the same version on both")
+    };
+    Ok((Part::Table(format, records), volumes))
+}
+
+/// Reads to the end of the log, so the pages add up to the volume as it was at the instant of the last.
+pub fn read_log(
+    cluster: &Cluster,
+    volume: u32,
+    mut take: impl FnMut(BackupPage) -> Result<()>,
+) -> Result<()> {
+    let (leader, mut next) = (cluster.meta(&cluster.status()?, volume)?, Some(0));
     while let Some(from) = next {
         let reply = leader.call_blocking(&Request::Backup { from }, ATTEMPT, Instant::now() + PATIENCE)??;
         let Reply::Backup(page) = reply else { bail!("the meta server answered {reply:?}") };
         next = page.next;
-        file.add(&Part::Volume(volume, page))?;
+        take(page)?;
     }
     Ok(())
 }

@@ -163,6 +163,18 @@ fn forge_delete(victim: &Victim, role: Role, chunk: ChunkId, base: Version) {
 }
 
 #[test]
+fn fsck_finds_the_copy_that_a_rogue_server_has_deleted() {
+    let victim = Victim::new();
+    forge_delete(&victim, Role::Server, chunk(0), victim.version);
+    eventually("the tail alone lacks it", || victim.cluster.copies(chunk(0))[2].is_none());
+    let mut fsck = std::process::Command::new(env!("CARGO_BIN_EXE_catena"));
+    let output = fsck.args(["fsck", "--json"]).arg(victim.cluster.directory().root()).output().unwrap();
+    let finding = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["findings"][0].take();
+    assert_eq!(finding["flaw"], "divergent");
+    assert_eq!(finding["example"]["targets"], serde_json::json!([victim.chain.members[2].target]));
+}
+
+#[test]
 fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
     let victim = Victim::new();
     let (cluster, tail) = (&victim.cluster, victim.chain.members[2]);
@@ -173,6 +185,10 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         assert_eq!(lane.receive::<Response>().unwrap(), Response::Refused(Refusal::Forbidden));
         forge_delete(&victim, role, chunk(0), victim.version);
     }
+    let mut lane = cluster.lane(Role::Client, tail);
+    lane.send(&Request::Inspect { route: route(&victim.chain, tail), after: None, reads_data: true })
+        .unwrap();
+    assert_eq!(lane.receive::<Response>().unwrap(), Response::Refused(Refusal::Forbidden));
 
     // A restart, if the manager believed it, would take the server out of its chains.
     let server = cluster.node_of(tail).to_string();

@@ -4,6 +4,7 @@ mod backups;
 mod cluster;
 mod credentials;
 mod faults;
+mod fsck;
 mod layouts;
 mod leases;
 mod mistakes;

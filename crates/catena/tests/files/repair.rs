@@ -67,7 +67,7 @@ impl Cluster {
     }
 
     /// Flips one bit of a server's copy of these bytes.
-    fn flip(&self, index: u16, bytes: &[u8]) {
+    pub fn flip(&self, index: u16, bytes: &[u8]) {
         let path = self.directory().drive(server(index), 0).join("data-0");
         let at = fs::read(&path).unwrap().chunks(4096).position(|page| page == &bytes[..4096]).unwrap();
         let file = fs::File::options().write(true).open(path).unwrap();

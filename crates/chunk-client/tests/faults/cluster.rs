@@ -189,7 +189,7 @@ impl LaneHandler for Node {
                 let page = chunks.into_iter().filter(|&id| Some(id) > after).take(limit as usize).collect();
                 lane.send(&refusal.map_or(Response::Listed(page), Response::Refused))
             }
-            Request::Peer => unreachable!("clients do not forward"),
+            Request::Peer | Request::Inspect { .. } => unreachable!("clients do not ask that"),
         }
     }
 }

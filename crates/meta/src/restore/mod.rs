@@ -48,6 +48,10 @@ impl Image {
         page.segments.iter().try_for_each(|segment| self.reader.read(segment))
     }
 
+    pub(crate) fn into_tree(self) -> Tree {
+        self.reader.into_tree()
+    }
+
     /// `chunks` has an admin's credentials.
     pub async fn restore(
         self,

@@ -1,0 +1,107 @@
+//! `catena fsck`: runs the [check](catena_meta::check), and says what its findings mean.
+
+use anyhow::{Context, Result, ensure};
+use catena_chunk_client::{ChunkClient, Patience};
+use catena_meta::check::{Check, Finding, Flaw, Report};
+use catena_meta::restore::Image;
+use catena_types::CHUNK_BYTES;
+use catena_wire::manager::Status;
+use catena_wire::meta::VolumeId;
+
+use crate::backup::{read_log, read_table};
+use crate::cluster::{Address, PATIENCE};
+use crate::status::render::{drive_name, list};
+use crate::terminal::{Output, Step, plural, printable};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    address: Address,
+    /// Also read every byte of every copy from its drive, in the gaps between clients' requests. Servers mend what
+    /// they can, as their scrubbers would
+    #[arg(long)]
+    data: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let cluster = options.address.connect()?;
+    let step = Step::begin("Checking");
+    let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
+    let volumes = Vec::from_iter(read_table(&cluster)?.1.into_iter().map(|volume| VolumeId(volume as u16)));
+    chunks.wait_for_table(Patience::within(PATIENCE))?;
+    let load = |VolumeId(volume)| {
+        let mut image = Image::default();
+        let read = read_log(&cluster, volume.into(), |page| image.add(&page));
+        read.map(|()| image).with_context(|| format!("cannot read volume {volume}"))
+    };
+    let progress = |text| step.report(text);
+    let check = Check {
+        volumes: &volumes,
+        load: &load,
+        chunks: &chunks,
+        reads_data: options.data,
+        progress: &progress,
+    };
+    let report = check.run()?;
+    step.end();
+    // It only puts names to drives, and is not worth losing the findings for.
+    let status = cluster.status().unwrap_or_default();
+    options.output.report(&report, render(&report, &status, options.data))?;
+    ensure!(!report.findings.iter().any(|finding| finding.flaw.is_damage()), "damage was found");
+    ensure!(
+        report.unchecked.is_empty(),
+        "the check is incomplete; run it again once `catena status` is healthy"
+    );
+    Ok(())
+}
+
+fn render(report: &Report, status: &Status, read_data: bool) -> String {
+    let Report { inodes, chunks, copies, findings, unchecked } = report;
+    let by_flaw = findings.chunk_by(|one, next| one.flaw == next.flaw);
+    let mut sections = Vec::from_iter(by_flaw.map(|findings| {
+        list(meaning(findings[0].flaw), findings.iter().map(|finding| describe(finding, status)).collect())
+    }));
+    let unchecked = Vec::from_iter(unchecked.iter().map(|(chain, reason)| format!("{chain}: {reason}")));
+    sections.extend((!unchecked.is_empty()).then(|| list("Chains that could not be checked", unchecked)));
+    let depth = if read_data { "every byte" } else { "versions and checksums; --data reads every byte" };
+    let verdict =
+        if findings.iter().any(|finding| finding.flaw.is_damage()) { "" } else { " No damage was found." };
+    let (inodes, chunks) = (plural(*inodes, "inode"), plural(*chunks, "chunk"));
+    sections.push(format!("Checked {inodes}, and {chunks} in {copies} copies ({depth}).{verdict}"));
+    sections.join("\n\n")
+}
+
+fn meaning(flaw: Flaw) -> &'static str {
+    match flaw {
+        Flaw::Missing => "MISSING: no copy of these chunks exists, so they give EIO. Replace the files",
+        Flaw::Corrupt => "CORRUPT: a block is bad in every copy, so it gives EIO. Replace the files",
+        Flaw::Divergent => {
+            "DIVERGENT: the copies differ, so readers may too. Replace the files, and drain the drives named"
+        }
+        Flaw::Dangling => {
+            "DANGLING: these names lead to no inode, or to the wrong one. Take a backup, and report it"
+        }
+        Flaw::Unreachable => "UNREACHABLE: no path leads to these inodes. Take a backup, and report it",
+        Flaw::LinkCount => {
+            "LINK COUNT: it does not match the names. Take a backup before removing any, and report it"
+        }
+        Flaw::Stray => {
+            "STRAY: chunks of inodes that were never made. They take room, and nothing will delete them"
+        }
+        Flaw::Orphaned => {
+            "Orphaned chunks, which no file names. This is harmless: the next sweep deletes them"
+        }
+        Flaw::Mended => "Copies that were corrupt, and have been mended. Watch those drives",
+    }
+}
+
+fn describe(finding: &Finding, status: &Status) -> String {
+    let name = finding.path.as_deref().map_or_else(|| format!("inode {}", finding.inode), printable);
+    let Some(site) = &finding.example else { return name };
+    let (count, offset) =
+        (plural(finding.chunks, "chunk"), site.chunk.index.saturating_mul(CHUNK_BYTES.into()));
+    let drives = site.targets.iter().map(|&target| format!(", {}", drive_name(status, target)));
+    format!("{name}: {count}, as at byte {offset} on {}{}", site.chain, String::from_iter(drives))
+}

@@ -1,0 +1,144 @@
+//! `catena fsck` finds each kind of damage that is planted in a real cluster, and none in a busy one.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunks::Drive;
+use catena_client::{AttributeChanges, Client, InodeId, ROOT};
+use catena_lab::{Goal, Kind, Options};
+use catena_types::{ChainId, ChunkId, Epoch, Operation, Patch, Payload};
+use catena_wire::Role;
+use catena_wire::meta::RenameMode;
+use serde_json::Value;
+
+use crate::cluster::*;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+impl Cluster {
+    /// Whether it passed, and each finding as its flaw, its path and how many of its copies are blamed.
+    fn fsck(&self, options: &[&str]) -> (bool, Vec<String>) {
+        let output = self.run("fsck", &[&["--json"], options].concat());
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        let report: Value = serde_json::from_slice(&output.stdout).expect(&complaint);
+        let findings = report["findings"].as_array().unwrap().iter().map(|finding| {
+            let (flaw, path) = (finding["flaw"].as_str().unwrap(), finding["path"].as_str().unwrap_or("-"));
+            format!("{flaw} {path} {}", finding["example"]["targets"].as_array().map_or(0, Vec::len))
+        });
+        (output.status.success(), findings.collect())
+    }
+
+    fn chunk_client(&self) -> ChunkClient {
+        let chunks = ChunkClient::new(&self.endpoint(Role::Admin).unwrap(), &self.plan().managers());
+        chunks.wait_for_table(Patience::within(PATIENCE)).unwrap();
+        chunks
+    }
+}
+
+/// Stores a file of one chunk.
+fn plant(client: &Client, chunks: &ChunkClient, name: &str, bytes: &[u8]) -> (ChainId, ChunkId) {
+    store(client, name, bytes);
+    let inode = client.lookup(ROOT, name.as_bytes()).unwrap().inode;
+    let find = |chain| {
+        let listed = chunks.list(chain, None, 100, Patience::within(PATIENCE)).unwrap();
+        Some((chain, listed.into_iter().find(|chunk| chunk.inode == inode)?))
+    };
+    (0..chunks.chain_count()).map(ChainId).find_map(find).unwrap()
+}
+
+fn create_chunk(chunks: &ChunkClient, chain: ChainId, chunk: ChunkId) {
+    let (operation, payload) = (Operation::Patch { patch: Patch::EMPTY, create: true }, Payload::default());
+    chunks.write(chain, chunk, Epoch(u64::MAX), operation, &payload, Patience::within(PATIENCE)).unwrap();
+}
+
+/// Gives one stopped server other bytes for the same version, with checksums that match them.
+fn forge(cluster: &Cluster, (chain, chunk): (ChainId, ChunkId), bytes: Vec<u8>) {
+    let id = cluster.endpoint(Role::Admin).unwrap().credentials.cluster();
+    let drive =
+        Drive::open(cluster.directory().drive(Kind::Storage.node(1), 0), id, Default::default()).unwrap();
+    drive.staged().into_iter().for_each(|(chain, chunk, state)| drive.commit(chain, chunk, state.version));
+    let state = drive.state(chain, chunk).unwrap().unwrap();
+    drive.install(chain, chunk, Some((state, &Payload::seal(0, bytes.into())))).unwrap();
+}
+
+#[test]
+fn each_kind_of_damage_to_chunks_is_found_and_named() {
+    let cluster = Cluster::up();
+    let (client, chunks) = (cluster.client(), cluster.chunk_client());
+    let bytes = |seed| pattern(seed, MIB / 8);
+    let [missing, _, forged, _, sound] =
+        [(1, "missing"), (2, "rotten"), (3, "forged"), (4, "bruised"), (5, "sound")]
+            .map(|(seed, name)| plant(&client, &chunks, name, &bytes(seed)));
+    client.shutdown().unwrap();
+    assert_eq!(cluster.fsck(&["--data"]), (true, vec![]));
+
+    // The scrubber and the sweep are after these two as well, and may get there first.
+    eventually("it finds what is harmless", || {
+        create_chunk(&chunks, sound.0, ChunkId { index: 9, ..sound.1 });
+        cluster.flip(0, &bytes(4));
+        cluster.fsck(&["--data"]) == (true, vec!["orphaned /sound 0".into(), "mended /bruised 1".into()])
+    });
+    let delete =
+        |chain, chunk| chunks.delete(chain, chunk, Epoch(u64::MAX), Patience::within(PATIENCE)).unwrap();
+    delete(sound.0, ChunkId { index: 9, ..sound.1 });
+
+    delete(missing.0, missing.1);
+    create_chunk(&chunks, sound.0, ChunkId { inode: InodeId(1 << 30), ..sound.1 });
+    cluster.down().unwrap();
+    (0..3).for_each(|server| cluster.flip(server, &bytes(2)));
+    forge(&cluster, forged, bytes(6));
+    cluster.up().unwrap();
+    cluster.wait(Goal::Whole, PATIENCE).unwrap();
+    let expected = ["missing /missing 0", "corrupt /rotten 3", "divergent /forged 1", "stray - 0"];
+    assert_eq!(cluster.fsck(&["--data"]), (false, expected.map(String::from).into()));
+    let text = String::from_utf8(cluster.run("fsck", &[]).stdout).unwrap();
+    assert!(text.contains("/forged: 1 chunk") && text.contains("storage-1 drive 0"), "{text}");
+
+    cluster.plan().nodes(Kind::Storage).into_iter().for_each(|server| cluster.kill(server).unwrap());
+    assert_eq!(cluster.fsck(&[]), (false, vec![]), "a chunk that cannot be asked for is not missing");
+}
+
+/// Creates, overwrites, truncates, links, replaces and removes, so that every kind of suspect keeps arising.
+fn churn(client: &Client, worker: u64, is_over: &AtomicBool) {
+    let [draft, published, link] = ["draft", "published", "link"].map(|name| format!("{name}-{worker}"));
+    let (hot, bytes) = (File::open(client, "hot"), pattern(worker, 4096));
+    while !is_over.load(Relaxed) {
+        let file = File::open(client, &draft);
+        (0..4).for_each(|index| file.write(index * CHUNK, &bytes));
+        file.sync();
+        (0..4).for_each(|index| hot.write(index * CHUNK, &bytes));
+        client.setattr(file.inode, None, AttributeChanges { size: Some(100), ..Default::default() }).unwrap();
+        client.link(file.inode, ROOT, link.as_bytes()).unwrap();
+        client.rename(ROOT, draft.as_bytes(), ROOT, published.as_bytes(), RenameMode::Replace).unwrap();
+        client.unlink(ROOT, link.as_bytes()).unwrap();
+        file.close();
+    }
+}
+
+#[test]
+fn writes_deletes_and_a_repair_raise_no_alarm() {
+    let cluster = Cluster::with(Options { servers: Some(4), drives: Some(1), ..Options::default() });
+    let (is_over, mut verdicts) = (AtomicBool::new(false), Vec::new());
+    std::thread::scope(|scope| {
+        for (worker, client) in (0..).zip(cluster.clients::<2>()) {
+            let is_over = &is_over;
+            scope.spawn(move || churn(&client, worker, is_over));
+        }
+        let checks = scope.spawn(|| {
+            let mut check = |options| verdicts.push(cluster.fsck(options));
+            check(&[]);
+            cluster.wipe(Kind::Storage.node(0)).unwrap();
+            cluster.start(Kind::Storage.node(0)).unwrap();
+            (0..4).for_each(|round| check(if round % 2 == 0 { &[] } else { &["--data"] }));
+        });
+        let outcome = checks.join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+    // A write that was sent to a second chain, around the dead server, can leave a true orphan.
+    let is_calm = |(passed, findings): &(bool, Vec<String>)| {
+        *passed && findings.iter().all(|it| it.starts_with("orphaned"))
+    };
+    assert!(verdicts.iter().all(is_calm) && verdicts[0].1.is_empty(), "{verdicts:?}");
+}

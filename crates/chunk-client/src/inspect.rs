@@ -1,0 +1,87 @@
+//! Puts one question to every member of a chain, for those who want to compare the answers.
+
+use catena_types::{ChainId, ChunkId, Refusal, TargetId, Version};
+use catena_wire::storage::{Inspection, Read, Request, Response, Route};
+
+use crate::call::{Call, Ending, route};
+use crate::patience::Backoff;
+use crate::{ChunkClient, Error, Patience};
+
+impl ChunkClient {
+    /// A page of each member's index. For admins. With `reads_data`, the members verify those chunks on their drives.
+    pub fn inspect(
+        &self,
+        chain: ChainId,
+        after: Option<ChunkId>,
+        reads_data: bool,
+        patience: Patience<'_>,
+    ) -> Result<Vec<(TargetId, Inspection)>, Error> {
+        let understand = |response| if let Response::Inspected(page) = response { Some(page) } else { None };
+        self.ask_each(chain, |route| Request::Inspect { route, after, reads_data }, understand, patience)
+    }
+
+    /// What a read of the chunk gets from each member, one after another. Nothing, where it is absent.
+    pub fn versions(
+        &self,
+        chain: ChainId,
+        chunk: ChunkId,
+        patience: Patience<'_>,
+    ) -> Result<Vec<(TargetId, Option<Version>)>, Error> {
+        let read = |route| {
+            Request::Read(Read {
+                route,
+                chunk,
+                offset: 0,
+                length: 0,
+                known: None,
+                verify: false,
+                is_hot: false,
+            })
+        };
+        let understand = |response| match response {
+            Response::Data(data) => Some(Some(data.version)),
+            Response::Refused(Refusal::Absent) => Some(None),
+            _ => None,
+        };
+        self.ask_each(chain, read, understand, patience)
+    }
+
+    /// Goes on until every member of the chain's current version has answered. An abandoned chain has none.
+    fn ask_each<T>(
+        &self,
+        id: ChainId,
+        request: impl Fn(Route) -> Request,
+        understand: impl Fn(Response) -> Option<T>,
+        patience: Patience<'_>,
+    ) -> Result<Vec<(TargetId, T)>, Error> {
+        let (shared, mut backoff, mut answers) = (&*self.0, Backoff::default(), Vec::new());
+        loop {
+            let chain = shared.table.wait_for_chain(id, patience)?;
+            let kept = answers
+                .iter()
+                .zip(&chain.members)
+                .take_while(|((target, _), member)| *target == member.target);
+            answers.truncate(kept.count());
+            for &member in chain.members.iter().skip(answers.len()) {
+                let Ok(call) = Call::start(shared, member.address, request(route(&chain, member)), &[])
+                else {
+                    break;
+                };
+                let Ending::Answered(response) = call.complete(patience, || true)? else { break };
+                match &response {
+                    Response::Refused(Refusal::NewerChain(newer)) => shared.table.learn((**newer).clone()),
+                    Response::Refused(Refusal::Forbidden) => {
+                        return Err(Error::Refused { chain: id, refusal: Refusal::Forbidden });
+                    }
+                    _ => {}
+                }
+                let Some(answer) = understand(response) else { break };
+                answers.push((member.target, answer));
+            }
+            if chain.abandoned || !answers.is_empty() && answers.len() == chain.members.len() {
+                return Ok(answers);
+            }
+            shared.table.pause(&chain, backoff.next_pause(), patience)?;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Compares the members of a chain.
+//!
+//! Their indexes are read side by side. One version with two sets of checksums is damage as it stands. But two
+//! versions are what any write looks like halfway down the chain, so that chunk is then *read* from each member in
+//! turn, twice. Reads are linearizable and versions only rise: if each member says the same both times, all must agree.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catena_chunk_client::{ChunkClient, Error, Patience};
+use catena_types::{ChainId, ChunkId, TargetId, Version};
+use catena_wire::storage::{ChunkCopy, Condition, Inspection};
+
+use super::Flaw;
+
+/// Longer than a chain's failover.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Reading the data yields to clients.
+const PATIENCE_FOR_DATA: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy)]
+pub struct Inspector<'a> {
+    pub chunks: &'a ChunkClient,
+    pub reads_data: bool,
+}
+
+#[derive(Default)]
+pub struct Scan {
+    pub chunks: u64,
+    pub copies: u64,
+    pub flaws: BTreeMap<(Flaw, ChunkId), Vec<TargetId>>,
+}
+
+/// What each member answered.
+pub type Answers<T> = Vec<(TargetId, T)>;
+
+impl Inspector<'_> {
+    /// Calls `see` for each chunk that some member has, fences aside.
+    pub fn scan(self, chain: ChainId, scan: &mut Scan, mut see: impl FnMut(ChunkId)) -> Result<(), Error> {
+        let (patience, mut after) = (if self.reads_data { PATIENCE_FOR_DATA } else { PATIENCE }, None);
+        loop {
+            let pages = self.chunks.inspect(chain, after, self.reads_data, Patience::within(patience))?;
+            scan.note_conditions(&pages);
+            // Every member has been heard up to here.
+            after = pages.iter().filter_map(|(_, page)| page.reached).min();
+            for (chunk, copies) in align(&pages, after) {
+                if !chunk.is_fence() {
+                    see(chunk);
+                    scan.chunks += 1;
+                    scan.copies += copies.len() as u64;
+                }
+                if let Some(targets) = self.dissenters(chain, &copies, pages.len())? {
+                    scan.flaws.insert((Flaw::Divergent, chunk), targets);
+                }
+            }
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn exists(self, chain: ChainId, chunk: ChunkId) -> Result<bool, Error> {
+        Ok(self.versions(chain, chunk)?.iter().any(|(_, version)| version.is_some()))
+    }
+
+    fn dissenters(
+        self,
+        chain: ChainId,
+        copies: &Answers<ChunkCopy>,
+        members: usize,
+    ) -> Result<Option<Vec<TargetId>>, Error> {
+        let first = copies[0].1;
+        if copies.len() == members && copies.iter().all(|(_, copy)| copy.version == first.version) {
+            return Ok(minority(copies, |copy| (copy.length, copy.digest)));
+        }
+        Ok(lasting_disagreement(&self.versions(chain, first.chunk)?, &self.versions(chain, first.chunk)?))
+    }
+
+    fn versions(self, chain: ChainId, chunk: ChunkId) -> Result<Answers<Option<Version>>, Error> {
+        self.chunks.versions(chain, chunk, Patience::within(PATIENCE))
+    }
+}
+
+impl Scan {
+    /// Also beyond where the pages end together: a copy that has been mended will not say so again.
+    fn note_conditions(&mut self, pages: &Answers<Inspection>) {
+        for (target, copy) in
+            pages.iter().flat_map(|(target, page)| page.copies.iter().map(|copy| (*target, copy)))
+        {
+            let flaw = match copy.condition {
+                Condition::Sound => continue,
+                Condition::Mended => Flaw::Mended,
+                Condition::Corrupt => Flaw::Corrupt,
+            };
+            let targets = self.flaws.entry((flaw, copy.chunk)).or_default();
+            targets.extend((!targets.contains(&target)).then_some(target));
+        }
+    }
+}
+
+fn align(pages: &Answers<Inspection>, last: Option<ChunkId>) -> BTreeMap<ChunkId, Answers<ChunkCopy>> {
+    let mut chunks = BTreeMap::<_, Vec<_>>::new();
+    for (target, page) in pages {
+        for copy in page.copies.iter().filter(|copy| last.is_none_or(|last| copy.chunk <= last)) {
+            chunks.entry(copy.chunk).or_default().push((*target, *copy));
+        }
+    }
+    chunks
+}
+
+pub fn lasting_disagreement(
+    first: &Answers<Option<Version>>,
+    second: &Answers<Option<Version>>,
+) -> Option<Vec<TargetId>> {
+    minority(first, |version| *version).filter(|_| first == second)
+}
+
+/// The members that no majority agrees with. Nothing if all agree.
+fn minority<T, Key: PartialEq>(answers: &Answers<T>, key: impl Fn(&T) -> Key) -> Option<Vec<TargetId>> {
+    let support = |answer: &T| answers.iter().filter(|(_, other)| key(other) == key(answer)).count();
+    let few = answers.iter().filter(|(_, answer)| 2 * support(answer) <= answers.len());
+    Some(Vec::from_iter(few.map(|(target, _)| *target))).filter(|few| !few.is_empty())
+}

@@ -1,0 +1,135 @@
+//! A volume at one instant. Nothing about it is taken for granted, so no damage can make the check panic or loop.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
+use catena_wire::meta::{Kind, Name, VolumeId};
+
+use super::Flaw;
+use crate::tree::{Link, Record, Tree};
+
+pub struct Snapshot {
+    volume: VolumeId,
+    tree: Tree,
+    /// The directories that a path leads to, each of which knows the way back.
+    reachable: BTreeSet<InodeId>,
+    with_garbage: BTreeSet<InodeId>,
+}
+
+/// What a chunk is to the volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Named,
+    /// It may yet be published, is about to be deleted, or is kept after a restore.
+    InHand,
+    Orphaned,
+    Stray,
+}
+
+/// The entries that name an inode, and those that are in it.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    names: u64,
+    subdirectories: u64,
+    has_path: bool,
+}
+
+impl Snapshot {
+    pub fn new(volume: VolumeId, tree: Tree) -> Self {
+        let with_garbage = tree.garbage.values().map(|garbage| garbage.inode).collect();
+        let mut snapshot = Self { volume, tree, reachable: BTreeSet::new(), with_garbage };
+        let mut waiting = Vec::from_iter(snapshot.record(volume.root()).map(|_| volume.root()));
+        while let Some(directory) = waiting.pop() {
+            if snapshot.reachable.insert(directory) {
+                let links = snapshot.tree.entries_from(directory, 0).map(|(_, link)| link);
+                let below =
+                    links.filter(|link| link.kind == Kind::Directory && snapshot.bears_out(directory, link));
+                waiting.extend(below.map(|link| link.inode));
+            }
+        }
+        snapshot
+    }
+
+    /// Of every inode, in order.
+    pub fn layouts(&self) -> impl Iterator<Item = (InodeId, &Layout)> {
+        self.tree.inodes.iter().map(|(id, inode)| (id, &inode.layout))
+    }
+
+    pub fn flaws(&self) -> Vec<(Flaw, InodeId)> {
+        let (mut flaws, mut tallies) = (Vec::new(), HashMap::<InodeId, Tally>::new());
+        for (&(directory, _), link) in &self.tree.entries {
+            tallies.entry(directory).or_default().subdirectories += u64::from(link.kind == Kind::Directory);
+            let is_graft =
+                VolumeId::of(link.inode) > self.volume && link.inode == VolumeId::of(link.inode).root();
+            if self.bears_out(directory, link) {
+                let tally = tallies.entry(link.inode).or_default();
+                tally.names += 1;
+                tally.has_path |= self.reachable.contains(&directory);
+            } else if !is_graft {
+                flaws.push((Flaw::Dangling, link.inode));
+            }
+        }
+        let root = tallies.entry(self.volume.root()).or_default();
+        (root.names, root.has_path) = (1, true);
+        for (id, inode) in self.tree.inodes.iter() {
+            flaws.extend(
+                flaw_of(&inode.record, tallies.get(&id).copied().unwrap_or_default()).map(|flaw| (flaw, id)),
+            );
+        }
+        flaws
+    }
+
+    pub fn standing(&self, (chain, ChunkId { inode, generation, index }): (ChainId, ChunkId)) -> Standing {
+        let place = self.tree.inodes.get(&inode).and_then(|file| file.layout.place(index));
+        let is_open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation);
+        if place == Some(Place { generation, chain }) {
+            Standing::Named
+        } else if is_open
+            || self.with_garbage.contains(&inode)
+            || inode < self.volume.inode(self.tree.spared_below)
+        {
+            Standing::InHand
+        } else if inode < self.volume.inode(self.tree.next_number) {
+            Standing::Orphaned
+        } else {
+            Standing::Stray
+        }
+    }
+
+    /// One for each of these inodes that has any.
+    pub fn paths(&self, inodes: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
+        let entries = self.tree.entries.iter();
+        let wanted =
+            entries.filter(|(key, link)| inodes.contains(&link.inode) && self.reachable.contains(&key.0));
+        wanted.map(|(&(directory, _), link)| (link.inode, self.path(directory, &link.name))).collect()
+    }
+
+    fn path(&self, directory: InodeId, name: &[u8]) -> Name {
+        let root_is_sound = self.record(self.volume.root()).is_some_and(|root| root.position().is_none());
+        if root_is_sound { self.tree.path(directory, name) } else { name.into() }
+    }
+
+    /// Whether the inode is what the entry says. A directory must name the entry in turn.
+    fn bears_out(&self, directory: InodeId, link: &Link) -> bool {
+        self.record(link.inode).is_some_and(|record| {
+            let is_in_place =
+                record.kind != Kind::Directory || record.position() == Some((directory, &link.name));
+            record.kind == link.kind && is_in_place
+        })
+    }
+
+    fn record(&self, inode: InodeId) -> Option<&Record> {
+        self.tree.inodes.get(&inode).map(|inode| &inode.record)
+    }
+}
+
+/// An inode with no links is one that was removed while open.
+fn flaw_of(record: &Record, tally: Tally) -> Option<Flaw> {
+    let is_linked_directory = record.kind == Kind::Directory && tally.names > 0;
+    let links = tally.names + if is_linked_directory { 1 + tally.subdirectories } else { 0 };
+    if record.links > 0 && !tally.has_path {
+        Some(Flaw::Unreachable)
+    } else {
+        (u64::from(record.links) != links).then_some(Flaw::LinkCount)
+    }
+}
