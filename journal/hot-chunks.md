@@ -92,7 +92,7 @@ waited behind them. Readers that never pause pile up at the slowest stage, so th
 |---|---|---|---|---|
 | As it was | 122,758 | 494 | 30% | 250 µs |
 | The servers' lane, disk and sending threads at nice -15 | 121,444 | 498 | 35% | not taken |
-| The benchmark's readers at nice 19 (`--nice-readers`) | 103,425 | 583 | 43% | 256 µs |
+| The benchmark's readers at nice 19 (`1d28a37`, `--nice-readers`) | 103,425 | 583 | 43% | 256 µs |
 | Readers sleep while the host has over 1.5 runnable threads a core (`e9ced32`, `CATENA_ADMIT=1.5`) | 45,605 | 946 | 65% | 53 µs |
 | **A mount's readers take turns to copy** | 65,133 | 936 | 58% | 80 µs |
 
@@ -127,7 +127,7 @@ The busy machine, at a load of 20 to 130, was worse for separate clients:
 | mounts, 64 KiB | 81, 85, 83 | 53, 77, 61 |
 | clients, 64 KiB | **76, 79, 70** | 70, 68, **43** |
 | mounts, 4 MiB | 85, 88, **79** | 66, 65, 68 |
-| clients, 4 MiB | 83 to 103 | **9 to 47** in six runs, and 68 in one; **25 to 30** with `--nice-readers` |
+| clients, 4 MiB | 83 to 103 | **9 to 47** in six runs, and 68 in one; **25 to 30** with readers at nice 19 |
 
 In one of those last runs queries just doubled, from 34 to 68 a second. Separate machines would settle these rows, and have not been tried.
 

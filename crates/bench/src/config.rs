@@ -130,9 +130,6 @@ pub struct Options {
     /// Fail on a torn or stale read; otherwise they are counted, as even ext4 tears reads
     #[arg(long, help_heading = "Hot")]
     pub strict: bool,
-    /// Give the readers the lowest priority, so that a writer's thread does not queue for a processor behind them
-    #[arg(long, help_heading = "Hot")]
-    pub nice_readers: bool,
 
     /// Follow and verify the file while it grows
     #[arg(long, help_heading = "Append")]

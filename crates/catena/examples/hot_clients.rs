@@ -17,7 +17,6 @@ use clap::Parser;
 use serde_json::json;
 
 const ZIPF: f64 = 0.99;
-const NICEST: i32 = 19;
 
 #[derive(Parser)]
 struct Arguments {
@@ -36,9 +35,6 @@ struct Arguments {
     kib: usize,
     #[arg(long, default_value_t = 20.0)]
     seconds: f64,
-    /// As for `catena bench hot`
-    #[arg(long)]
-    nice_readers: bool,
 }
 
 fn main() -> Result<()> {
@@ -169,9 +165,6 @@ impl Job {
     }
 
     fn read(&self, client: &ChunkClient, until: Instant) -> Result<u64> {
-        if self.arguments.nice_readers {
-            rustix::process::setpriority_process(None, NICEST)?;
-        }
         let (popularity, mut done) = (Popularity::new(self.registers.len()), 0);
         let mut buffer = Buffer::new(self.arguments.kib << 10);
         while Instant::now() < until {

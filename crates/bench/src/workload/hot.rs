@@ -8,7 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use catena_types::Buffer;
 
 use crate::config::MIB;
@@ -21,7 +21,6 @@ use crate::tally::{Meter, Tally};
 const NAME: &str = "hot";
 /// Gives each piece a chunk of its own, in file systems with chunks up to this size.
 const SPACING_BYTES: u64 = 4 * MIB;
-const NICEST: i32 = 19;
 
 pub fn run(job: &Job) -> Result<Report> {
     let plan = &job.plan;
@@ -127,9 +126,6 @@ impl<'job> Hot<'job> {
     }
 
     fn read(&self, worker: Worker, meter: &mut Meter) -> Result<()> {
-        if self.job.plan.options.nice_readers {
-            rustix::process::setpriority_process(None, NICEST).context("cannot lower a reader's priority")?;
-        }
         let path = worker.directory.join(NAME);
         let file = self.direct.options().read(true).open(&path).on("open", &path)?;
         let popularity = Popularity::new(self.newest.len() as u64, self.job.plan.zipf)?;
