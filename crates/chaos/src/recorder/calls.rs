@@ -80,6 +80,14 @@ impl File<'_> {
         begun.make(|| self.descriptor().write(buffer.bytes(), offset), |reply| reply).map(drop)
     }
 
+    /// An append by a caller who knows where the end is, and so is logged as a write.
+    pub fn extend(&self, end: u64, length: u64, stamp: Stamp) -> Outcome {
+        let mut buffer = Buffer::new(length, stamp);
+        self.recorder.pattern().fill(buffer.bytes(), end, stamp);
+        let begun = self.begin(Request::Write { offset: end, length, stamp });
+        begun.make(|| self.descriptor().append(buffer.bytes()), |reply| reply).map(drop)
+    }
+
     /// By `RWF_APPEND`, unless the file was opened to append.
     pub fn append(&self, length: u64) -> Outcome {
         let stamp = self.recorder.stamp();

@@ -1,4 +1,4 @@
-//! One thread writes to a file and truncates it, now through one host and now another, while all look on.
+//! One thread writes, appends to and truncates a file, now through one host and now another, while all look on.
 //!
 //! Every size and every read must be that of a state which the file could have had at the time. So truncated
 //! bytes never return, and holes read as zeros. The action is near chunk boundaries, and each call keeps to
@@ -41,27 +41,50 @@ fn start(recorder: &'static Recorder) -> Outcome {
 }
 
 fn keep_changing(recorder: &Recorder, path: &str, flush: Flush, random: &mut Random) -> Outcome {
-    let open = |host| recorder.open(host, path, Mode { flush, ..either(Access::Update, random) });
-    let files = recorder.spared().into_iter().map(open).collect::<Outcome<Vec<_>>>()?;
+    let mut open = |host, access| recorder.open(host, path, Mode { flush, ..either(access, random) });
+    let both = |host| Ok((open(host, Access::Update)?, open(host, Access::Append)?));
+    let files = recorder.spared().into_iter().map(both).collect::<Outcome<Vec<_>>>()?;
+    let mut size = 0;
     loop {
-        let file = files.choose(random).expect("some hosts are spared");
+        let (file, appender) = files.choose(random).expect("some hosts are spared");
         for _ in 0..random.random_range(1..6) {
-            change(file, recorder.stamp(), random)?;
+            size = match random.random_bool(0.3) {
+                true => append(appender, size, recorder.stamp(), random)?,
+                false => change(file, size, recorder.stamp(), random)?,
+            };
         }
-        look(files.choose(random).expect("some hosts are spared"), random)?;
+        // Without a look, the next host's change meets this one's while they are still on their way.
+        if random.random() {
+            continue;
+        }
+        look(&files.choose(random).expect("some hosts are spared").0, random)?;
         rest(random, 0..60);
     }
 }
 
-fn change(file: &File, stamp: Stamp, random: &mut Random) -> Outcome {
+/// Returns the new size, as `change` does.
+fn append(file: &File, size: u64, stamp: Stamp, random: &mut Random) -> Outcome<u64> {
+    let length = (random.random_range(1..500) * WORD).min(CHUNK - size % CHUNK);
+    file.extend(size, length, stamp)?;
+    if random.random_bool(0.1) {
+        file.sync(true)?;
+    }
+    Ok(size + length)
+}
+
+fn change(file: &File, size: u64, stamp: Stamp, random: &mut Random) -> Outcome<u64> {
     let window = pick_window(random);
     let offset = random.random_range(0..WINDOW / WORD) * WORD;
+    let truncate = |size| file.truncate(size).map(|()| size);
     match random.random_range(0..20) {
-        0 => file.truncate(0),
-        1 => file.truncate(window),
-        2..7 => file.truncate(window + offset),
-        7 => file.sync(false),
-        _ => file.write(window + offset, random.random_range(1..=(WINDOW - offset) / WORD) * WORD, stamp),
+        0 => truncate(0),
+        1 => truncate(window),
+        2..7 => truncate(window + offset),
+        7 => file.sync(false).map(|()| size),
+        _ => {
+            let length = random.random_range(1..=(WINDOW - offset) / WORD) * WORD;
+            file.write(window + offset, length, stamp).map(|()| size.max(window + offset + length))
+        }
     }
 }
 
