@@ -120,12 +120,13 @@ impl Liveness {
         !self.answers.lock().allowance(now).is_zero()
     }
 
-    /// Probes a server unless it has been heard after `since`.
+    /// Probes a server unless it has been heard after `since`, or on full links a while before that.
     pub fn question(&self, address: SocketAddr, since: Instant, now: Instant) {
+        let since = since - self.answers.lock().allowance(now) / 2;
         let mut servers = self.servers.lock();
         let server = servers.entry(address).or_default();
         let just_failed = server.failed.is_some_and(|failed| now - failed < PROBE_INTERVAL);
-        if server.heard > Some(since) || server.probing_since.is_some() || just_failed {
+        if server.heard > Some(since).max(server.failed) || server.probing_since.is_some() || just_failed {
             return;
         }
         server.probing_since = Some(now);

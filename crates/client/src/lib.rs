@@ -48,9 +48,9 @@ pub use write::Aim;
 
 /// How an owner binds new chunks to chains. These decide without I/O, and the simulator runs them too.
 pub mod binding {
-    pub use crate::write::Hedging;
     pub use crate::write::outbox::{Outbox, Slot, may_move};
     pub use crate::write::race::{COPIES_AT_ONCE_MAX, Placed, Race};
+    pub use crate::write::{Excuse, Hedging};
 }
 
 /// The root directory of the file system.

@@ -22,7 +22,7 @@ pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX, Patch, Payload, Place};
 use catena_wire::meta::{self, Want};
 pub(crate) use owner::Owner;
-pub use placement::Hedging;
+pub use placement::{Excuse, Hedging};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};

@@ -100,6 +100,16 @@ pub struct Hedging {
     debt: f64,
 }
 
+/// What may explain a write's lag, other than its chain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Excuse {
+    /// The chain is suspect for other reasons too.
+    None,
+    Chance,
+    /// Thousands of hosts may each be waiting for their only write, and a second copy would delay them all.
+    FullLinks,
+}
+
 struct Finished {
     bytes: usize,
     at: Moment,
@@ -115,22 +125,22 @@ impl Hedging {
         self.debt = (self.debt - HEDGES_FOR_EACH_WRITE).max(0.0);
     }
 
-    /// A chain that `is_suspect` for other reasons too gets no benefit of the doubt.
-    pub fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, is_suspect: bool) -> bool {
+    pub fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, excuse: Excuse) -> bool {
         let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= PEER_AGE_MAX;
         let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
         peers.sort_unstable();
         // The first of a burst to finish are its quickest, and say nothing yet of the usual.
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
             Some(&usual) if peers.len() >= PEERS_NEEDED => usual * LAG_FACTOR + LAG_SLACK,
+            _ if excuse == Excuse::FullLinks => return false,
             _ => LONE_LAG * self.under_way.max(1) as u32,
         };
         if now - began < lag {
             return false;
         }
-        let is_affordable = self.debt + 1.0 <= HEDGE_BURST;
+        let is_affordable = excuse != Excuse::FullLinks && self.debt + 1.0 <= HEDGE_BURST;
         self.debt += f64::from(is_affordable);
-        is_affordable || is_suspect || now - began >= lag * HOPELESS_FACTOR
+        is_affordable || excuse == Excuse::None || now - began >= lag * HOPELESS_FACTOR
     }
 }
 
@@ -218,13 +228,12 @@ impl Round<'_> {
         if Moment::now() - began >= SILENCE_AFTER && self.core.chunks.has_gone_silent(chain) {
             return true;
         }
-        let is_suspect = !self.core.chunks.looks_healthy(chain) && !self.core.chunks.links_are_full();
-        self.core.hedging.lock().should_hedge(
-            self.new.payload.bytes().len(),
-            began,
-            Moment::now(),
-            is_suspect,
-        )
+        let excuse = match &self.core.chunks {
+            chunks if chunks.links_are_full() => Excuse::FullLinks,
+            chunks if chunks.looks_healthy(chain) => Excuse::Chance,
+            _ => Excuse::None,
+        };
+        self.core.hedging.lock().should_hedge(self.new.payload.bytes().len(), began, Moment::now(), excuse)
     }
 
     /// Returns whether another copy is now on its way.
@@ -272,32 +281,39 @@ mod tests {
 
     #[test]
     fn a_write_lags_only_when_its_peers_are_quicker() {
-        assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), false));
-        assert!(!after_peers_that_took(2000).should_hedge(BYTES, at(0), at(4000), false));
+        assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), Excuse::Chance));
+        assert!(!after_peers_that_took(2000).should_hedge(BYTES, at(0), at(4000), Excuse::Chance));
     }
 
     #[test]
     fn a_burst_that_is_slow_all_over_is_not_hedged() {
         let mut hedging = Hedging { under_way: 32, ..Hedging::default() };
-        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), false));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
         (0..8).for_each(|_| hedging.note_finished(BYTES, at(0), at(500)));
-        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), false));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
         hedging.under_way = 2;
-        assert!(hedging.should_hedge(BYTES, at(0), at(5000), false));
+        assert!(hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
+    }
+
+    #[test]
+    fn a_lone_write_is_hedged_unless_links_are_full() {
+        assert!(Hedging::default().should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
+        assert!(!Hedging::default().should_hedge(BYTES, at(0), at(5000), Excuse::FullLinks));
     }
 
     #[test]
     fn small_writes_are_no_peers_for_a_large_one() {
         let mut hedging = Hedging::default();
         (0..8).for_each(|_| hedging.note_finished(100, at(0), at(1)));
-        assert!(!hedging.should_hedge(BYTES, at(0), at(200), false));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(200), Excuse::Chance));
     }
 
     #[test]
     fn hedges_are_rationed_but_a_stalled_write_is_never_left_waiting() {
         let mut hedging = after_peers_that_took(20);
-        let granted = (0..100).filter(|_| hedging.should_hedge(BYTES, at(0), at(100), false)).count();
+        let granted =
+            (0..100).filter(|_| hedging.should_hedge(BYTES, at(0), at(100), Excuse::Chance)).count();
         assert_eq!(granted, HEDGE_BURST as usize);
-        assert!(hedging.should_hedge(BYTES, at(0), at(1000), false));
+        assert!(hedging.should_hedge(BYTES, at(0), at(1000), Excuse::Chance));
     }
 }

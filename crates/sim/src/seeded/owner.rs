@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_client::binding::{COPIES_AT_ONCE_MAX, Hedging, Outbox, Placed, Race, may_move};
+use catena_client::binding::{COPIES_AT_ONCE_MAX, Excuse, Hedging, Outbox, Placed, Race, may_move};
 use catena_types::{
     CHUNK_BYTES, ChainId, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Refusal, Run, Stripe,
 };
@@ -173,7 +173,8 @@ impl Owner {
         }
         // A real owner also hedges at once when the manager doubts a drive, which it may do wrongly.
         let has_turned_bad = world.dice.percent(5);
-        if copies < COPIES_AT_ONCE_MAX && (has_turned_bad || self.hedging.should_hedge(0, began, now, false))
+        if copies < COPIES_AT_ONCE_MAX
+            && (has_turned_bad || self.hedging.should_hedge(0, began, now, Excuse::Chance))
         {
             self.try_another_chain(world, index);
         }
