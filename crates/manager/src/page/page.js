@@ -81,7 +81,7 @@ function drawWork(activities) {
     const total = work.chains_done + work.chains_left;
     const pace = work.seconds_left === null
       ? "nothing is being copied now"
-      : `${rate(work.bytes_per_second)} · about ${span(work.seconds_left)} left`;
+      : `${rate(work.bytes_per_second)} · about ${span(Math.max(work.seconds_left, 1))} left`;
     const done = make("div");
     done.style.width = `${(100 * work.chains_done) / Math.max(total, 1)}%`;
     const note = `${count(work.chains_done)} of ${count(total)} chains · up to ${bytes(work.bytes_left)} to copy · ${pace}`;
