@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build package test test-python test-pytorch conformance demo lint
+.PHONY: build package test test-python test-pytorch test-monitoring conformance demo lint
 
 build:
 	@scripts/provide compiler
@@ -29,6 +29,11 @@ test-python: build
 test-pytorch: build
 	@scripts/provide fuse
 	scripts/python --pytorch -m pytest python/tests/pytorch
+
+# Prometheus, Chromium and tmux watch a lab. The screenshots are left in target/monitoring.
+test-monitoring: build
+	@scripts/provide fuse etcd monitoring
+	scripts/test-monitoring target/release/catena target/monitoring
 
 conformance: build
 	scripts/conformance target/release/catena

@@ -1,0 +1,139 @@
+# Alert rules for Prometheus, for one cluster whose jobs are named as in docs/monitoring.md.
+#
+# Critical means that applications are affected now. What can go wrong on thousands of hosts at once fires once, with a
+# count; what a leader reports is stripped of its instance, so that an election does not restart the clock.
+
+groups:
+  - name: catena
+    rules:
+      - alert: CatenaChainsUnavailable
+        expr: max without (instance) (catena_cluster_chains{state="unavailable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chains serve nothing, and calls that need them stall"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenachainsunavailable
+
+      - alert: CatenaChainsReadOnly
+        expr: max without (instance) (catena_cluster_chains{state="read_only"}) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chains have too few copies to take writes"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenachainsreadonly
+
+      - alert: CatenaNoManagerLeads
+        expr: absent(catena_manager_leads == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No manager leads, so storage servers refuse and every call stalls"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenanomanagerleads
+
+      - alert: CatenaNoMetaLeads
+        expr: group by (volume) (last_over_time(catena_meta_leads[1d])) unless on (volume) catena_meta_leads == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No meta server leads volume {{ $labels.volume }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenanometaleads
+
+      - alert: CatenaCallsStall
+        expr: count(catena_mount_oldest_call_seconds > 30)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Calls on {{ $value }} mounts have waited for over 30 s"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenacallsstall
+
+      - alert: CatenaApplicationErrors
+        expr: count(increase(catena_mount_errors_total{errno="EIO"}[15m]) > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "Applications on {{ $value }} mounts got EIO"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenaapplicationerrors
+
+      - alert: CatenaDataCorrupt
+        expr: increase(catena_drive_unmendable_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} drive {{ $labels.drive }} has a block that is corrupt in every copy"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenadatacorrupt
+
+      - alert: CatenaServerDown
+        expr: max without (instance) (catena_cluster_server_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} in {{ $labels.domain }} sends no heartbeats"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenaserverdown
+
+      - alert: CatenaNodeUnreachable
+        expr: count by (job) (up{job=~"catena-.+"} == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.job }} cannot be scraped"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenanodeunreachable
+
+      - alert: CatenaDriveFailed
+        expr: catena_drive_works == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drive {{ $labels.drive }} has failed"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivefailed
+
+      - alert: CatenaDriveImpaired
+        expr: max without (instance) (catena_cluster_drive_state{state=~"laggard|cut off"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} drive {{ $labels.drive }}: {{ $labels.state }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenadriveimpaired
+
+      - alert: CatenaCorruptionMended
+        expr: increase(catena_drive_mended_total[6h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drive {{ $labels.drive }} returned bad bytes, which were mended"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenacorruptionmended
+
+      - alert: CatenaRepairStuck
+        expr: max without (instance) (catena_cluster_work_chains{kind="repair"}) > 0 unless on () sum(rate(catena_drive_copied_bytes_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} chains are short of copies, and nothing is being copied"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenarepairstuck
+
+      - alert: CatenaSpaceLow
+        expr: max without (instance) (catena_cluster_free_bytes / catena_cluster_capacity_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the cluster is free"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenaspacelow
+
+      - alert: CatenaVolumeNearLimit
+        expr: max without (instance) (catena_volume_limit_used / catena_volume_limit) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volume {{ $labels.volume }} is at {{ $value | humanizePercentage }} of its limit {{ $labels.limit }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenavolumenearlimit
+
+      - alert: CatenaStoreSlow
+        expr: histogram_quantile(0.9, sum by (volume, le) (rate(catena_meta_commit_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A tenth of volume {{ $labels.volume }}'s commits take over {{ $value | humanizeDuration }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenastoreslow
+
+      - alert: CatenaCredentialsExpire
+        expr: min by (job, of) (catena_credentials_left_seconds) < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.of }} credentials of {{ $labels.job }} expire from {{ $value | humanizeDuration }} on"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenacredentialsexpire
