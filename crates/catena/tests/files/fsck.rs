@@ -1,5 +1,6 @@
 //! `catena fsck` finds each kind of damage that is planted in a real cluster, and none in a busy one.
 
+use std::cell::OnceCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -7,9 +8,11 @@ use catena_chunk_client::{ChunkClient, Patience};
 use catena_chunks::Drive;
 use catena_client::{AttributeChanges, Client, InodeId, ROOT};
 use catena_lab::{Goal, Kind, Options};
+use catena_meta::check::Check;
+use catena_meta::restore::Image;
 use catena_types::{ChainId, ChunkId, Epoch, Operation, Patch, Payload};
-use catena_wire::Role;
-use catena_wire::meta::RenameMode;
+use catena_wire::meta::{Meta, RenameMode, Reply, Request, VolumeId};
+use catena_wire::{Caller, Role};
 use serde_json::Value;
 
 use crate::cluster::*;
@@ -141,4 +144,49 @@ fn writes_deletes_and_a_repair_raise_no_alarm() {
         *passed && findings.iter().all(|it| it.starts_with("orphaned"))
     };
     assert!(verdicts.iter().all(is_calm) && verdicts[0].1.is_empty(), "{verdicts:?}");
+}
+
+fn read_log(cluster: &Cluster) -> anyhow::Result<Image> {
+    let meta =
+        Caller::<Meta>::new(&cluster.endpoint(Role::Admin)?, cluster.plan().address(Kind::Meta.node(0)));
+    let (mut image, mut next) = (Image::default(), Some(0));
+    while let Some(from) = next {
+        let Reply::Backup(page) = meta.call_blocking(&Request::Backup { from }, PATIENCE)?? else {
+            panic!("no page")
+        };
+        image.add(&page)?;
+        next = page.next;
+    }
+    Ok(image)
+}
+
+/// Chance seldom puts a file's whole death between two of the check's steps.
+#[test]
+fn files_that_come_and_go_between_its_steps_raise_no_alarm() {
+    let cluster = Cluster::up();
+    let (client, chunks, bytes) = (cluster.client(), cluster.chunk_client(), pattern(1, 100));
+    let remove = |name: &str, (chain, chunk)| {
+        client.unlink(ROOT, name.as_bytes()).unwrap();
+        eventually("its chunk is collected", || {
+            let versions = chunks.versions(chain, chunk, Patience::within(PATIENCE)).unwrap();
+            let meta = cluster.status().unwrap().volumes()[&0];
+            versions.iter().all(|(_, version)| version.is_none()) && meta.garbage_chunks == 0
+        });
+    };
+    let (doomed, brief) = (plant(&client, &chunks, "doomed", &bytes), OnceCell::new());
+    let load = |_| match brief.get() {
+        None => read_log(&cluster).inspect(|_| {
+            remove("doomed", doomed);
+            store(&client, "newborn", &bytes);
+            brief.get_or_init(|| plant(&client, &chunks, "brief", &bytes));
+        }),
+        Some(&brief) => {
+            remove("brief", brief);
+            read_log(&cluster)
+        }
+    };
+    let check =
+        Check { volumes: &[VolumeId(0)], load: &load, chunks: &chunks, reads_data: false, progress: &drop };
+    let report = check.run().unwrap();
+    assert!(report.findings.is_empty() && report.chunks == 2, "{report:?}");
 }

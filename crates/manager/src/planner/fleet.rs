@@ -423,3 +423,13 @@ fn rates(before: Counters, after: Counters, span_ms: u64) -> Counters {
     let rate = |count: u64| count.saturating_mul(1000).saturating_add(span_ms / 2) / span_ms;
     after.zip(before, |after, before| rate(after.saturating_sub(before)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_request_shows_in_the_rates() {
+        assert_eq!(rates(Counters::default(), Counters { reads: 1, ..Counters::default() }, 1003).reads, 1);
+    }
+}
