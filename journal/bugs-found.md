@@ -34,3 +34,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Killing a leader of ten million files during a rewrite: the log grew by the unfinished part | A new leader began its own rewrite, so frequent failovers would have filled etcd | The log says how far the rewrite has come | `leaders_that_each_die_before_a_rewrite_ends_still_keep_the_log_short` |
 | Review: extended attributes or hard links could fill etcd, and make it read-only | Only files were counted | [Records are weighed, and etcd is asked](quotas.md#etcds-own-quota) | `a_volume_that_fills_with_attributes_warns_then_refuses_and_its_log_stays_within_the_store` |
 | Review: `df -i` counted the free files twice | The client gave the limit where the mount expected the number in use | It gives the number in use | `a_quota_refuses_the_write_that_would_pass_it_and_loses_none_before_it` |
+| The status page showed 36 MiB/s in "3 requests a second" | Each drive's rate was rounded down, so one request in 1,003 ms was none | It is rounded to the nearest | `a_lone_request_shows_in_the_rates` |
