@@ -122,8 +122,13 @@ fn check_file(history: &History, calls: &[&Call]) -> Vec<Violation> {
     let sure: Vec<&Call> =
         earlier.iter().copied().filter(|look| !may_count(history, look, &missing)).collect();
     let known = log.known(&sure);
-    let found =
-        [lost, log.disorder(), log.wrong_size(&sure), log.wrong_look(history, &earlier, &appends, &known)];
+    let found = [
+        lost,
+        log.gap(&missing),
+        log.disorder(),
+        log.wrong_size(&sure),
+        log.wrong_look(history, &earlier, &appends, &known),
+    ];
     found.into_iter().flatten().collect()
 }
 
@@ -161,6 +166,15 @@ impl<'a> Log<'a> {
             }
         }
         Ok(log)
+    }
+
+    /// A host that is lost may take its last appends with it, but none from the middle.
+    fn gap(&self, missing: &[&Call]) -> Option<Violation> {
+        let last: HashMap<_, _> = self.records.iter().map(|(_, append)| (append.handle, *append)).collect();
+        missing.iter().filter(|append| append.answered()).find_map(|&append| {
+            let later = last.get(&append.handle).filter(|later| later.id > append.id)?;
+            Some(Violation::new("a record is there without its writer's earlier one", [append, later]))
+        })
     }
 
     fn disorder(&self) -> Option<Violation> {
@@ -332,5 +346,15 @@ mod tests {
         };
         assert_eq!(verdict(&landing(300)), "");
         assert!(verdict(&landing(200)).contains("not where"));
+    }
+
+    #[test]
+    fn a_lost_host_loses_only_its_last_records() {
+        let mut sketch = Sketch::default();
+        let file = sketch.open(0, "log");
+        (1..=2)
+            .for_each(|stamp| _ = sketch.through(file, Request::Append { length: 100, stamp }, Reply::Done));
+        assert_eq!(audited(&sketch, &[1], Rest::EndOfFile), "");
+        assert!(audited(&sketch, &[2], Rest::EndOfFile).contains("earlier one"));
     }
 }
