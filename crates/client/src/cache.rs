@@ -22,7 +22,7 @@ const ENTRIES_OF_ONE_INODE_MAX: usize = 16;
 pub(crate) struct Cache {
     inodes: [RwLock<HashMap<InodeId, Arc<Inode>>>; SHARDS],
     entries: RwLock<HashMap<InodeId, HashMap<Name, InodeId>>>,
-    /// They never change, so they need no lease.
+    /// Only a restore changes them, so they need no lease.
     grafts: RwLock<HashMap<InodeId, HashMap<Name, VolumeId>>>,
 }
 
@@ -61,6 +61,10 @@ impl Cache {
 
     pub fn add_graft(&self, parent: InodeId, name: &[u8], volume: VolumeId) {
         self.grafts.write().entry(parent).or_default().insert(name.to_vec(), volume);
+    }
+
+    pub fn forget_grafts(&self, volume: VolumeId) {
+        self.grafts.write().retain(|&parent, _| VolumeId::of(parent) != volume);
     }
 
     pub fn add_entry(&self, id: InodeId, state: &mut State, parent: InodeId, name: &[u8]) {

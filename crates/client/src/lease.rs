@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, Mode, Node, Notice, Operation, Recall, Release, Reply, Tenure, Want};
+use catena_wire::meta::{
+    self, Mode, Node, Notice, Operation, Recall, Release, Reply, Tenure, VolumeId, Want,
+};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
@@ -170,13 +172,17 @@ impl Core {
         }
     }
 
-    /// The session has ended, and with it all that meta knew of this client.
-    pub fn expire(&self, inode: &Inode) {
-        self.void(inode, true);
-        let mut state = inode.state.lock();
-        if !std::mem::take(&mut state.kept).is_empty() {
-            state.faults.lose();
+    /// The session has ended, and with it all that meta knew of this client. The volume may even have been restored.
+    pub fn expire(&self, volume: VolumeId) {
+        for inode in self.cache.of(volume) {
+            self.void(&inode, true);
+            let mut state = inode.state.lock();
+            if !std::mem::take(&mut state.kept).is_empty() {
+                state.faults.lose();
+            }
         }
+        self.rosters.lock().forget(volume);
+        self.cache.forget_grafts(volume);
     }
 
     /// Meta no longer knows of any right of ours on the inode, nor `with_locks` of any lock.

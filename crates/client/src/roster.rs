@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use catena_wire::meta::{Created, NAME_BYTES_MAX};
+use catena_wire::meta::{Created, NAME_BYTES_MAX, VolumeId};
 
 use crate::inode::Inode;
 
@@ -51,6 +51,11 @@ impl Rosters {
             newest: created.newest,
             filter,
         });
+    }
+
+    /// For when old entries may have come back, as they do in a restore.
+    pub fn forget(&mut self, volume: VolumeId) {
+        self.directories.retain(|roster| roster.directory.session.volume != volume);
     }
 
     /// Whether the directory has no such name, for as long as the lease of this `tenure` lasts.

@@ -45,6 +45,13 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     let cluster =
         Cluster::with(Options { servers: Some(4), drives: Some(1), etcd: true, ..Options::default() });
     let (client, chains, bytes) = (cluster.client(), Chains::of(&cluster), pattern(1, SIZE));
+    let emptied = client.mkdir(ROOT, b"emptied", CREATOR).unwrap().inode;
+    // With the directory's lease in hand, so that the client keeps a roster of its names.
+    let fill = |client: &Client, name: &[u8]| {
+        client.getattr(emptied).unwrap();
+        client.mkdir(emptied, name, CREATOR).unwrap();
+    };
+    fill(&client, b"old");
     NAMES.iter().for_each(|name| store(&client, name, &bytes));
     // This one has a fence and a short chunk already.
     resize(&client, "sparse", 100);
@@ -68,6 +75,8 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     resize(&client, "shortened", 2 * CHUNK + 10);
     resize(&client, "shortened", 2 * CHUNK + 20);
     client.unlink(ROOT, b"deleted").unwrap();
+    client.rmdir(emptied, b"old").unwrap();
+    fill(&client, b"after the backup");
     eventually("the deleted file has been collected", || chains.chunks_of(deleted).is_empty());
     let revision = cluster.status().unwrap().revision;
 
@@ -88,9 +97,11 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     cluster.wait(Goal::Whole, Duration::from_secs(120)).unwrap();
     assert!(cluster.status().unwrap().revision > revision);
 
+    fill(&client, b"after the restore");
+    assert_eq!(errno(client.lookup(emptied, b"old")), None);
     for client in [client, cluster.client()] {
         let names = Vec::from_iter(list(&client, ROOT, 100).into_iter().map(|(name, _)| name));
-        assert_eq!(names[2..], NAMES.map(str::as_bytes));
+        assert_eq!(names[3..], NAMES.map(str::as_bytes));
         (0..10).for_each(|_| assert_same(&load(&client, "kept"), &kept));
         assert_same(&load(&client, "grown"), &bytes);
         assert_same(&load(&client, "sparse"), &[&bytes[..100], &[0; 4900]].concat());

@@ -73,7 +73,7 @@ impl Keeper {
             meta::Error::Expired => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
-                self.core.cache.of(self.session.volume).iter().for_each(|inode| self.core.expire(inode));
+                self.core.expire(self.session.volume);
                 self.client = ClientId(rand::random());
                 Step::Join(None)
             }
