@@ -36,3 +36,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: `df -i` counted the free files twice | The client gave the limit where the mount expected the number in use | It gives the number in use | `a_quota_refuses_the_write_that_would_pass_it_and_loses_none_before_it` |
 | The status page showed 36 MiB/s in "3 requests a second" | Each drive's rate was rounded down, so one request in 1,003 ms was none | It is rounded to the nearest | `a_lone_request_shows_in_the_rates` |
 | Review: **a mount that ran through a restore said `ENOENT` of restored names** | It kept a roster of a directory that it had emptied and begun to fill again. Rosters rely on cookies only rising, and a restore brings old ones back | Rosters, and cached grafts, end with the session | `files/backups.rs` |
+| Review: from the 32nd restore on, a mount could have taken one file for another | Eras reached the bit by which a mount marks its own names for the kernel | There are 31 restores | A constant assertion in `adapter/nodes.rs` |

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 pub struct Era(u8);
 
 impl Era {
-    /// Terms have 24 bits, and a volume's numbers 48.
-    const LAST: u8 = 63;
+    /// No era gives out this number, or any above it.
+    pub const NUMBERS_END: u64 = (Self::LAST as u64 + 1) << Self::NUMBER_SHIFT;
+    /// Terms have 24 bits, and a volume's numbers 48, of which mounts keep the highest for themselves.
+    const LAST: u8 = 31;
     const TERM_SHIFT: u32 = 18;
     const NUMBER_SHIFT: u32 = 42;
     /// Leaves revisions exact in JSON.
@@ -29,7 +31,7 @@ impl Era {
         if self.0 < Self::LAST {
             Ok(Self(self.0 + 1))
         } else {
-            Err("a cluster can be restored only 63 times; copy its files to a new one")
+            Err("a cluster can be restored only 31 times; copy its files to a new one")
         }
     }
 

@@ -10,10 +10,12 @@
 use std::collections::HashMap;
 
 use catena_client::InodeId;
+use catena_types::Era;
 use parking_lot::Mutex;
 
-/// No volume ever creates enough inodes to set this bit of their numbers.
+/// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
+const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
 
 #[derive(Default)]
 pub struct Nodes(Mutex<Table>);
