@@ -37,3 +37,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The status page showed 36 MiB/s in "3 requests a second" | Each drive's rate was rounded down, so one request in 1,003 ms was none | It is rounded to the nearest | `a_lone_request_shows_in_the_rates` |
 | Review: **a mount that ran through a restore said `ENOENT` of restored names** | It kept a roster of a directory that it had emptied and begun to fill again. Rosters rely on cookies only rising, and a restore brings old ones back | Rosters, and cached grafts, end with the session | `files/backups.rs` |
 | Review: from the 32nd restore on, a mount could have taken one file for another | Eras reached the bit by which a mount marks its own names for the kernel | There are 31 restores | A constant assertion in `adapter/nodes.rs` |
+| Review: after a power cut, a chain with two good copies served nothing for ten minutes | Its third holder was up but cut off from the others, or out of room, and was waited for | Once two agree, only those that can join are | `a_witness_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree` |

@@ -4,8 +4,8 @@
 //! So the other holders become *witnesses*, and join one by one without giving up any version that is newer than
 //! the chain's. One that has such a version ends up with all that both had, and takes the chain over in turn.
 //!
-//! Until two holders agree, and every other that is up, the chain takes no writes. It serves reads only while there
-//! is nobody to ask, since any one survivor must be enough, and takes a spare only after the wait for a lost member.
+//! Until two holders agree, and every other that is up and able to join, the chain takes no writes. It serves reads only
+//! while there is nobody to ask, since any one survivor must be enough, and takes a spare only after the wait for a lost member.
 //! A survivor whose files are known to be copies does neither: its witnesses must return, be replaced or be forgotten.
 
 use catena_types::TargetId;
@@ -38,8 +38,14 @@ impl Planner {
         });
         chain.witnesses = witnesses;
         let has_waited = self.has_waited_for_witnesses(chain);
-        let mut targets = chain.witnesses.iter().map(|seat| &self.fleet.targets[&seat.target]);
-        let can_ask = targets.any(|it| if has_waited { self.can_join(chain, it) } else { !self.is_down(it) });
+        let can_ask = chain.witnesses.iter().any(|seat| {
+            let witness = &self.fleet.targets[&seat.target];
+            if has_waited {
+                self.can_join(chain, witness)
+            } else {
+                !self.is_down(witness) && (chain.members.len() < 2 || self.is_welcome(chain, witness))
+            }
+        });
         let enough = if has_waited { usize::from(chain.min_copies) } else { 2 };
         let is_whole = chain.members.len() >= usize::from(self.settings.copies);
         if is_whole || chain.members.len() >= enough && !can_ask {

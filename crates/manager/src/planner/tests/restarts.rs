@@ -132,6 +132,17 @@ fn a_witness_that_has_more_takes_the_chain_over_and_nothing_is_served_meanwhile(
 }
 
 #[test]
+fn a_witness_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree() {
+    let (mut cluster, [head, middle, tail]) = head_returns_first(true);
+    cluster.cuts = vec![(head, tail), (middle, tail)];
+    cluster.restart(middle);
+    cluster.run(ms(50));
+    cluster.restart(tail);
+    cluster.until(seconds(5), |cluster| cluster.takes_writes(CHAIN) && !cluster.chain(CHAIN).withholds_reads);
+    assert_eq!(cluster.members(CHAIN)[..2], [head, middle]);
+}
+
+#[test]
 fn an_heir_takes_over_from_the_last_member() {
     let (mut cluster, [head, middle, tail]) = down_to_the_head();
     cluster.set([head], State::Paused);
