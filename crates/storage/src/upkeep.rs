@@ -78,11 +78,14 @@ fn scrub_records(target: &Target) {
         goes_on
     }));
     // While it works from its caches it is better than nothing. The next scrub will find the same.
-    let is_needed =
-        |chain: &Chain| names(chain, target.id) && (chain.members.len() < 2 || !chain.takes_writes());
+    let is_needed = |chain: &Chain| names(chain, target.id) && !can_spare_a_member(chain);
     if is_beyond_repair && !target.slots().iter().any(|slot| is_needed(&slot.chain())) {
         target.drive.condemn();
     }
+}
+
+fn can_spare_a_member(chain: &Chain) -> bool {
+    chain.takes_writes() && chain.members.len() > usize::from(chain.min_copies.max(1))
 }
 
 fn scrub_chain(slot: &Slot) -> Option<()> {
@@ -158,4 +161,20 @@ fn rest(target: &Target, span: Duration) -> Option<()> {
         std::thread::sleep(left.min(Duration::from_secs(1)));
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use catena_types::{Member, TargetId};
+
+    use super::*;
+
+    #[test]
+    fn a_drive_that_still_works_never_takes_a_chain_below_its_least_copies() {
+        let member = Member { target: TargetId(1), address: ([10, 0, 0, 1], 1).into() };
+        let can_spare = |(count, min_copies)| {
+            can_spare_a_member(&Chain { members: vec![member; count], min_copies, ..Chain::default() })
+        };
+        assert_eq!([(3, 2), (2, 2), (2, 1), (1, 1)].map(can_spare), [true, false, true, false]);
+    }
 }
