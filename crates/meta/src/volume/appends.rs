@@ -9,7 +9,8 @@
 //! - No size or layout is told, and nothing else moves the end, before the records that came earlier are written.
 //! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
 //!   takes such a file's backlog to be incomplete until every live session has joined.
-//! - A record that others have gone on without is never written. The mark says from which serial on one may be.
+//! - A record that others have gone on without is never written, nor are its writer's later ones. The mark says
+//!   from which serial on one may be.
 
 use std::collections::VecDeque;
 
@@ -32,7 +33,7 @@ const OVERHEAD_BYTES: usize = 128;
 
 #[derive(Debug, Default)]
 pub struct Backlog {
-    /// In order. The first few may be in the file's job.
+    /// In order, once complete. The first few may be in the file's job.
     records: VecDeque<Record>,
     cost_bytes: usize,
     /// Writers may hold records that an earlier leader acknowledged.
@@ -76,12 +77,13 @@ impl Volume {
         }
     }
 
-    /// Takes a record that a joining client was told had its place.
+    /// Takes a record that a joining client was told had its place. A client's records come in their order.
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: Unwritten) {
         let Unwritten { inode, sequence, serial, bytes } = unwritten;
         let record = Record { client, sequence, serial, bytes, is_promised: true };
         let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode]
+            && !self.session(client).lost_appends.contains_key(&inode)
             && record.bytes.len() <= APPEND_BYTES_MAX;
         let is_known = self.session(client).backlogged.contains(&sequence);
         match self.tree.outcomes.get(&(client, sequence)) {
@@ -237,6 +239,7 @@ impl Volume {
             return Err(Halt::Wait(inode));
         }
         backlog.is_incomplete = false;
+        backlog.records.make_contiguous().sort_by_key(|record| record.serial);
         let from = self.first_unwritten(inode);
         self.mark(inode, from);
         self.unwritten.insert(inode);
@@ -282,8 +285,7 @@ impl Volume {
         self.backlog_bytes += record.cost_bytes();
         backlog.cost_bytes += record.cost_bytes();
         backlog.last_used = self.now.moment;
-        let position = backlog.records.partition_point(|earlier| earlier.serial < record.serial);
-        backlog.records.insert(position, record);
+        backlog.records.push_back(record);
     }
 
     fn conclude_batch(&mut self, inode: InodeId, count: usize, mut conclude: impl FnMut(&mut Self, &Record)) {

@@ -85,6 +85,24 @@ fn a_silent_writer_loses_its_appends_only_if_the_file_was_wanted_and_then_for_go
 }
 
 #[test]
+fn a_writer_that_has_lost_one_append_loses_its_later_ones_too() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let [first, between, last] =
+        [(A, 1), (B, 2), (A, 3)].map(|(client, byte)| order(&mut rig, client, inode, byte));
+    rig.fail_over();
+    rejoin_with(&mut rig, B, vec![between.clone()]);
+    rejoin_with(&mut rig, C, vec![]);
+    rig.send(B, await_appends(&between));
+    rig.pass(LAPSE_AFTER + TICK);
+    rig.fail_over();
+    rejoin_with(&mut rig, A, vec![first, last]);
+    rejoin_with(&mut rig, B, vec![between]);
+    rejoin_with(&mut rig, C, vec![]);
+    assert_eq!(write_all(&mut rig), [2]);
+}
+
+#[test]
 fn an_append_that_has_returned_and_then_finds_no_space_fails_its_writers_next_calls() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
