@@ -40,3 +40,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: after a power cut, a chain with two good copies served nothing for ten minutes | Its third holder was up but cut off from the others, or out of room, and was waited for | Once two agree, only those that can join are | `a_witness_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree` |
 | Review: a drive that still worked could erase itself and leave one copy | With a bad sector in its index it started over if each chain had a second member. So two could go in a row, and writes stopped | Each chain must keep its least number of copies | `a_drive_that_still_works_never_takes_a_chain_below_its_least_copies` |
 | Review: a gap among one host's appends | It was silent through one failover and back after a second. Its first record had been passed over, but the next was still awaited | A writer that loses one record loses the rest | `a_writer_that_has_lost_one_append_loses_its_later_ones_too` |
+| The same, by another way | An append was lost after it had returned, and its writer came to own the file before it had heard | An owner buffers nothing until its earlier appends are accounted for | `an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file` |
+| Review: **`RWF_APPEND` overwrote data** after another host's `chmod` | The kernel then has two nodes for the file, each with its own size. An owner took any offset inside what it had written for an overwrite | Not once a node has had a twin | `an_append_asked_of_one_call_ignores_the_size_of_either_node` |

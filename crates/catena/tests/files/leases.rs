@@ -3,7 +3,9 @@
 use std::process::{Child, Command, Stdio};
 
 use catena_chunk_client::{ChunkClient, Patience};
-use catena_client::{Client, Interrupt, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId};
+use catena_client::{
+    Aim, Client, Interrupt, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId,
+};
 use catena_types::{ChainId, ChunkId, Epoch, InodeId};
 use catena_wire::Role;
 
@@ -11,6 +13,7 @@ use crate::cluster::{
     CHUNK, CREATOR, Cluster, File, WRITE, assert_same, errno, eventually, load, pattern, store,
 };
 use crate::model::list;
+use crate::sharing::while_watching;
 
 /// Looks behind the file layer.
 pub struct Chains(ChunkClient);
@@ -53,6 +56,28 @@ fn stat_sees_buffered_writes_and_rename_and_time_make_them_durable() {
     drop((writer, renamed, forgotten));
     assert_eq!(load(&other, "latest"), b"checkpoint");
     assert_eq!(load(&other, "forgotten"), b"never synced");
+}
+
+#[test]
+fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file() {
+    let cluster = Cluster::up();
+    let [appender, first, second] = cluster.clients().map(|client| File::open(&client, "log"));
+    appender.write(0, &pattern(1, CHUNK + 1));
+    appender.sync();
+    let chains = Chains::of(&cluster);
+    let (chain, last) = chains.chunks_of(appender.inode).into_iter().find(|(_, it)| it.index == 1).unwrap();
+    chains.0.delete(chain, last, Epoch(u64::MAX), Patience::default()).unwrap();
+    let append = |bytes: &[u8]| {
+        let aim = Aim { offset: 0, may_append_inside: true, is_append: &|| true };
+        appender.client.write_for_kernel(appender.handle, aim, bytes, &|| ())
+    };
+    // These two keep the file shared.
+    let overwrite = |file: &File| file.write(0, b"taking turns");
+    [&first, &second].into_iter().cycle().take(8).for_each(overwrite);
+    while_watching(vec![Box::new(|| overwrite(&first)), Box::new(|| overwrite(&second))], || {
+        append(b"has no chunk to go in").unwrap();
+        assert_eq!(errno(append(&pattern(2, CHUNK))), Some(libc::EIO));
+    });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use io_uring::{IoUring, opcode, squeue, types};
@@ -80,6 +80,20 @@ fn an_append_asked_of_one_call_goes_to_the_true_end() {
     append(&near, b"6");
     near.write_all_at(b"7", 1).unwrap();
     assert!(fs::read(&there).unwrap() == [b"172334455", &long[..], b"6"].concat());
+}
+
+/// After another host's `chmod` the kernel has two nodes for the file, and a size for each.
+#[test]
+fn an_append_asked_of_one_call_ignores_the_size_of_either_node() {
+    let (_lab, here, there) = lab();
+    let older = open(&here);
+    fs::set_permissions(&there, fs::Permissions::from_mode(0o660)).unwrap();
+    let newer = open(&here);
+    newer.write_all_at(b"1", 0).unwrap();
+    for (file, record) in [(&older, b"22"), (&newer, b"33"), (&older, b"44")] {
+        assert_eq!(rustix::io::pwritev2(file, &[IoSlice::new(record)], 0, ReadWriteFlags::APPEND), Ok(2));
+    }
+    assert_eq!(fs::read(&there).unwrap(), b"1223344");
 }
 
 #[test]

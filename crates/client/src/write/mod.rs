@@ -64,8 +64,8 @@ impl Position<'_> {
 #[derive(Clone, Copy)]
 pub struct Aim<'caller> {
     pub offset: u64,
-    /// The handle was opened to append.
-    pub usually_appends: bool,
+    /// The handle was opened to append, or this kernel may not have counted all of this host's writes in its size.
+    pub may_append_inside: bool,
     /// Finds out, at some cost. Not called where the answer is known or makes no difference.
     pub is_append: &'caller dyn Fn() -> bool,
 }
@@ -74,7 +74,7 @@ impl Aim<'_> {
     /// Whether the offset is right whatever was meant. Only an owner can know.
     fn is_certain(&self, state: &State) -> bool {
         state.owner.as_ref().is_some_and(|owner| {
-            self.offset == state.attributes.size || (!self.usually_appends && self.offset < owner.reached)
+            self.offset == state.attributes.size || (!self.may_append_inside && self.offset < owner.reached)
         })
     }
 }
@@ -222,6 +222,11 @@ impl Core {
             };
             if owner.is_draining {
                 interrupt::wait(&inode.changed, &mut state)?;
+                continue;
+            }
+            // Nothing may land after an append that was lost.
+            if !state.kept.is_empty() {
+                self.await_appends(inode, &mut state)?;
                 continue;
             }
             let offset = position.offset().unwrap_or(state.attributes.size);

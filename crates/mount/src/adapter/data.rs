@@ -87,7 +87,7 @@ impl Adapter {
         } else {
             let aim = Aim {
                 offset: request.offset,
-                usually_appends: request.flags & libc::O_APPEND != 0,
+                may_append_inside: request.flags & libc::O_APPEND != 0 || self.files.has_had_twin(node),
                 is_append: &|| self.is_append(header, request, bytes),
             };
             let accepted = || {

@@ -60,6 +60,8 @@ struct Remembered {
     /// Nothing once another host has changed it, for the kernel may then have either.
     access: Option<Access>,
     has_pages: bool,
+    /// The file has had another node too, whose writes do not raise this one's size.
+    has_had_twin: bool,
 }
 
 impl Remembered {
@@ -93,6 +95,7 @@ impl Files {
         if let Some(file) = files.get_mut(&node) {
             file.check_access(attributes, asked);
             if file.access.is_none() && !file.has_pages {
+                file.has_had_twin = true;
                 node = nodes.new_alias(inode);
                 aliases.entry(inode).or_default().push(node);
             }
@@ -101,8 +104,13 @@ impl Files {
             Remembered { least: attributes.size, access: access(attributes), ..Remembered::default() };
         let file = files.entry(node).or_insert(first);
         file.lookups += 1;
+        file.has_had_twin |= node != inode.0;
         file.tell(attributes.size);
         node
+    }
+
+    pub fn has_had_twin(&self, node: u64) -> bool {
+        self.get(node).is_some_and(|file| file.has_had_twin)
     }
 
     pub fn note_imposed(&self, node: u64, attributes: &Attributes) {
