@@ -42,3 +42,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a gap among one host's appends | It was silent through one failover and back after a second. Its first record had been passed over, but the next was still awaited | A writer that loses one record loses the rest | `a_writer_that_has_lost_one_append_loses_its_later_ones_too` |
 | The same, by another way | An append was lost after it had returned, and its writer came to own the file before it had heard | An owner buffers nothing until its earlier appends are accounted for | `an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file` |
 | Review: **`RWF_APPEND` overwrote data** after another host's `chmod` | The kernel then has two nodes for the file, each with its own size. An owner took any offset inside what it had written for an overwrite | Not once a node has had a twin | `an_append_asked_of_one_call_ignores_the_size_of_either_node` |
+| A new test failed three times in fifteen: `EIO` for a write to a sound chunk | When an append failed, calls that had only queued behind it got its `EIO` or `ENOSPC` | A call fails only with a job that it was waiting for | `an_append_that_fails_does_not_fail_the_calls_that_waited_behind_it` |

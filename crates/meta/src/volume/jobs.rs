@@ -52,12 +52,15 @@ impl Volume {
     /// Takes the chunks that a job created.
     pub fn finished(&mut self, inode: InodeId, result: Result<Layout, JobError>, now: Time) {
         self.now = now;
-        match self.running.remove(&inode).expect("each job finishes once") {
+        let running = self.running.remove(&inode).expect("each job finishes once");
+        // An append's failure is in its own outcome, and says nothing of the calls that queued behind it.
+        let was_awaited = !matches!(running, Running::Write { appends: 1.. });
+        match running {
             Running::Write { appends } => self.finish_write(inode, appends, result.clone()),
             Running::Repair if result.is_ok() => self.change(Change::Period { inode, period: None }),
             Running::Repair => {}
         }
-        self.failure = result.err().and_then(reported).map(|error| (inode, error));
+        self.failure = result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
         self.end_period_if_over(inode);
         self.woken.insert(inode);
         self.run();

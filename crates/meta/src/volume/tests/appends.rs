@@ -118,6 +118,17 @@ fn an_append_that_has_returned_and_then_finds_no_space_fails_its_writers_next_ca
 }
 
 #[test]
+fn an_append_that_fails_does_not_fail_the_calls_that_waited_behind_it() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    order(&mut rig, A, inode, 1);
+    let waiting = rig.send(B, acquire(inode, Want::Own));
+    rig.finish(Err(JobError::Damaged));
+    assert_eq!(write_all(&mut rig), []);
+    assert!(matches!(mode(&node(rig.answer(waiting).unwrap())), Mode::Owned(_)));
+}
+
+#[test]
 fn large_appends_to_a_stuck_file_leave_room_for_other_large_calls() {
     let mut rig = Rig::new();
     let [stuck, healthy] = ["stuck", "healthy"].map(|name| rig.make_written(name, 10));
