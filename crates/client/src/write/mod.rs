@@ -7,6 +7,7 @@
 mod allowance;
 mod appends;
 mod dirty;
+mod holes;
 pub mod outbox;
 mod owner;
 mod placement;
@@ -19,19 +20,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
-use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX, Patch, Payload, Place};
+use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX};
 use catena_wire::meta::{self, Want};
 pub(crate) use owner::Owner;
 pub use placement::{Excuse, Hedging};
-use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};
 
 use self::shared::Progress;
+use crate::budget::Credit;
 use crate::client::Core;
 use crate::file::OpenFile;
-use crate::inode::{Guard, Inode, State};
-use crate::piece::{CHUNK, Piece, indexes, piece_of};
+use crate::inode::{Guard, State};
+use crate::piece::{CHUNK, indexes};
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// A longer call is made as several, cut at the boundaries of chunks.
@@ -135,31 +136,6 @@ impl Client {
         })
     }
 
-    /// As `fallocate(2)`, but it reserves nothing: every write goes to fresh space.
-    pub fn fallocate(&self, handle: Handle, offset: u64, length: u64, mode: i32) -> Result<()> {
-        const KEEP_SIZE: FallocateFlags = FallocateFlags::KEEP_SIZE;
-        let mode = FallocateFlags::from_bits_retain(mode as u32);
-        let action = mode - KEEP_SIZE;
-        if !(action.is_empty()
-            || action == FallocateFlags::ZERO_RANGE
-            || mode == FallocateFlags::PUNCH_HOLE | KEEP_SIZE)
-        {
-            return Err(Errno::OPNOTSUPP.into());
-        }
-        self.change(handle, |file| {
-            let range = range_of(offset, length)?;
-            if !action.is_empty() {
-                self.core.clear(file, range.clone())?;
-            }
-            if !mode.contains(KEEP_SIZE) {
-                let changes =
-                    meta::AttributeChanges { size: Some(range.end), only_grow: true, ..Default::default() };
-                self.core.change_attributes(&file.inode, changes)?;
-            }
-            Ok(())
-        })
-    }
-
     fn change<T>(&self, handle: Handle, change: impl FnOnce(&OpenFile) -> Result<T>) -> Result<T> {
         let file = self.core.handles.writable(handle)?;
         file.check_writes(&file.inode.state.lock())?;
@@ -236,7 +212,7 @@ impl Core {
                 continue;
             }
             let needed = indexes(&range).count() * CHUNK_BYTES as usize;
-            let enough = credit.take().filter(|credit: &crate::budget::Credit| credit.bytes() >= needed);
+            let enough = credit.take().filter(|credit: &Credit| credit.bytes() >= needed);
             if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(&state, &range) {
                 drop(enough);
                 interrupt::wait(&inode.changed, &mut state)?;
@@ -261,58 +237,4 @@ impl Core {
             }
         }
     }
-
-    /// Makes a range read as zeros. Chunks that it covers to their ends give their space back.
-    fn clear(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
-        let inode = &file.inode;
-        let mut state = inode.state.lock();
-        loop {
-            self.lease(inode, &mut state, Want::Own)?;
-            file.check_writes(&state)?;
-            if let Some(outcome) =
-                self.with_drained(inode, &mut state, |state| self.clear_drained(inode, state, &range))?
-            {
-                return outcome;
-            }
-        }
-    }
-
-    fn clear_drained(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        state: &mut Guard<'_>,
-        range: &Range<u64>,
-    ) -> Result<()> {
-        let size = state.attributes.size;
-        let range = range.start..range.end.min(size);
-        let (layout, Some(epoch)) = (state.layout.slice(indexes(&range)), state.mode.epoch()) else {
-            return Ok(());
-        };
-        state.note_written(0);
-        let clear = |(index, place): (u64, Place)| {
-            let piece = piece_of(&range, index);
-            let (patch, payload) = zeros(
-                piece,
-                piece.in_chunk().end == CHUNK_BYTES || piece.start() + u64::from(piece.length) == size,
-            );
-            self.patiently(|patience| {
-                self.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, patience)
-            })
-        };
-        // A patch that fails may still land, so the file must be fenced before anyone else has it. That costs
-        // every unsynced write, whoever made it, so a signal is heeded only between patches.
-        layout.places().try_for_each(|chunk| {
-            interrupt::check()?;
-            Guard::unlocked(state, || interrupt::shielded(|| clear(chunk)))
-                .inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
-        })
-    }
-}
-
-fn zeros(piece: Piece, reaches_end: bool) -> (Patch, Payload) {
-    if reaches_end {
-        return (Patch { keep: piece.offset, ..Patch::EMPTY }, Payload::default());
-    }
-    let payload = Payload::seal(piece.offset, vec![0; piece.length as usize].into());
-    (Patch::overwrite(piece.offset, piece.length), payload)
 }
