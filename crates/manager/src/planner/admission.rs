@@ -182,20 +182,7 @@ impl Planner {
     }
 
     fn next_life(&self, report: &TargetReport, server: ServerId, incarnation: u64) -> TargetRecord {
-        let mut record = TargetRecord {
-            id: report.id,
-            server,
-            slot: report.slot,
-            capacity_bytes: report.capacity_bytes,
-            free_bytes: report.free_bytes,
-            incarnation,
-            life: 0,
-            trusted_from: 0,
-            copied_in: 0,
-            stamp: report.stamp,
-            mark: report.mark,
-            intent: Intent::Serve,
-        };
+        let mut record = TargetRecord::new(report, server, incarnation);
         if let Some(before) = self.fleet.targets.get(&report.id) {
             let is_old_copy = report.mark_at_open < before.record.mark.max(before.report.mark)
                 && !Bug::OldCopyTrusted.is_on();

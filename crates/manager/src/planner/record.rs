@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use catena_types::heartbeat::Lineage;
+use catena_types::heartbeat::{Lineage, TargetReport};
 use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,26 @@ pub struct TargetRecord {
     /// A mark that it has reported, though seldom the latest.
     pub mark: u64,
     pub intent: Intent,
+}
+
+impl TargetRecord {
+    /// A drive with no past, taken at its word.
+    pub(super) fn new(report: &TargetReport, server: ServerId, incarnation: u64) -> Self {
+        Self {
+            id: report.id,
+            server,
+            slot: report.slot,
+            capacity_bytes: report.capacity_bytes,
+            free_bytes: report.free_bytes,
+            incarnation,
+            life: 0,
+            trusted_from: 0,
+            copied_in: 0,
+            stamp: report.stamp,
+            mark: report.mark,
+            intent: Intent::Serve,
+        }
+    }
 }
 
 /// What the operator wants of a target.

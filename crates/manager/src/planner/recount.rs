@@ -129,18 +129,10 @@ impl Recount {
             // Its admission has yet to find out whether it is an old copy.
             let unvetted = before.filter(|_| !was_granted);
             let record = TargetRecord {
-                id: report.id,
-                server: id,
-                slot: report.slot,
-                capacity_bytes: report.capacity_bytes,
-                free_bytes: report.free_bytes,
-                incarnation,
-                life: 0,
-                trusted_from: 0,
-                copied_in: 0,
                 stamp: unvetted.map_or(report.stamp, |before| before.stamp),
                 mark: if was_granted { report.mark } else { unvetted.map_or(0, |before| before.mark) },
                 intent: before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve),
+                ..TargetRecord::new(report, id, incarnation)
             };
             self.targets.insert(report.id, record);
         }
