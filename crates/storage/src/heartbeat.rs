@@ -15,6 +15,7 @@ use crate::server::Server;
 const ATTEMPT: Duration = Duration::from_millis(400);
 const LEAST_INTERVAL: Duration = Duration::from_millis(15);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
+const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Brings the next heartbeat forward.
@@ -38,68 +39,84 @@ impl Nudge {
 }
 
 pub fn run(server: &Server) -> anyhow::Result<()> {
-    let config = &server.config;
-    let manager = Leader::<Manager>::new(&server.endpoint, &config.managers);
-    let mut heartbeat = Heartbeat {
-        server: config.name.clone(),
-        domain: config.domain.clone().unwrap_or_else(|| config.name.clone()),
-        address: config.listen,
-        incarnation: rand::random(),
-        replaces: None,
-        applied: None,
-        targets: Vec::new(),
-    };
-    let (mut holdings_due, mut complaint_due) = (Moment::ZERO, Moment::now() + Duration::from_secs(2));
-    let mut is_recounting = false;
+    let manager = Leader::<Manager>::new(&server.endpoint, &server.config.managers);
+    let mut pulse = Pulse::new(server);
+    let mut complaint_due = Moment::now() + FIRST_COMPLAINT;
     loop {
         let asked = Moment::now();
-        let with_chains = std::mem::take(&mut is_recounting);
-        let with_holdings = with_chains || heartbeat.applied.is_none() || asked >= holdings_due;
-        heartbeat.targets =
-            server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
-        server.peers.losses.lock().hold_back_complaints(&mut heartbeat.targets, asked);
-        let request = Request::Heartbeat(heartbeat.clone());
-        let complaint =
-            match manager.call_blocking(&request, ATTEMPT, Instant::now() + ATTEMPT + HEARTBEAT_INTERVAL) {
-                Ok(Response::Grant(grant)) => {
-                    apply(server, &grant, asked);
-                    heartbeat.applied = Some(grant.id);
-                    holdings_due = if with_holdings { asked + HOLDINGS_INTERVAL } else { holdings_due };
-                    None
-                }
-                // Only a process that has never served may claim the name: two must not take turns.
-                Ok(Response::Incumbent(incarnation)) if heartbeat.applied.is_none() => {
-                    heartbeat.replaces = Some(incarnation);
-                    server.nudge.send();
-                    None
-                }
-                Ok(Response::Incumbent(_)) => {
-                    anyhow::bail!(
-                        "another process has taken the name {}; give each server its own --name",
-                        config.name
-                    )
-                }
-                Ok(Response::Recount) => {
-                    is_recounting = true;
-                    Some("the chain table is being restored".into())
-                }
-                Ok(Response::Refused(reason)) => Some(reason),
-                Ok(_) => {
-                    server.nudge.send();
-                    None
-                }
-                Err(error) if error.is_permanent() && heartbeat.applied.is_none() => return Err(error.into()),
-                Err(error) => {
-                    server.nudge.send();
-                    Some(format!("{error}; {CHECK_ADDRESSES}"))
-                }
-            };
+        let complaint = pulse.beat(&manager, asked)?;
         if let Some(reason) = complaint.filter(|_| asked >= complaint_due) {
             tracing::warn!(%reason, "the manager has not renewed this server's lease");
             complaint_due = asked + COMPLAINT_INTERVAL;
         }
         std::thread::sleep(LEAST_INTERVAL);
         server.nudge.wait(asked + HEARTBEAT_INTERVAL - Moment::now());
+    }
+}
+
+/// What one heartbeat leaves for the next.
+struct Pulse<'a> {
+    server: &'a Server,
+    heartbeat: Heartbeat,
+    holdings_due: Moment,
+    is_recounting: bool,
+}
+
+impl<'a> Pulse<'a> {
+    fn new(server: &'a Server) -> Self {
+        let config = &server.config;
+        let heartbeat = Heartbeat {
+            server: config.name.clone(),
+            domain: config.domain.clone().unwrap_or_else(|| config.name.clone()),
+            address: config.listen,
+            incarnation: rand::random(),
+            replaces: None,
+            applied: None,
+            targets: Vec::new(),
+        };
+        Self { server, heartbeat, holdings_due: Moment::ZERO, is_recounting: false }
+    }
+
+    /// Returns why there was no lease, if that is worth telling. An error ends the server.
+    fn beat(&mut self, manager: &Leader<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
+        let Self { server, heartbeat, holdings_due, is_recounting } = self;
+        let has_served = heartbeat.applied.is_some();
+        let with_chains = std::mem::take(is_recounting);
+        let with_holdings = with_chains || !has_served || asked >= *holdings_due;
+        heartbeat.targets =
+            server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
+        server.peers.losses.lock().hold_back_complaints(&mut heartbeat.targets, asked);
+        let request = Request::Heartbeat(heartbeat.clone());
+        match manager.call_blocking(&request, ATTEMPT, Instant::now() + ATTEMPT + HEARTBEAT_INTERVAL) {
+            Ok(Response::Grant(grant)) => {
+                apply(server, &grant, asked);
+                heartbeat.applied = Some(grant.id);
+                if with_holdings {
+                    *holdings_due = asked + HOLDINGS_INTERVAL;
+                }
+            }
+            // Only a process that has never served may claim the name: two must not take turns.
+            Ok(Response::Incumbent(incarnation)) if !has_served => {
+                heartbeat.replaces = Some(incarnation);
+                server.nudge.send();
+            }
+            Ok(Response::Incumbent(_)) => anyhow::bail!(
+                "another process has taken the name {}; give each server its own --name",
+                heartbeat.server
+            ),
+            Ok(Response::Recount) => {
+                *is_recounting = true;
+                return Ok(Some("the chain table is being restored".into()));
+            }
+            Ok(Response::Refused(reason)) => return Ok(Some(reason)),
+            Ok(_) => server.nudge.send(),
+            Err(error) if error.is_permanent() && !has_served => return Err(error.into()),
+            Err(error) => {
+                server.nudge.send();
+                return Ok(Some(format!("{error}; {CHECK_ADDRESSES}")));
+            }
+        }
+        Ok(None)
     }
 }
 
