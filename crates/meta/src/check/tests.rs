@@ -13,24 +13,9 @@ const FILE: u64 = 4;
 const UNLINKED: u64 = 5;
 
 fn inode(number: u64, kind: Kind, links: u32, parent: Option<u64>) -> Change {
-    let (accessed, modified, changed) = Default::default();
-    let (permissions, uid, gid, device, size, has_xattrs) = Default::default();
     let detail =
         parent.map(|parent| Detail::Position { parent: InodeId(parent), name: b"name".into() }.into());
-    let record = Record {
-        kind,
-        permissions,
-        uid,
-        gid,
-        links,
-        device,
-        size,
-        accessed,
-        modified,
-        changed,
-        has_xattrs,
-        detail,
-    };
+    let record = Record { links, detail, ..Record::blank(kind) };
     Change::Inode { inode: InodeId(number), record: Some(record) }
 }
 

@@ -147,22 +147,7 @@ mod tests {
     use crate::tree::Record;
 
     fn of_size(size: u64) -> Inode {
-        let (permissions, uid, gid, links, device, has_xattrs, detail, time) = Default::default();
-        let (kind, accessed, modified, changed) = (Kind::File, time, time, time);
-        let record = Record {
-            kind,
-            permissions,
-            uid,
-            gid,
-            links,
-            device,
-            size,
-            accessed,
-            modified,
-            changed,
-            has_xattrs,
-            detail,
-        };
+        let record = Record { size, ..Record::blank(Kind::File) };
         Inode { record, layout: Default::default() }
     }
 

@@ -38,6 +38,26 @@ pub enum Detail {
 }
 
 impl Record {
+    #[cfg(test)]
+    pub fn blank(kind: Kind) -> Self {
+        let (permissions, uid, gid, links, device, size, has_xattrs, detail) = Default::default();
+        let (accessed, modified, changed) = Default::default();
+        Self {
+            kind,
+            permissions,
+            uid,
+            gid,
+            links,
+            device,
+            size,
+            accessed,
+            modified,
+            changed,
+            has_xattrs,
+            detail,
+        }
+    }
+
     pub fn position(&self) -> Option<(InodeId, &[u8])> {
         match self.detail.as_deref()? {
             Detail::Position { parent, name } => Some((*parent, name)),
