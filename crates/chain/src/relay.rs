@@ -127,7 +127,7 @@ impl Replica {
             {
                 return self.hold_for_copy(stage, payload);
             }
-        } else if !has_base || self.pending.contains_key(&chunk) {
+        } else if !has_base || self.pending.contains_key(&chunk) || self.installing.contains(&chunk) {
             self.round.broken = true;
             return;
         }

@@ -254,3 +254,17 @@ fn a_joiner_with_a_page_of_orphans_still_gets_the_heirs_dropped() {
     rig.release();
     assert_eq!(rig.notes(0), [Note::BlockedByHeirs]);
 }
+
+#[test]
+fn a_joiner_that_is_promoted_while_a_copy_lands_leaves_and_does_not_crash() {
+    let mut rig = chain_holding("old");
+    rig.drives[3].is_stalled = true;
+    rig.publish(&[0, 1], Some((3, Copying)), &[]);
+    rig.run();
+    rig.submit((1, 3), CHUNK, Operation::Delete, "");
+    rig.publish(&[0, 1, 3], None, &[]);
+    rig.put((1, 4), CHUNK, "new");
+    rig.drives[3].is_stalled = false;
+    rig.run();
+    assert_eq!(rig.notes(3), [Note::Broken]);
+}
