@@ -148,10 +148,7 @@ impl Data {
     /// Durably writes again what the log carried.
     pub fn restore(&self, pieces: &[Piece]) -> Result<()> {
         for Piece { address, bytes } in pieces {
-            let number = address / FILE_STRIDE;
-            if !self.files.read().contains_key(&number) {
-                return Err(Error::Damaged(format!("data file {number} is missing")));
-            }
+            self.check_file_of(*address)?;
             let run = *address..address + bytes.len() as u64;
             self.write(&[run], &Buffer::copy_of(bytes), Stay::Nowhere)?;
         }
@@ -238,6 +235,18 @@ impl Data {
             self.kept.lock().keep(slabs);
             Ok(buffer.freeze())
         })
+    }
+
+    /// Lets a record from the index through only if its bytes are in files that exist.
+    pub fn vouch_for(&self, record: Arc<Record>) -> Result<Arc<Record>> {
+        record.extents.iter().try_for_each(|extent| self.check_file_of(extent.address)).map(|()| record)
+    }
+
+    fn check_file_of(&self, address: u64) -> Result<()> {
+        match address / FILE_STRIDE {
+            number if self.files.read().contains_key(&number) => Ok(()),
+            number => Err(Error::Damaged(format!("data file {number} is missing"))),
+        }
     }
 
     fn locate(&self, address: u64) -> (Arc<DataFile>, u64) {

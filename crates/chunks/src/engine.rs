@@ -122,7 +122,8 @@ impl Engine {
                 return Ok((catalog, entry));
             }
             let filed = catalog.filed;
-            let committed = MutexGuard::unlocked(&mut catalog, || self.vital(self.index.committed(key)))?;
+            let look_up = || self.index.committed(key)?.map(|record| self.data.vouch_for(record)).transpose();
+            let committed = MutexGuard::unlocked(&mut catalog, || self.vital(look_up()))?;
             // A change made meanwhile has a slot, unless a checkpoint has taken it away again.
             if catalog.filed == filed && catalog.slot(key).is_none() {
                 return Ok((catalog, Entry { committed, staged: None }));

@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::heartbeat::Holding;
-use catena_types::{BLOCK_BYTES, ChainId, ChunkId, ChunkState};
+use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState};
 use serde::{Deserialize, Serialize};
 
-use crate::runs::{Run, subtract, whole_units};
+use crate::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
+use crate::runs::{Run, UNIT_BYTES, subtract, whole_units};
 
 pub type Key = (ChainId, ChunkId);
 
@@ -42,14 +43,35 @@ impl Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u32);
 
-/// One version of a chunk.
+/// One version of a chunk. One whose parts do not fit together fails to decode.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(ChunkState, Vec<Extent>, Vec<Checksum>)")]
 pub struct Record {
     /// First, so that it can be decoded without the rest.
     pub state: ChunkState,
     /// In the chunk's order. What they leave out reads as zeros.
     pub extents: Vec<Extent>,
     pub checksums: Vec<Checksum>,
+}
+
+impl TryFrom<(ChunkState, Vec<Extent>, Vec<Checksum>)> for Record {
+    type Error = &'static str;
+
+    fn try_from(
+        (state, extents, checksums): (ChunkState, Vec<Extent>, Vec<Checksum>),
+    ) -> Result<Self, Self::Error> {
+        let reach = extents.iter().try_fold(0, |reached, extent| {
+            let end = extent.offset.checked_add(extent.length)?;
+            let is_aligned = (u64::from(extent.offset) | extent.address).is_multiple_of(UNIT_BYTES);
+            let is_in_a_file = extent.address / FILE_STRIDE < FILE_COUNT
+                && extent.address % FILE_STRIDE + u64::from(extent.length) <= FILE_BYTES;
+            (reached <= extent.offset && extent.length > 0 && is_aligned && is_in_a_file).then_some(end)
+        });
+        let fits = state.length <= CHUNK_BYTES
+            && reach.is_some_and(|reach| reach <= state.length)
+            && checksums.len() == state.length.div_ceil(BLOCK_BYTES) as usize;
+        if fits { Ok(Self { state, extents, checksums }) } else { Err("a record contradicts itself") }
+    }
 }
 
 impl Record {
@@ -155,4 +177,29 @@ impl Holdings {
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_contradicts_itself_does_not_decode() {
+        let extent = Extent { offset: 0, length: 5000, address: UNIT_BYTES };
+        let state = ChunkState { length: 5000, ..ChunkState::default() };
+        let checksums = vec![Checksum(1); 5000_u32.div_ceil(BLOCK_BYTES) as usize];
+        let sound = Record { state, extents: vec![extent], checksums };
+        let decoded = |record: &Record| postcard::from_bytes::<Record>(&encode(record)).ok();
+        assert_eq!(decoded(&sound).as_ref(), Some(&sound));
+        assert_eq!(decoded(&Record { checksums: Vec::new(), ..sound.clone() }), None);
+        for extents in [
+            vec![extent, extent],
+            vec![Extent { length: 5001, ..extent }],
+            vec![Extent { offset: 4096, length: u32::MAX, ..extent }],
+            vec![Extent { address: 1, ..extent }],
+            vec![Extent { address: FILE_BYTES, ..extent }],
+        ] {
+            assert_eq!(decoded(&Record { extents, ..sound.clone() }), None);
+        }
+    }
 }
