@@ -27,8 +27,8 @@ use catena_store::{Location, Store};
 use catena_wire::manager::Manager;
 use catena_wire::{Credentials, Endpoint, Listener};
 
-pub use crate::office::FORMAT;
 use crate::office::Office;
+pub use crate::office::{FORMAT, decode};
 use crate::planner::Settings;
 use crate::service::Service;
 

@@ -12,7 +12,7 @@ use catena_types::Moment;
 use parking_lot::Mutex;
 use tracing::{debug, info, warn};
 
-use crate::planner::{Change, Key, Planner, Record, Settings};
+use crate::planner::{Change, Key, Planner, Record, Settings, first_misfit};
 
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -105,17 +105,23 @@ async fn check_format(role: &Role) -> anyhow::Result<()> {
 
 async fn load(role: &Role) -> anyhow::Result<Vec<Record>> {
     check_format(role).await?;
-    stored_records(role).await.iter().map(|record| decode(record)).collect()
+    decode(&stored_records(role).await)
 }
 
 pub async fn stored_records(role: &Role) -> Vec<Vec<u8>> {
     role.load(RECORDS.as_bytes()).await.into_iter().map(|(_, record)| record).collect()
 }
 
-pub fn decode(record: &[u8]) -> anyhow::Result<Record> {
-    postcard::from_bytes(record).context(
+pub fn decode(stored: &[Vec<u8>]) -> anyhow::Result<Vec<Record>> {
+    let records: Vec<Record> = stored.iter().map(|record| postcard::from_bytes(record)).collect::<Result<_, _>>().context(
         "cannot read a record of the chain table; if a later version of Catena wrote it, run that version",
-    )
+    )?;
+    if let Some(key) = first_misfit(&records) {
+        bail!(
+            "the chain table is damaged at {key:?}; put it back from a sound backup with `catena restore table`"
+        );
+    }
+    Ok(records)
 }
 
 pub fn encode(changes: &[Change]) -> Batch {
@@ -137,4 +143,30 @@ pub fn encode(changes: &[Change]) -> Batch {
         }
     }
     batch
+}
+
+#[cfg(test)]
+mod tests {
+    use catena_types::{ChainId, TargetId};
+
+    use super::*;
+    use crate::planner::ChainRecord;
+
+    #[test]
+    fn records_that_do_not_fit_together_are_refused() {
+        let chain =
+            |id, revision, former| ChainRecord { id: ChainId(id), revision, former, ..Default::default() };
+        let decoded = |second| {
+            decode(
+                &[chain(0, 1, vec![]), second]
+                    .map(|chain| postcard::to_stdvec(&Record::Chain(chain)).unwrap()),
+            )
+        };
+        decoded(chain(1, 2, vec![])).unwrap();
+        for misfit in
+            [chain(0, 2, vec![]), chain(2, 2, vec![]), chain(1, 1, vec![]), chain(1, 2, vec![TargetId(7)])]
+        {
+            assert!(decoded(misfit).unwrap_err().to_string().contains("catena restore table"));
+        }
+    }
 }

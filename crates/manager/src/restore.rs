@@ -46,7 +46,7 @@ pub async fn run(
         format == FORMAT,
         "the backup is in manager format {format}: restore it with the release that wrote it"
     );
-    let recount = Recount::new(backup.iter().map(|record| decode(record)).collect::<Result<Vec<_>>>()?);
+    let recount = Recount::new(decode(backup)?);
     let role = Store::open(&config.store, Some(config.listen.ip()))?.role("manager");
     ensure!(
         config.replace || role.load(CHAINS.as_bytes()).await.is_empty(),

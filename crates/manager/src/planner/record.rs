@@ -1,5 +1,6 @@
 //! What the manager keeps in its store: one record for each server, target, chain and volume.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::{Lineage, TargetReport};
@@ -44,6 +45,27 @@ impl Record {
             Self::Volume(volume, _) => Key::Volume(*volume),
         }
     }
+}
+
+/// A record that no planner can have written beside the others. A planner takes all of this for granted.
+pub fn first_misfit(records: &[Record]) -> Option<Key> {
+    let mut records = Vec::from_iter(records);
+    records.sort_by_key(|record| record.key());
+    let (mut keys, mut revisions) = (BTreeSet::new(), BTreeSet::new());
+    let misfit = records.into_iter().find(|record| {
+        let fits = match record {
+            Record::Target(target) => keys.contains(&Key::Server(target.server)),
+            Record::Chain(chain) => {
+                chain.id.0 as usize == revisions.len()
+                    && revisions.insert(chain.revision)
+                    && chain.is_possible()
+                    && chain.targets().all(|target| keys.contains(&Key::Target(target)))
+            }
+            Record::Server(_) | Record::Founding(_) | Record::Volume(..) => true,
+        };
+        !(fits && keys.insert(record.key()))
+    });
+    misfit.map(Record::key)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -157,6 +179,13 @@ impl ChainRecord {
             min_copies: self.min_copies,
             abandoned: self.abandoned,
         }
+    }
+
+    fn is_possible(&self) -> bool {
+        let mut seated = BTreeSet::new();
+        self.members_and_joiner().all(|seat| seated.insert(seat.target))
+            && (self.members.len() <= 1 || self.heirs.is_empty())
+            && self.version.0.max(self.revision) < 1 << 62
     }
 
     pub(super) fn has_member(&self, target: TargetId) -> bool {
