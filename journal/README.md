@@ -69,6 +69,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | | |
 |---|---|
 | [Credentials](credentials.md) | Renewing them under a training run, and what should happen when nobody did |
+| [Limited credentials](limited-credentials.md) | Read-only and per-volume clients, and how a reader could still have stopped every writer |
 | [Configuration and mistakes](configuration.md) | One definition of each setting, and a rollback that could have erased every drive |
 | [Watching a cluster](monitoring.md) | Metrics that stay few at 3,000 hosts, hot files by name, and a page that cannot hurt the manager |
 | [fsck](fsck.md) | Telling damage from a write in flight, without stopping anything or trusting a clock |

@@ -43,3 +43,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The same, by another way | An append was lost after it had returned, and its writer came to own the file before it had heard | An owner buffers nothing until its earlier appends are accounted for | `an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file` |
 | Review: **`RWF_APPEND` overwrote data** after another host's `chmod` | The kernel then has two nodes for the file, each with its own size. An owner took any offset inside what it had written for an overwrite | Not once a node has had a twin | `an_append_asked_of_one_call_ignores_the_size_of_either_node` |
 | A new test failed three times in fifteen: `EIO` for a write to a sound chunk | When an append failed, calls that had only queued behind it got its `EIO` or `ENOSPC` | A call fails only with a job that it was waiting for | `an_append_that_fails_does_not_fail_the_calls_that_waited_behind_it` |
+| Review: an ordinary user could list the names of `trusted.` attributes | The kernel guards their values, but leaves the list to the file system | They are left out for all but root | `what_one_user_has_brought_into_the_mount_is_closed_to_another` |
+| Review: an open lane outlived its credentials | TLS checks the date only in the handshake | A lane's credentials are checked before each request | `credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side` |

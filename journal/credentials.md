@@ -25,7 +25,7 @@ went on showing the old date. Calls to a leader now replace such a connection wh
 
 TLS checks the date only in the handshake, so a thief need only stay connected. A client's control connections are therefore cut at its expiry,
 and its leases go with them. Servers' are not: those that renewed months ago still hold old connections to their neighbours, and would all lose them in one second.
-Nor are lanes, so a thief who holds one open can reach chunks until that server restarts.
+A client's lanes are checked before each request.
 
 The client took any refused handshake for final, and gave `EIO`. That was right for a mistyped address, and wrong for a host with buffered writes whose
 operator is a minute from fixing it. Now a refusal is final only at the start.
@@ -41,5 +41,5 @@ beginning. For that second the server accepted each connection and dropped it a 
 | Passwords | A second secret, and tokens that expire in the middle of a leader's renewals |
 | **An authority of its own, and the certificate's name as the user** | Chosen. `catena` may touch one prefix, and only `member` may speak Raft |
 
-What remains: nothing is revoked, short of replacing the authority. That was tried on a running cluster: every file at once, then a rolling
+Clients can be [limited and revoked](limited-credentials.md). A server's credentials end only by replacing the authority. That was tried on a running cluster: every file at once, then a rolling
 restart. No call failed, and the longest took 1.2 s.

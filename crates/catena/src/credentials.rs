@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use catena_types::ClusterId;
-use catena_wire::{Authority, Claims, DAY, Expiry, Role};
+use catena_wire::{Authority, Claims, CredentialsId, DAY, Expiry, Role, Scope, Volumes};
 use serde::Serialize;
 
 use crate::terminal::Output;
@@ -34,6 +34,20 @@ pub enum Command {
         /// Where to write them [default: DIR/ROLE.pem]
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
+        /// Limit a client to reading these volumes, and to whatever --write adds. `--read all` is read-only
+        #[arg(long, value_name = "all|N,...", requires = "out")]
+        read: Option<Volumes>,
+        /// Limit a client to reading and writing these volumes, and to whatever --read adds
+        #[arg(long, value_name = "N,...", requires = "out")]
+        write: Option<Volumes>,
+    },
+    /// Revoke clients' or admins' credentials. Writes a new DIR/server.pem, which every server must be given
+    Revoke {
+        #[command(flatten)]
+        terms: Terms,
+        /// As `issue` and `show` print it
+        #[arg(value_name = "ID", required = true)]
+        ids: Vec<CredentialsId>,
     },
     /// Issue or renew certificates for etcd's members and for its users, catena and root, in DIR/etcd
     Etcd {
@@ -69,37 +83,68 @@ struct Issued {
     holder: String,
     cluster: String,
     expiry: Expiry,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limits: Option<String>,
+}
+
+impl Issued {
+    fn in_file(path: PathBuf) -> Result<Self> {
+        let Claims { role, cluster, expiry, scope, id } = Claims::in_file(&path)?;
+        let (id, limits) = (Some(id.to_string()), scope.is_limited().then(|| scope.to_string()));
+        Ok(Self { path, holder: role.to_string(), cluster: cluster.to_string(), expiry, id, limits })
+    }
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { terms, cluster } => {
             let authority = Authority::create(&terms.directory, cluster)?;
-            issue(&authority, &terms, &Role::ALL, None)
+            issue(&authority, &terms, &Role::ALL, Scope::UNLIMITED, None)
         }
-        Command::Issue { terms, roles, out } => {
-            issue(&Authority::open(&terms.directory)?, &terms, &roles, out)
+        Command::Issue { terms, roles, out, read, write } => {
+            let limited =
+                Scope { read: read.unwrap_or(Volumes::NONE), write: write.unwrap_or(Volumes::NONE) };
+            let scope = read.or(write).map_or(Scope::UNLIMITED, |_| limited);
+            issue(&Authority::open(&terms.directory)?, &terms, &roles, scope, out)
+        }
+        Command::Revoke { terms, ids } => {
+            let mut authority = Authority::open(&terms.directory)?;
+            authority.revoke(&terms.directory, &ids)?;
+            issue(&authority, &terms, &[Role::Server], Scope::UNLIMITED, None)?;
+            eprintln!(
+                "Install that file on every server. Each refuses the revoked credentials from then on."
+            );
+            Ok(())
         }
         Command::Etcd { terms, members } => issue_for_etcd(&terms, &members),
-        Command::Show { file, output } => {
-            let Claims { role, cluster, expiry } = Claims::in_file(&file)?;
-            report(
-                output,
-                &[Issued { path: file, holder: role.to_string(), cluster: cluster.to_string(), expiry }],
-            )
-        }
+        Command::Show { file, output } => report(output, &[Issued::in_file(file)?]),
     }
 }
 
-fn issue(authority: &Authority, terms: &Terms, roles: &[Role], out: Option<PathBuf>) -> Result<()> {
+fn issue(
+    authority: &Authority,
+    terms: &Terms,
+    roles: &[Role],
+    scope: Scope,
+    out: Option<PathBuf>,
+) -> Result<()> {
     ensure!(out.is_none() || roles.len() == 1, "--out takes the credentials of one role");
-    let (expiry, cluster) = (Expiry::after(DAY * terms.days), authority.cluster());
+    ensure!(
+        !scope.is_limited() || roles == [Role::Client],
+        "only a client can be limited by --read and --write"
+    );
+    let expiry = Expiry::after(DAY * terms.days);
     let issued = roles.iter().map(|&role| {
         let path = out.clone().unwrap_or_else(|| role.file_in(&terms.directory));
         let is_credentials = !path.exists() || Claims::in_file(&path).is_ok();
         ensure!(is_credentials, "{} holds something other than credentials; remove it first", path.display());
-        authority.issue(role, expiry, &path)?;
-        Ok(Issued { path, holder: role.to_string(), cluster: cluster.to_string(), expiry })
+        match role {
+            Role::Client => authority.issue_within(scope, expiry, &path)?,
+            Role::Admin | Role::Server => authority.issue(role, expiry, &path)?,
+        }
+        Issued::in_file(path)
     });
     report(terms.output, &issued.collect::<Result<Vec<_>>>()?)
 }
@@ -111,18 +156,27 @@ fn issue_for_etcd(terms: &Terms, members: &[IpAddr]) -> Result<()> {
     let issued = holders.map(|(name, addresses)| {
         let path = terms.directory.join("etcd").join(name);
         authority.issue(name, addresses, expiry, &path)?;
-        Ok(Issued { path, holder: format!("etcd's {name}"), cluster: ours.cluster().to_string(), expiry })
+        Ok(Issued {
+            path,
+            holder: format!("etcd's {name}"),
+            cluster: ours.cluster().to_string(),
+            expiry,
+            id: None,
+            limits: None,
+        })
     });
     report(terms.output, &issued.collect::<Result<Vec<_>>>()?)
 }
 
 fn report(output: Output, issued: &[Issued]) -> Result<()> {
-    let lines = issued.iter().map(|Issued { path, holder, cluster, expiry }| {
+    let lines = issued.iter().map(|Issued { path, holder, cluster, expiry, id, limits }| {
         let left = match expiry.has_passed() {
             true => "EXPIRED".into(),
             false => crate::terminal::span(expiry.left().as_secs()),
         };
-        format!("{}: {holder} of cluster {cluster}, until {expiry} ({left})", path.display())
+        let id = id.iter().map(|id| format!(", ID {id}"));
+        let rest: String = id.chain(limits.iter().map(|limits| format!(", limited to {limits}"))).collect();
+        format!("{}: {holder} of cluster {cluster}, until {expiry} ({left}){rest}", path.display())
     });
     output.report(&issued, lines.collect::<Vec<_>>().join("\n"))
 }

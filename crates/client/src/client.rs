@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters, Patience};
 use catena_types::InodeId;
-use catena_wire::meta::{Reply, Request, Tenure, VolumeId};
-use catena_wire::{Credentials, Endpoint};
+use catena_wire::meta::{self, Reply, Request, Tenure, VolumeId};
+use catena_wire::{Credentials, Endpoint, Scope};
 use parking_lot::Mutex;
 
 use crate::budget::Budget;
@@ -165,8 +165,12 @@ impl Client {
 
     /// For the volume that holds this inode.
     pub fn statfs(&self, inode: InodeId) -> Result<Usage> {
-        let Reply::Usage(usage) = self.core.session(VolumeId::of(inode))?.ask(&Request::Usage)? else {
-            return Err(Error::unexpected_reply());
+        let usage = match self.core.session(VolumeId::of(inode))?.ask(&Request::Usage) {
+            Ok(Reply::Usage(usage)) => usage,
+            Ok(_) => return Err(Error::unexpected_reply()),
+            // `df` asks the root, whichever volumes are open to this client.
+            Err(error) if error.is(meta::Error::Forbidden) => meta::Usage::default(),
+            Err(error) => return Err(error),
         };
         let space = self.core.chunks.space();
         let (capacity_bytes, free_bytes) = match usage.quota.bytes {
@@ -177,6 +181,11 @@ impl Client {
             }
         };
         Ok(Usage { capacity_bytes, free_bytes, files: usage.files, free_files: usage.free_files() })
+    }
+
+    /// What its credentials allow. The servers enforce it.
+    pub fn scope(&self) -> Scope {
+        self.core.endpoint.credentials.claims().scope
     }
 
     /// What has gone to and from the chains so far.

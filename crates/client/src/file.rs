@@ -198,6 +198,10 @@ impl State {
 
 impl Core {
     pub fn open(self: &Arc<Self>, inode: Arc<Inode>, kind: Kind, options: OpenOptions) -> Result<Handle> {
+        // Meta would refuse only the first write, and programs expect to hear now.
+        if options.write && !self.endpoint.credentials.claims().scope.may_write(inode.session.volume) {
+            return Err(meta::Error::ReadOnly.into());
+        }
         let mut state = inode.state.lock();
         state.opens += 1;
         state.writable_opens += u32::from(options.write);

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use catena_types::Moment;
 use catena_wire::manager::{Manager, MetaServer, PackedChain, Request, Response, Status};
-use catena_wire::{Handler, Peer, Role};
+use catena_wire::meta::VolumeId;
+use catena_wire::{Handler, Peer, Role, Scope};
 use parking_lot::Mutex;
 
 use crate::expiries::Expiries;
@@ -54,6 +55,7 @@ impl Handler<Manager> for Service {
             (Request::NoteVolume(volume, lineage), Role::Server | Role::Admin) => {
                 self.durably(|planner, _| planner.note_volume(volume, lineage)).await
             }
+            (Request::Status | Request::Volume(_), _) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
             (Request::Table { since }, _) => self.page(since).await,
             (Request::Chains(ids), _) => {
@@ -61,7 +63,9 @@ impl Handler<Manager> for Service {
             }
             (Request::Era, _) => self.in_turn(|planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
-            (Request::Metas, _) => self.in_turn(|_, now| Response::Metas(self.metas(now))).await,
+            (Request::Metas, _) => {
+                self.in_turn(|_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
+            }
             (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
             (Request::Heartbeat(_) | Request::AnnounceMeta(_) | Request::NoteVolume(..), _) => {
                 Some(needs("server"))
@@ -74,6 +78,13 @@ impl Handler<Manager> for Service {
 
 fn needs(role: &str) -> Response {
     Response::Refused(format!("this needs the cluster's {role} credentials"))
+}
+
+/// Every volume's servers are named, since a path may lead through any of them.
+fn within(scope: &Scope, mut metas: Vec<MetaServer>) -> Vec<MetaServer> {
+    let is_hidden = |meta: &&mut MetaServer| !scope.may_read(VolumeId(meta.volume as u16));
+    metas.iter_mut().filter(is_hidden).for_each(|meta| meta.usage = None);
+    metas
 }
 
 impl Service {

@@ -153,7 +153,7 @@ impl Office {
     }
 }
 
-/// Every member of the cluster may use the file system, whatever its role.
+/// Every member of the cluster may use the file system, as far as its scope allows.
 impl Handler<Meta> for Office {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         let is_for_admins = matches!(
@@ -173,7 +173,7 @@ impl Handler<Meta> for Office {
         let _timer = self.metrics.time(&request);
         let response = match request {
             Request::Backup { from } => self.back_up(&term, from).await,
-            request => term.request(request).await,
+            request => term.request(peer.scope, request).await,
         };
         self.metrics.answered(&response);
         response

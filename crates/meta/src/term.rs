@@ -15,7 +15,7 @@ use catena_monitor::Histogram;
 use catena_store::{Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, Request, Response, Timestamp};
-use catena_wire::runtime;
+use catena_wire::{Scope, runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -53,11 +53,13 @@ impl State {
     }
 }
 
+/// With no request, a barrier.
+type Question = Option<(Scope, Request)>;
+
 /// Bounded by the calls that each connection may have in flight.
 #[derive(Default)]
 struct Inbox {
-    /// With no request, a barrier.
-    questions: VecDeque<(Option<Request>, oneshot::Sender<Response>)>,
+    questions: VecDeque<(Question, oneshot::Sender<Response>)>,
     is_being_served: bool,
 }
 
@@ -115,8 +117,8 @@ impl Term {
         self.ended.load(Ordering::Relaxed)
     }
 
-    pub async fn request(self: &Arc<Self>, request: Request) -> Response {
-        self.ask(Some(request)).await
+    pub async fn request(self: &Arc<Self>, scope: Scope, request: Request) -> Response {
+        self.ask(Some((scope, request))).await
     }
 
     /// Waits until all that the volume has decided so far is durable, and known not to have been overtaken
@@ -134,7 +136,7 @@ impl Term {
         self.with_state(|state| action(&mut state.volume))
     }
 
-    async fn ask(self: &Arc<Self>, question: Option<Request>) -> Response {
+    async fn ask(self: &Arc<Self>, question: Question) -> Response {
         let (sender, answer) = oneshot::channel();
         let is_being_served = {
             let mut inbox = self.inbox.lock();
@@ -160,7 +162,7 @@ impl Term {
             for (question, sender) in questions.into_iter().filter(|_| !self.has_ended()) {
                 let ticket = state.ticket_for(sender);
                 match question {
-                    Some(request) => state.volume.request(ticket, request, now()),
+                    Some((scope, request)) => state.volume.request_within(&scope, ticket, request, now()),
                     None => state.volume.barrier(ticket),
                 }
             }

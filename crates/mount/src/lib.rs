@@ -73,7 +73,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let (end, endings) = mpsc::sync_channel(1);
     end_on_signal(end.clone())?;
 
-    let (device, mounted) = mount_point.mount(config.read_only)?;
+    let (device, mounted) = mount_point.mount(config.read_only || client.scope().is_read_only())?;
     let device = Arc::new(device);
     let adapter = Adapter::new(client.clone(), device.clone());
     let workers = Workers::start(device, adapter, Memory::new(call_bytes), calls, end)?;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use catena_chain::Event;
 use catena_chunks::{Pinned, Span};
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
+use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
@@ -56,6 +57,9 @@ impl Server {
     }
 
     fn read(&self, lane: &mut Lane, read: &Read) -> io::Result<()> {
+        if !lane.peer().scope.may_read(VolumeId::of(read.chunk.inode)) {
+            return self.refuse(lane, Refusal::Forbidden);
+        }
         let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
         let meter = &slot.target.meter;
         let (request, _timer) = (meter.request(), meter.reads.time());
@@ -109,6 +113,10 @@ impl Server {
             Operation::Patch { .. } => return self.refuse_and_close(lane, Refusal::Invalid),
             Operation::Delete | Operation::Fence => Patch::EMPTY,
         };
+        // Here and not at the head, to which a write may be relayed under this server's own credentials.
+        if !lane.peer().scope.may_write(VolumeId::of(write.chunk.inode)) {
+            return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
+        }
         let _timer = self.metrics.writes.time();
         let admitted = self.route(route).ok_or(Refusal::Unavailable).and_then(|slot| {
             slot.may_serve(route.version)?;

@@ -11,7 +11,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Credentials, Expiry, Role};
+use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,6 +39,8 @@ pub struct Peer {
     pub address: SocketAddr,
     /// Of the credentials that it opened the connection with.
     pub expiry: Expiry,
+    pub id: CredentialsId,
+    pub scope: Scope,
 }
 
 #[derive(Clone, Debug)]

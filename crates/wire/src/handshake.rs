@@ -108,7 +108,7 @@ fn complain(error: &Error) {
 fn identify(stream: &Stream, address: SocketAddr) -> io::Result<Peer> {
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let claims = certificate.ok_or("it has no certificate").and_then(Claims::of).map_err(malformed)?;
-    Ok(Peer { role: claims.role, address, expiry: claims.expiry })
+    Ok(Peer { role: claims.role, address, expiry: claims.expiry, id: claims.id, scope: claims.scope })
 }
 
 pub(crate) async fn accept(
@@ -126,6 +126,9 @@ pub(crate) async fn accept(
 
     let purpose = receive(&mut stream).await?;
     let verdict: Verdict = match &purpose {
+        _ if !credentials.welcomes(&peer) => {
+            Err(format!("our credentials ({}) have been revoked; ask the operator for new ones", peer.id))
+        }
         Purpose::Control { service } if service == offer.service => Ok(true),
         Purpose::Lane { encrypt } if offer.lanes => Ok(*encrypt || endpoint.encrypt_bulk),
         _ => Err(format!(
@@ -137,11 +140,11 @@ pub(crate) async fn accept(
     Ok((Established { stream, encrypted: verdict.map_err(malformed)?, peer }, purpose))
 }
 
-fn greeting(cluster: ClusterId) -> Vec<u8> {
+pub(crate) fn greeting(cluster: ClusterId) -> Vec<u8> {
     [&MAGIC[..], &PROTOCOL_VERSION.to_be_bytes(), &cluster.0.to_be_bytes()].concat()
 }
 
-async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> io::Result<()> {
+pub(crate) async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> io::Result<()> {
     let mut greeting = [0; 16];
     socket.read_exact(&mut greeting).await?;
     let mut rest = greeting

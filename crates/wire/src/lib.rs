@@ -30,7 +30,8 @@ pub use control::{
     control_bytes_sent,
 };
 pub use credentials::{
-    Authority, Claims, Credentials, CredentialsError, DAY, EtcdAuthority, Expiry, RENEW, Reminder, Role,
+    Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry, RENEW,
+    Reminder, Role, Scope, Volumes,
 };
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;

@@ -19,12 +19,14 @@ use crate::control::Dispatcher;
 use crate::endpoint::tune;
 use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, Offer, Purpose};
 use crate::lane::LaneServer;
-use crate::{Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
+use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
 
 const BACKLOG: i32 = 4096;
 const MAX_HANDSHAKES: usize = 512;
 /// A handshake may keep its slot this long however many are waiting, so that a crowd makes progress.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
+/// How long a control connection may outlast the revocation of its credentials.
+const WELCOME: Duration = Duration::from_secs(1);
 
 /// A bound port that is not served yet.
 pub struct Listener {
@@ -65,7 +67,7 @@ impl Listener {
     /// Accepts lanes too. Servers' lanes get up to `max_threads`, and everyone else's as many again, so
     /// that clients cannot occupy the threads that their own writes need further down a chain.
     pub fn with_lanes(self, handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
-        Ok(Self { lanes: Some(LaneServer::start(handler, max_threads)?), ..self })
+        Ok(Self { lanes: Some(LaneServer::start(handler, &self.endpoint.credentials, max_threads)?), ..self })
     }
 
     /// Starts serving in the background: on the current tokio runtime, or outside one on [`runtime`].
@@ -106,6 +108,7 @@ async fn run<S: Service, H: Handler<S>>(
     lanes: Option<LaneServer>,
 ) {
     let offer = Offer { service: S::NAME, lanes: lanes.is_some() };
+    let credentials = endpoint.credentials.clone();
     let mut handshakes = Handshakes { endpoint, offer, tasks: JoinSet::new(), by_age: VecDeque::new() };
     let mut connections = JoinSet::new();
     loop {
@@ -115,7 +118,8 @@ async fn run<S: Service, H: Handler<S>>(
             Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
                 (Ok(Some((established, Purpose::Control { .. }))), _) => {
                     let Established { stream, peer, .. } = established;
-                    connections.spawn(timeout(welcome(peer), dispatcher.clone().serve(stream, peer)));
+                    let (serve, credentials) = (dispatcher.clone().serve(stream, peer), credentials.clone());
+                    connections.spawn(while_welcome(credentials, peer, serve));
                 }
                 (Ok(Some((established, Purpose::Lane { .. }))), Some(lanes)) => {
                     let peer = established.peer;
@@ -130,10 +134,15 @@ async fn run<S: Service, H: Handler<S>>(
     }
 }
 
-/// A client cannot outstay its credentials by keeping a connection open. Servers can: those that have renewed
-/// still use their old connections, and must not all lose them in one instant.
-fn welcome(peer: Peer) -> Duration {
-    if peer.role == Role::Server { Duration::MAX } else { peer.expiry.left() }
+async fn while_welcome(credentials: Credentials, peer: Peer, serve: impl Future<Output = ()>) {
+    let mut serve = std::pin::pin!(serve);
+    while credentials.welcomes(&peer) {
+        let look_again =
+            if peer.role == Role::Server { Duration::MAX } else { peer.expiry.left().min(WELCOME) };
+        if timeout(look_again, &mut serve).await.is_ok() {
+            return;
+        }
+    }
 }
 
 async fn next_socket(listener: &TcpListener, not_before: Option<Instant>) -> TcpStream {

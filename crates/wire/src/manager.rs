@@ -50,7 +50,7 @@ pub enum Request {
     AnnounceMeta(MetaServer),
     /// Answered by `Metas`.
     Metas,
-    /// Answered by `Status`.
+    /// Not for limited credentials. Answered by `Status`.
     Status,
     /// Admins only. Answered by `Done` once the order is durable, by `NotYet` or by `Refused`.
     Admin(Admin),

@@ -50,6 +50,9 @@ impl Findings {
         match status {
             Some(status) => self.nodes(endpoint, status),
             None if answers.is_empty() => {}
+            None if endpoint.credentials.claims().scope.is_limited() => {
+                self.ok("cluster", "limited credentials may not ask how it is, so no other node was tried")
+            }
             None => self.problem(
                 "cluster",
                 "no manager leads; run `catena doctor` on one, to see if it reaches etcd",

@@ -12,6 +12,7 @@ mod model;
 mod monitoring;
 mod quotas;
 mod repair;
+mod scopes;
 mod sharing;
 mod slow;
 mod stores;

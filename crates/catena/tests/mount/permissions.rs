@@ -8,6 +8,10 @@ use std::process::Stdio;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use catena_client::{Client, Config, ROOT};
+use catena_lab::{Kind, Options, ScratchLab};
+use catena_wire::meta::VolumeId;
+use catena_wire::{Authority, DAY, Expiry, Role, Scope, Volumes};
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 
@@ -111,4 +115,99 @@ fn extended_attributes_are_shared_and_access_control_lists_refused() {
     assert_eq!(rustix::fs::listxattr(&there, &mut bytes), Ok(12));
     assert_eq!(&bytes, b"user.origin\0");
     assert_eq!(rustix::fs::getxattr(&here, "system.posix_acl_access", &mut bytes), Err(Errno::OPNOTSUPP));
+}
+
+/// The mount has all of these cached or buffered, on root's account, when another user asks.
+#[test]
+fn what_one_user_has_brought_into_the_mount_is_closed_to_another() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, _) = lab();
+    chmod(lab.directory().root(), 0o755);
+    let root = here.parent().unwrap();
+    let prepare = r#"cd "$1" && mkdir -m 700 private && mkdir -m 1777 sticky && echo secret >private/file &&
+        echo secret >sticky/file && chmod 600 sticky/file && echo x >public && cat private/* sticky/* >/dev/null"#;
+    assert!(shell(prepare, root).status().unwrap().success());
+    let unsynced = open(&root.join("sticky/file"));
+    unsynced.write_all_at(b"buffered", 0).unwrap();
+    rustix::fs::setxattr(root.join("public"), "trusted.secret", b"", XattrFlags::CREATE).unwrap();
+
+    let list_attributes =
+        format!(r#"perl -e '$f = "public"; exit !syscall({}, $f, 0, 0)'"#, libc::SYS_listxattr);
+    assert!(shell(&format!(r#"cd "$1" && {list_attributes}"#), root).status().unwrap().success());
+    for attempt in [
+        "ls private",
+        "stat private/file",
+        "cat private/file",
+        "cat sticky/file",
+        "cp sticky/file sticky/copy",
+        "echo >>sticky/file",
+        ": >sticky/file",
+        "truncate -s 0 public",
+        "touch public",
+        "chmod 666 sticky/file",
+        "chown nobody sticky/file",
+        "rm -f sticky/file",
+        "mv sticky/file sticky/taken",
+        "echo >sticky/own && mv -f sticky/own sticky/file",
+        "mkdir new",
+        &list_attributes,
+    ] {
+        assert!(!nobody_can(&format!(r#"cd "$1" && {attempt}"#), root), "{attempt}");
+    }
+    // A hole must not show what the mount's buffers last held.
+    let hole = r#"cd "$1/sticky" && truncate -s 8 hole && printf x >>hole && cmp -n 8 hole /dev/zero"#;
+    assert!(nobody_can(hole, root));
+    assert_eq!(fs::read(root.join("sticky/file")).unwrap(), b"buffered");
+}
+
+#[test]
+fn a_mount_with_limited_credentials_gives_the_usual_errors() {
+    let options = Options { servers: Some(3), drives: Some(1), volumes: Some(3), ..Options::default() };
+    let lab = ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &options).unwrap();
+    let client = Client::connect(Config::new(lab.credentials(Role::Client), lab.plan().managers())).unwrap();
+    for volume in [1, 2] {
+        client.graft(ROOT, format!("volume-{volume}").as_bytes(), VolumeId(volume)).unwrap();
+    }
+    client.shutdown().unwrap();
+    let [free, limited] = [0, 1].map(|index| lab.directory().mount(index));
+    ["file", "volume-1/file", "volume-2/file"]
+        .iter()
+        .for_each(|name| fs::write(free.join(name), "old").unwrap());
+    let remount = |read: &str, write: Volumes| {
+        let (scope, authority) =
+            (Scope { read: read.parse().unwrap(), write }, lab.directory().credentials());
+        let path = lab.credentials(Role::Client);
+        Authority::open(&authority).unwrap().issue_within(scope, Expiry::after(DAY * 90), &path).unwrap();
+        lab.restart(Kind::Mount.node(1)).unwrap();
+        crate::eventually(|| limited.join("volume-1").exists());
+    };
+    let refusal = |name| Errno::from_io_error(&fs::write(limited.join(name), "new").unwrap_err()).unwrap();
+
+    remount("1", "2".parse().unwrap());
+    assert!(
+        shell(r#"cd "$1" && df . >/dev/null && [ "$(ls -l | grep -c ^d)$(ls | wc -l)" = 22 ]"#, &limited)
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(
+        ["file", "new", "volume-1/file", "volume-1/new"].map(refusal),
+        [Errno::ACCESS, Errno::ACCESS, Errno::ROFS, Errno::ROFS]
+    );
+    fs::copy(limited.join("volume-1/file"), limited.join("volume-2/copy")).unwrap();
+    assert_eq!(fs::read(free.join("volume-2/copy")).unwrap(), b"old");
+
+    remount("0,1", Volumes::NONE);
+    assert!(rustix::fs::statvfs(&limited).unwrap().f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY));
+    assert!(limited.join("volume-2").is_dir());
+    assert_eq!(
+        Errno::from_io_error(&fs::read(limited.join("volume-2/file")).unwrap_err()),
+        Some(Errno::ACCESS)
+    );
+    for contents in ["newer", "newest"] {
+        fs::write(free.join("file"), contents).unwrap();
+        assert_eq!(fs::read_to_string(limited.join("file")).unwrap(), contents);
+    }
 }

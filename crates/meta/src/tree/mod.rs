@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, InodeId, Layout};
-use catena_wire::meta::{Name, Quota, Serial};
+use catena_wire::meta::{Name, Quota, Serial, VolumeId};
 pub use inodes::Inodes;
 use names::Names;
 pub use names::digest;
@@ -55,6 +55,8 @@ pub struct Tree {
     pub totals: Totals,
     /// The inodes that have no links. Derived, so that a new leader need not look at the others.
     pub orphans: BTreeSet<InodeId>,
+    /// The entries that lead to other volumes. Derived too.
+    pub grafts: BTreeSet<(InodeId, u64)>,
     names: Names,
 }
 
@@ -172,21 +174,20 @@ impl Tree {
     }
 
     fn set_entry(&mut self, directory: InodeId, cookie: u64, link: Option<Link>) {
-        // A cookie never changes its name.
-        match link {
-            Some(link) => {
-                let (digest, totals) = (digest(directory, &link.name), Totals::of_entry(&link));
-                if self.entries.insert((directory, cookie), link).is_none() {
-                    self.names.insert(digest, cookie);
-                    self.totals += totals;
-                }
-            }
-            None => {
-                if let Some(old) = self.entries.remove(&(directory, cookie)) {
-                    self.names.remove(digest(directory, &old.name), cookie);
-                    self.totals -= Totals::of_entry(&old);
-                }
-            }
+        let is_graft = link.as_ref().is_some_and(|link| VolumeId::of(link.inode) != VolumeId::of(directory));
+        include(&mut self.grafts, (directory, cookie), is_graft);
+        let added = link.as_ref().map(|link| (digest(directory, &link.name), Totals::of_entry(link)));
+        let old = match link {
+            Some(link) => self.entries.insert((directory, cookie), link),
+            None => self.entries.remove(&(directory, cookie)),
+        };
+        if let Some(old) = old {
+            self.names.remove(digest(directory, &old.name), cookie);
+            self.totals -= Totals::of_entry(&old);
+        }
+        if let Some((digest, totals)) = added {
+            self.names.insert(digest, cookie);
+            self.totals += totals;
         }
     }
 

@@ -5,6 +5,7 @@
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{DIRECTORY_LEASE, Kind, Mode, Notice, Recall, Release, Serial, Timestamp};
 
+use super::access::is_guest;
 use super::holders::Rights;
 use super::journal::Gate;
 use super::{Attempt, Halt, Volume};
@@ -187,6 +188,11 @@ impl Volume {
             hold.names.recalled |= names;
             hold.mode_recalled |= mode;
         });
+        if is_guest(client) {
+            let now = self.now.moment;
+            let rights = [names.then_some(true), mode.then_some(false)].into_iter().flatten();
+            self.session(client).recalled.extend(rights.map(|right| ((inode, right), now)));
+        }
         // If the recall could overtake a grant of ownership, two rivals might never get to write.
         let owned = mode && matches!(hold.mode, Mode::Owned(_));
         let gate = if owned { self.journal.gate_of_inode(inode) } else { Gate::default() };

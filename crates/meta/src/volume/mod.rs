@@ -14,6 +14,7 @@
 //!
 //! The caller must prove that it still leads *after* taking a reply, and before sending it.
 
+mod access;
 mod appends;
 mod attributes;
 mod calls;

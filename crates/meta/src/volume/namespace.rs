@@ -24,6 +24,10 @@ const SET_GROUP_ID: u16 = 0o2000;
 /// A directory, and a name in it.
 type Path<'a> = (InodeId, &'a [u8]);
 
+pub(super) fn entry((cookie, link): (u64, &Link)) -> Entry {
+    Entry { name: link.name.to_vec(), inode: link.inode, kind: link.kind, cookie }
+}
+
 impl Volume {
     pub(super) fn create_root(&mut self) {
         let root = NewInode {
@@ -90,12 +94,6 @@ impl Volume {
     pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
         let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
         let mut rest = self.tree.entries_from(directory, after.saturating_add(1));
-        let entry = |(cookie, link): (u64, &Link)| Entry {
-            name: link.name.to_vec(),
-            inode: link.inode,
-            kind: link.kind,
-            cookie,
-        };
         let entries = rest.by_ref().take(limit.clamp(1, LISTED_MAX) as usize).map(entry).collect();
         Ok(Reply::Listing(Listing { parent, entries, end: rest.next().is_none() }))
     }

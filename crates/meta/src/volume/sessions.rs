@@ -11,8 +11,10 @@ use catena_wire::meta::{
     Claim, Error, Join, Joined, Mode, Notice, PAGE_ITEMS_MAX, POLL_WAIT, Poll, Reply, SESSION_LEASE, Serial,
 };
 
+use super::access::{GUEST_PATIENCE, is_guest};
 use super::appends::LostAppend;
 use super::journal::Gate;
+use super::leases::Hold;
 use super::{Ticket, Volume};
 use crate::tree::{Change, Standing};
 
@@ -43,6 +45,9 @@ pub struct Session {
     pub backlogged: BTreeSet<u64>,
     pub lost_appends: BTreeMap<InodeId, LostAppend>,
     pub settled: u64,
+    /// For a guest: when each inode's names (true) or mode (false) was recalled. Those that have been answered go
+    /// at the first tick at which they would count against it.
+    pub recalled: BTreeMap<(InodeId, bool), Moment>,
 }
 
 impl Session {
@@ -174,6 +179,10 @@ impl Volume {
             if stood_still {
                 session.heard = now;
             }
+            session.recalled.retain(|&(inode, names), since| {
+                let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
+                now - *since < GUEST_PATIENCE || self.leases.get(inode, client).is_some_and(is_owed)
+            });
             polls.extend(session.take_poll(self.aged, self.holds_max, now));
             if now - session.heard >= LAPSE_AFTER {
                 silent.push((client, now - session.heard));
@@ -214,7 +223,8 @@ impl Volume {
     }
 
     fn open_session(&mut self, client: ClientId) -> Result<(), Error> {
-        if self.sessions.len() >= SESSIONS_MAX {
+        // Guests cannot take the last places.
+        if self.sessions.len() >= if is_guest(client) { SESSIONS_MAX / 2 } else { SESSIONS_MAX } {
             return Err(Error::Busy);
         }
         let floor = self.next_serial();

@@ -118,8 +118,10 @@ impl Adapter {
         fit(self.client.getxattr(InodeId(header.node), supported(name)?).errno()?, room)
     }
 
-    pub(super) fn listxattr(&self, inode: InodeId, room: XattrSize) -> Result<Vec<u8>> {
-        let names = self.client.listxattr(inode).errno()?;
+    /// The kernel keeps the values of trusted attributes from ordinary users, but leaves their names to us.
+    pub(super) fn listxattr(&self, header: InHeader, room: XattrSize) -> Result<Vec<u8>> {
+        let mut names = self.client.listxattr(InodeId(header.node)).errno()?;
+        names.retain(|name| header.uid == 0 || !name.starts_with(b"trusted."));
         fit(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect(), room)
     }
 

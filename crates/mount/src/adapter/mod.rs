@@ -143,7 +143,7 @@ impl Adapter {
             opcode::SETATTR => self.setattr(node, header, arguments.take()?),
             opcode::STATFS => self.statfs(inode),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
-            opcode::LISTXATTR => self.listxattr(inode, arguments.take()?),
+            opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
             opcode::SETXATTR => self.setxattr(inode, arguments),
             opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 

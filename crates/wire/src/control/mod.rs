@@ -39,7 +39,7 @@ pub trait Service: Send + Sync + 'static {
     }
 }
 
-/// The serving side of a [`Service`]. It must check `peer.role` itself.
+/// The serving side of a [`Service`]. It must check the peer's role and scope itself.
 pub trait Handler<S: Service>: Send + Sync + 'static {
     /// Each call is a task of its own, so it may wait as long as it likes, and calls may overtake each
     /// other. It runs to its end even if the caller has gone.

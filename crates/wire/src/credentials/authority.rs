@@ -3,6 +3,7 @@
 //! etcd has an authority of its own. It takes any certificate that its authority signed, so if the two were
 //! one, a host that may only mount could connect to the store.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -16,12 +17,13 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use super::claims::{DAY, named};
-use super::{CredentialsError, Expiry, Role, read};
+use super::{CredentialsError, CredentialsId, Expiry, REVOKED, Role, Scope, invalid, read, revoked_in};
 
 type Result<T> = std::result::Result<T, CredentialsError>;
 
 const OURS: &str = "authority";
 const ETCD: &str = "etcd-authority";
+const REVOKED_FILE: &str = "revoked";
 const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
 
 /// The key that signs a cluster's credentials. It never expires.
@@ -29,6 +31,7 @@ pub struct Authority {
     cluster: ClusterId,
     certificate: String,
     issuer: Issuer<'static, KeyPair>,
+    revoked: BTreeSet<CredentialsId>,
 }
 
 /// Signs the certificates of etcd's members, and of its users.
@@ -56,7 +59,9 @@ impl Authority {
     }
 
     pub fn open(directory: &Path) -> Result<Self> {
-        Self::load(directory, OURS)
+        let (authority, path) = (Self::load(directory, OURS)?, directory.join(REVOKED_FILE));
+        let list = if path.exists() { read(&path)? } else { Vec::new() };
+        Ok(Self { revoked: revoked_in(&list).map_err(invalid(&path))?, ..authority })
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -65,7 +70,22 @@ impl Authority {
 
     /// Replaces the file at `path` in one step.
     pub fn issue(&self, role: Role, expiry: Expiry, path: &Path) -> Result<()> {
-        write_secret(path, &self.credentials(role, expiry))
+        write_secret(path, &self.credentials(role, Scope::UNLIMITED, expiry))
+    }
+
+    /// As [`Self::issue`], for a client.
+    pub fn issue_within(&self, scope: Scope, expiry: Expiry, path: &Path) -> Result<()> {
+        write_secret(path, &self.credentials(Role::Client, scope, expiry))
+    }
+
+    /// Servers refuse them once they have credentials that were issued after this.
+    pub fn revoke(&mut self, directory: &Path, ids: &[CredentialsId]) -> Result<()> {
+        self.revoked.extend(ids);
+        write_secret(&directory.join(REVOKED_FILE), &self.revocations())
+    }
+
+    fn revocations(&self) -> String {
+        self.revoked.iter().map(|id| format!("{REVOKED}{id}\n")).collect()
     }
 
     /// etcd's authority, which is made in the same `directory` when it is first wanted.
@@ -81,8 +101,13 @@ impl Authority {
         Self::new(OURS, ClusterId(rand::random()))
     }
 
-    pub(super) fn credentials(&self, role: Role, expiry: Expiry) -> String {
-        self.file_for(describe(&role.name_in(self.cluster), role == Role::Server, expiry))
+    pub(super) fn credentials(&self, role: Role, scope: Scope, expiry: Expiry) -> String {
+        let mut params = describe(&role.name_in(self.cluster), role == Role::Server, expiry);
+        let uris = scope.uris().into_iter().map(|uri| rcgen::SanType::URI(uri.try_into().expect("ASCII")));
+        params.subject_alt_names.extend(uris);
+        // They come first, so that a file that was cut short cannot be taken up without them.
+        let revocations = if role == Role::Server { self.revocations() } else { String::new() };
+        revocations + &self.file_for(params)
     }
 
     pub(super) fn file_for(&self, mut params: CertificateParams) -> String {
@@ -96,7 +121,7 @@ impl Authority {
     fn new(kind: &str, cluster: ClusterId) -> Self {
         let (params, key) = (describe_authority(kind, cluster), new_key());
         let certificate = params.self_signed(&key).expect("fixed, valid parameters").pem();
-        Self { cluster, certificate, issuer: Issuer::new(params, key) }
+        Self { cluster, certificate, issuer: Issuer::new(params, key), revoked: BTreeSet::new() }
     }
 
     fn save(self, directory: &Path, kind: &str) -> Result<Self> {
@@ -117,7 +142,12 @@ impl Authority {
         let (certificate, key) = pem.split_at(pem.find(END_OF_CERTIFICATE)? + END_OF_CERTIFICATE.len());
         let (holder, cluster) = named(&CertificateDer::from_pem_slice(certificate.as_bytes()).ok()?)?;
         let issuer = Issuer::new(describe_authority(kind, cluster), KeyPair::from_pem(key).ok()?);
-        (holder == kind).then(|| Self { cluster, certificate: certificate.into(), issuer })
+        (holder == kind).then(|| Self {
+            cluster,
+            certificate: certificate.into(),
+            issuer,
+            revoked: BTreeSet::new(),
+        })
     }
 
     /// A certificate, and its new key.

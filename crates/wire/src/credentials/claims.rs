@@ -13,7 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 
-use super::CredentialsError;
+use super::{CredentialsError, Scope};
 
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 const SECOND: Duration = Duration::from_secs(1);
@@ -68,17 +68,42 @@ pub struct Claims {
     pub role: Role,
     pub cluster: ClusterId,
     pub expiry: Expiry,
+    /// Only a client's is ever limited.
+    pub scope: Scope,
+    pub id: CredentialsId,
+}
+
+/// Names one issue of credentials, so that it can be revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CredentialsId(u64);
+
+impl fmt::Display for CredentialsId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for CredentialsId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        id.map(Self).ok_or("an ID has 16 hexadecimal digits, and `catena credentials show FILE` gives it")
+    }
 }
 
 impl Claims {
     pub(crate) fn of(certificate: &CertificateDer<'_>) -> Result<Self, &'static str> {
         let parsed = webpki::EndEntityCert::try_from(certificate).map_err(|_| "a certificate is damaged")?;
-        if parsed.valid_uri_names().next().is_some() {
-            return Err("the certificate has a limit that only a later version of Catena knows");
-        }
         let (role, cluster) = named(certificate).ok_or("the certificate names no cluster")?;
         let expiry = Expiry::of(certificate).ok_or("the certificate has no expiry")?;
-        Ok(Self { role: role.parse()?, cluster, expiry })
+        let role = role.parse()?;
+        let scope = Scope::from_uris(&Vec::from_iter(parsed.valid_uri_names()))
+            .filter(|scope| role == Role::Client || !scope.is_limited())
+            .ok_or("the certificate has a limit that only a later version of Catena knows")?;
+        // The serial number is a digest of the holder's key, and is signed.
+        let id = parsed.serial().last_chunk().ok_or("the certificate has no serial number")?;
+        Ok(Self { role, cluster, expiry, scope, id: CredentialsId(u64::from_be_bytes(*id)) })
     }
 }
 

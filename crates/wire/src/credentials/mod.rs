@@ -2,14 +2,19 @@
 //!
 //! A cluster has an [`Authority`] of its own, which signs certificates for roles. A credentials file is PEM:
 //! the authority's certificate, the holder's, and the holder's key. A process follows its file, and opens new
-//! connections with what it holds now, as long as that is for the same role and cluster.
+//! connections with what it holds now, as long as that is for the same role, scope and cluster.
+//!
+//! A server's file begins with a line for each client or admin that has been revoked. So a revocation travels as a
+//! renewal does, and depends on no leader.
 
 mod authority;
 mod claims;
 mod renewal;
+mod scope;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io};
@@ -23,8 +28,12 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 pub use self::authority::{Authority, EtcdAuthority};
-pub use self::claims::{Claims, DAY, Expiry, Role};
+pub use self::claims::{Claims, CredentialsId, DAY, Expiry, Role};
 pub use self::renewal::Reminder;
+pub use self::scope::{Scope, Volumes};
+use crate::Peer;
+
+const REVOKED: &str = "revoked ";
 
 /// What to do about credentials that expire.
 pub const RENEW: &str =
@@ -56,6 +65,7 @@ pub struct Credentials(Arc<RwLock<Arc<Keys>>>);
 #[derive(Clone)]
 pub(crate) struct Keys {
     pub claims: Claims,
+    revoked: BTreeSet<CredentialsId>,
     pub dialing: Arc<ClientConfig>,
     pub accepting: Arc<ServerConfig>,
 }
@@ -65,7 +75,9 @@ impl Credentials {
     pub fn ephemeral() -> [Self; 3] {
         let (authority, expiry) = (Authority::ephemeral(), Expiry::after(DAY * Authority::USUAL_DAYS));
         Role::ALL.map(|role| {
-            Keys::parse(authority.credentials(role, expiry).as_bytes()).expect("just issued").into()
+            Keys::parse(authority.credentials(role, Scope::UNLIMITED, expiry).as_bytes())
+                .expect("just issued")
+                .into()
         })
     }
 
@@ -89,6 +101,12 @@ impl Credentials {
 
     pub fn role(&self) -> Role {
         self.claims().role
+    }
+
+    /// A client or an admin cannot outstay its credentials by keeping a connection open. Servers can: those that
+    /// have renewed still use their old connections, and must not all lose them in one instant.
+    pub(crate) fn welcomes(&self, peer: &Peer) -> bool {
+        peer.role == Role::Server || !(peer.expiry.has_passed() || self.0.read().revoked.contains(&peer.id))
     }
 
     pub(crate) fn keys(&self) -> Arc<Keys> {
@@ -156,8 +174,13 @@ impl Keys {
             .with_single_cert(vec![own], key)?;
         // A lane may drop to plain TCP after the handshake, so TLS must have nothing more to say.
         accepting.send_tls13_tickets = 0;
-        Ok(Self { claims, dialing: dialing.into(), accepting: accepting.into() })
+        Ok(Self { claims, revoked: revoked_in(pem)?, dialing: dialing.into(), accepting: accepting.into() })
     }
+}
+
+fn revoked_in(text: &[u8]) -> Result<BTreeSet<CredentialsId>, Box<dyn std::error::Error>> {
+    let ids = str::from_utf8(text)?.lines().filter_map(|line| line.strip_prefix(REVOKED));
+    Ok(ids.map(str::parse).collect::<Result<_, _>>()?)
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, CredentialsError> {

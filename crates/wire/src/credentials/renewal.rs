@@ -40,6 +40,10 @@ pub(super) fn adopt(path: &Path, pem: &[u8], keys: &RwLock<Arc<Keys>>) -> Result
         let (found, wanted) = (claims.role.name_in(claims.cluster), old.role.name_in(old.cluster));
         return Err(CredentialsError::Another { path: path.into(), found, wanted });
     }
+    if claims.scope != old.scope {
+        let (found, wanted) = (claims.scope.to_string(), format!("for {} until it restarts", old.scope));
+        return Err(CredentialsError::Another { path: path.into(), found, wanted });
+    }
     *keys.write() = new.into();
     Ok(claims.expiry)
 }

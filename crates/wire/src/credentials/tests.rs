@@ -22,7 +22,11 @@ fn each_role_gets_a_private_file_and_an_authority_is_never_overwritten() {
 #[test]
 fn expired_and_damaged_files_say_so() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let pem = Authority::ephemeral().credentials(Role::Client, Expiry(rcgen::date_time_ymd(2001, 1, 1)));
+    let pem = Authority::ephemeral().credentials(
+        Role::Client,
+        Scope::UNLIMITED,
+        Expiry(rcgen::date_time_ymd(2001, 1, 1)),
+    );
     fs::write(file.path(), &pem).unwrap();
     let message = Credentials::load(file.path()).unwrap_err().to_string();
     assert!(message.contains("expired at 2001-01-01T00:00:00Z") && message.contains(RENEW), "{message}");
@@ -43,11 +47,15 @@ fn a_limit_that_this_build_does_not_know_is_not_ignored() {
 #[test]
 fn only_valid_credentials_for_the_same_role_and_cluster_replace_those_in_use() {
     let (authority, path) = (Authority::ephemeral(), Path::new("client.pem"));
-    let pem = |authority: &Authority, role, lifetime| authority.credentials(role, Expiry::after(lifetime));
+    let pem = |authority: &Authority, role, lifetime| {
+        authority.credentials(role, Scope::UNLIMITED, Expiry::after(lifetime))
+    };
+    let read_only = Scope { read: Volumes::All, write: Volumes::NONE };
     let credentials = Credentials::from(Keys::parse(pem(&authority, Role::Client, DAY).as_bytes()).unwrap());
     let good = pem(&authority, Role::Client, DAY * 90);
     for wrong in [
         &good[..good.len() - 40],
+        &authority.credentials(Role::Client, read_only, Expiry::after(DAY * 90)),
         &pem(&authority, Role::Admin, DAY * 90),
         &pem(&Authority::ephemeral(), Role::Client, DAY * 90),
         &pem(&authority, Role::Client, Duration::ZERO),

@@ -37,7 +37,7 @@ const ENCRYPT_STEP_BYTES: usize = 256 << 10;
 /// made no progress: TLS may hold bytes that the socket no longer shows.
 pub struct Lane {
     transport: Transport,
-    peer: Peer,
+    peer: Box<Peer>,
     deadline: Instant,
     /// Encoded headers that have not been sent yet.
     queued: Vec<u8>,
@@ -50,7 +50,7 @@ pub struct Lane {
 
 impl Lane {
     pub(crate) fn new(established: Established) -> io::Result<Self> {
-        let peer = established.peer;
+        let peer = Box::new(established.peer);
         let transport = Transport::new(established)?;
         let arriving = vec![0; LENGTH_BYTES];
         Ok(Self {
@@ -65,7 +65,7 @@ impl Lane {
     }
 
     pub fn peer(&self) -> Peer {
-        self.peer
+        *self.peer
     }
 
     pub fn is_encrypted(&self) -> bool {

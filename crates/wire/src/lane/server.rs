@@ -19,7 +19,7 @@ use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::process::{Resource, getrlimit};
 
 use super::Lane;
-use crate::Role;
+use crate::{Credentials, Role};
 
 /// How long a thread waits for a lane's next request before it parks the lane.
 const LINGER: Duration = Duration::from_millis(20);
@@ -30,7 +30,7 @@ const STOP: u64 = u64::MAX;
 
 pub trait LaneHandler: Send + Sync + 'static {
     /// Serves one request, from its first header to the end of its answer, and may block to do so. The
-    /// lane's deadline is 30 s away. An error closes the lane. It must check `lane.peer().role` itself.
+    /// lane's deadline is 30 s away. An error closes the lane. It must check the peer's role and scope itself.
     fn serve(&self, lane: &mut Lane) -> io::Result<()>;
 }
 
@@ -41,10 +41,17 @@ pub struct LaneServer {
 }
 
 impl LaneServer {
-    pub fn start(handler: Arc<dyn LaneHandler>, max_threads: usize) -> io::Result<Self> {
+    pub fn start(
+        handler: Arc<dyn LaneHandler>,
+        credentials: &Credentials,
+        max_threads: usize,
+    ) -> io::Result<Self> {
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let for_servers = Crew::new(handler.clone(), max_threads, descriptors / 8)?;
-        Ok(Self { for_servers, for_others: Crew::new(handler, max_threads, descriptors / 2)? })
+        let for_servers = Crew::new(handler.clone(), credentials.clone(), max_threads, descriptors / 8)?;
+        Ok(Self {
+            for_servers,
+            for_others: Crew::new(handler, credentials.clone(), max_threads, descriptors / 2)?,
+        })
     }
 
     pub fn adopt(&self, lane: Lane) -> io::Result<()> {
@@ -64,6 +71,7 @@ impl Drop for LaneServer {
 
 struct Crew {
     handler: Arc<dyn LaneHandler>,
+    credentials: Credentials,
     max_threads: usize,
     max_parked: usize,
     epoll: OwnedFd,
@@ -91,10 +99,23 @@ impl State {
 }
 
 impl Crew {
-    fn new(handler: Arc<dyn LaneHandler>, max_threads: usize, max_parked: usize) -> io::Result<Arc<Self>> {
+    fn new(
+        handler: Arc<dyn LaneHandler>,
+        credentials: Credentials,
+        max_threads: usize,
+        max_parked: usize,
+    ) -> io::Result<Arc<Self>> {
         let (epoll, stop) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         epoll::add(&epoll, &stop, EventData::new_u64(STOP), EventFlags::IN)?;
-        Ok(Arc::new(Self { handler, max_threads, max_parked, epoll, stop, state: Mutex::default() }))
+        Ok(Arc::new(Self {
+            handler,
+            credentials,
+            max_threads,
+            max_parked,
+            epoll,
+            stop,
+            state: Mutex::default(),
+        }))
     }
 
     fn stop(&self) {
@@ -168,6 +189,9 @@ impl Crew {
 
     fn serve(&self, mut lane: Lane) -> io::Result<()> {
         loop {
+            if !self.credentials.welcomes(&lane.peer()) {
+                return Err(io::Error::other("its credentials have expired, or have been revoked"));
+            }
             lane.set_deadline(Instant::now() + REQUEST_TIMEOUT);
             self.handler.serve(&mut lane)?;
             let more = lane.transport.holds_received_bytes()

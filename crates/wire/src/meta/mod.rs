@@ -545,6 +545,12 @@ pub enum Error {
     FileQuota,
     #[error("this needs the cluster's admin credentials")]
     NeedsAdmin,
+    #[error("these credentials may read this volume, but not change it")]
+    ReadOnly,
+    #[error("these credentials may only read this volume, and so cannot lock its files")]
+    MayNotLock,
+    #[error("these credentials are not for this volume; `catena credentials show FILE` says what they allow")]
+    Forbidden,
 }
 
 impl Error {
@@ -568,7 +574,9 @@ impl Error {
             Self::NoSpace | Self::VolumeFull => libc::ENOSPC,
             Self::ByteQuota | Self::FileQuota => libc::EDQUOT,
             Self::WouldBlock => libc::EAGAIN,
-            Self::TooManyLocks => libc::ENOLCK,
+            Self::TooManyLocks | Self::MayNotLock => libc::ENOLCK,
+            Self::ReadOnly => libc::EROFS,
+            Self::Forbidden => libc::EACCES,
             Self::NotLeader
             | Self::Rejoin { .. }
             | Self::Busy

@@ -173,11 +173,16 @@ fn credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side
     let (lasting, brief) = (cluster("lasting", DAY), cluster("brief", Duration::from_secs(3)));
     let ((lasting_server, _), (brief_server, _)) = (lasting.start(), brief.start());
     let caller = brief.caller(lasting_server.address());
+    let mut lane = LanePool::new(&brief.client).get(lasting_server.address(), soon()).unwrap();
+    round_trip(&mut lane, b"in time");
     assert!(
         caller
             .call_blocking(&Ask::WaitForRelease, PATIENCE)
             .is_err_and(|e| !matches!(e, Error::Timeout { .. }))
     );
+
+    lane.send(&0_usize).unwrap();
+    assert_ne!(lane.receive::<Role>().unwrap_err().kind(), io::ErrorKind::TimedOut);
 
     let is_rejected = || caller.call_blocking(&hello(), PATIENCE).is_err_and(|error| error.is_permanent());
     eventually(is_rejected);

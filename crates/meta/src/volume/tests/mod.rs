@@ -1,5 +1,6 @@
 //! Scenarios and a seeded simulation, on a volume with a store in memory and a clock of its own.
 
+mod access;
 mod appends;
 mod leases;
 mod namespace;

@@ -1,0 +1,318 @@
+//! Limited credentials in the hands of someone who writes his own client, and of someone who does not.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use catena_client::{Client, Config, OpenOptions, ROOT};
+use catena_lab::Options;
+use catena_types::{
+    Chain, ChunkId, ClientId, Epoch, InodeId, Patch, Payload, Refusal, RequestId, Version, Write,
+};
+use catena_wire::manager::{self, Manager};
+use catena_wire::meta::{self, Error, Meta, Operation, Reply, Serial, VolumeId, Want};
+use catena_wire::{Caller, Credentials, Endpoint, Lane, LanePool, Leader, storage};
+
+use crate::cluster::*;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const CONTENTS: &[u8] = b"precious";
+
+/// Three volumes with a file in each. The last is also at `/teams/ours`.
+struct Site {
+    cluster: Cluster,
+    owner: Client,
+    files: [InodeId; 3],
+    teams: InodeId,
+}
+
+impl Site {
+    fn up() -> Self {
+        let cluster = Cluster::with(Options {
+            servers: Some(3),
+            drives: Some(1),
+            volumes: Some(3),
+            ..Options::default()
+        });
+        let owner = cluster.client();
+        let files = [0, 1, 2].map(|volume| {
+            let (attributes, handle) =
+                owner.create(VolumeId(volume).root(), b"file", CREATOR, WRITE).unwrap();
+            owner.write(handle, 0, CONTENTS).and_then(|_| owner.release(handle)).unwrap();
+            attributes.inode
+        });
+        for volume in [1, 2] {
+            owner.graft(ROOT, format!("volume-{volume}").as_bytes(), VolumeId(volume)).unwrap();
+        }
+        let teams = owner.mkdir(ROOT, b"teams", CREATOR).unwrap().inode;
+        owner.mkdir(teams, b"theirs", CREATOR).unwrap();
+        owner.graft(teams, b"ours", VolumeId(2)).unwrap();
+        Self { cluster, owner, files, teams }
+    }
+
+    fn credentials(&self, verb: &str, arguments: &[&str]) {
+        let mut catena = Command::new(env!("CARGO_BIN_EXE_catena"));
+        let output =
+            catena.args(["credentials", verb]).arg(self.cluster.directory().credentials()).args(arguments);
+        assert!(output.output().unwrap().status.success());
+    }
+
+    fn issue(&self, limits: &[&str]) -> PathBuf {
+        let path = self.cluster.directory().root().join(limits.concat());
+        self.credentials("issue", &[&["client", "--out", path.to_str().unwrap()], limits].concat());
+        path
+    }
+
+    fn raw(&self, limits: &[&str]) -> Raw {
+        let endpoint = Endpoint::new(Credentials::load(&self.issue(limits)).unwrap());
+        Raw { manager: Leader::new(&endpoint, &self.cluster.plan().managers()), endpoint }
+    }
+
+    /// Where each file's bytes are, which is no secret worth relying on.
+    fn chunks(&self) -> [(Chain, ChunkId); 3] {
+        let raw = self.raw(&["--write=all"]);
+        self.files.map(|inode| {
+            let mut session = raw.join(VolumeId::of(inode));
+            let Ok(Reply::Node(node)) = session.call(Operation::Acquire { inode, want: Want::Read }) else {
+                panic!()
+            };
+            session.call(Operation::Leave).unwrap();
+            let place = node.grant.unwrap().1.place(0).unwrap();
+            let manager::Response::Chains(chains) = raw.ask(&manager::Request::Chains(vec![place.chain]))
+            else {
+                panic!()
+            };
+            (chains[0].unpack().unwrap(), place.chunk(inode, 0))
+        })
+    }
+}
+
+struct Raw {
+    endpoint: Endpoint,
+    manager: Leader<Manager>,
+}
+
+struct Session {
+    caller: Caller<Meta>,
+    client: ClientId,
+    joined: Serial,
+    sequence: u64,
+}
+
+impl Raw {
+    fn ask(&self, request: &manager::Request) -> manager::Response {
+        self.manager.call_blocking(request, PATIENCE, Instant::now() + PATIENCE).unwrap()
+    }
+
+    fn metas(&self) -> Vec<manager::MetaServer> {
+        let manager::Response::Metas(metas) = self.ask(&manager::Request::Metas) else { panic!() };
+        metas
+    }
+
+    fn join(&self, volume: VolumeId) -> Session {
+        let server = self.metas().into_iter().find(|meta| meta.volume == u32::from(volume.0)).unwrap();
+        let (caller, client) = (Caller::new(&self.endpoint, server.address), ClientId(rand::random()));
+        let mut session = Session { caller, client, joined: Serial(0), sequence: 0 };
+        let join = meta::Join { client, floor: None, claims: vec![], appends: vec![], last: true };
+        let Ok(Reply::Joined(joined)) = session.ask(meta::Request::Join(join)) else { panic!() };
+        session.joined = joined.joined;
+        session
+    }
+
+    fn lane(&self, chain: &Chain, member: usize) -> (Lane, storage::Route) {
+        let (member, deadline) = (chain.members[member], Instant::now() + PATIENCE);
+        let mut lane = LanePool::new(&self.endpoint).get(member.address, deadline).unwrap();
+        lane.set_deadline(deadline);
+        (lane, storage::Route { chain: chain.id, version: chain.version, target: member.target })
+    }
+}
+
+impl Session {
+    fn ask(&self, request: meta::Request) -> meta::Response {
+        self.caller.call_blocking(&request, PATIENCE).unwrap()
+    }
+
+    fn call(&mut self, operation: Operation) -> meta::Response {
+        self.sequence += 1;
+        let Self { client, joined, sequence, .. } = *self;
+        self.ask(meta::Request::Call(meta::Call {
+            client,
+            joined,
+            sequence,
+            settled: 0,
+            releases: vec![],
+            operation,
+        }))
+    }
+}
+
+fn is_allowed(lane: &mut Lane, request: &storage::Request, bytes: &[u8]) -> std::io::Result<bool> {
+    lane.queue(request).and_then(|()| lane.send_bytes(bytes))?;
+    match lane.receive()? {
+        storage::Response::Refused(Refusal::Forbidden) => Ok(false),
+        storage::Response::Data(data) => {
+            lane.receive_bytes(&mut vec![0; data.length as usize]).map(|()| true)
+        }
+        storage::Response::Written { .. } => Ok(true),
+        other => panic!("{request:?} got {other:?}"),
+    }
+}
+
+fn whole(route: storage::Route, chunk: ChunkId) -> storage::Read {
+    storage::Read { route, chunk, offset: 0, length: 100, known: None, verify: false, is_hot: false }
+}
+
+#[test]
+fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
+    use catena_types::Operation::{Delete, Fence};
+    let site = Site::up();
+    let (raw, chunks) = (site.raw(&["--read=1", "--write=2"]), site.chunks());
+    let patch = catena_types::Operation::Patch { patch: Patch::replace(5), create: true };
+    for (volume, (chain, chunk)) in chunks.iter().cloned().enumerate() {
+        // The middle and the tail would relay a write to the head, under their own credentials.
+        for (mut lane, route) in [0, 1, 2].map(|member| raw.lane(&chain, member)) {
+            let read = whole(route, chunk);
+            for request in
+                [storage::Request::Read(read), storage::Request::ReadUnlessCrowded { read, most: 99 }]
+            {
+                assert_eq!(is_allowed(&mut lane, &request, b"").unwrap(), volume > 0, "{request:?}");
+            }
+            let list = storage::Request::List { route, after: None, limit: 9 };
+            assert!(!is_allowed(&mut lane, &list, b"").unwrap());
+            let fence = ChunkId::fence_of(chunk.inode);
+            for (chunk, operation, bytes) in
+                [(chunk, Delete, &b""[..]), (fence, Fence, b""), (chunk, patch, b"wrong")]
+            {
+                let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
+                let write =
+                    Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
+                let checksums = Payload::seal(0, bytes.into()).checksums().into();
+                let request = storage::Request::Write { route, write, checksums };
+                assert_eq!(is_allowed(&mut lane, &request, bytes).unwrap(), volume == 2, "{request:?}");
+            }
+        }
+    }
+    assert_eq!(load(&site.cluster.client(), "file"), CONTENTS);
+
+    let abandon = manager::Request::Admin(manager::Admin::Abandon(vec![]));
+    for request in [manager::Request::Status, manager::Request::Volume(0), manager::Request::Backup, abandon]
+    {
+        assert!(matches!(raw.ask(&request), manager::Response::Refused(_)), "{request:?}");
+    }
+    assert!(raw.metas().iter().all(|meta| meta.usage.is_some() == (meta.volume > 0)));
+
+    let (session, (mut lane, route)) = (raw.join(VolumeId(2)), raw.lane(&chunks[1].0, 0));
+    site.credentials("revoke", &[&raw.endpoint.credentials.claims().id.to_string()]);
+    let read = storage::Request::Read(whole(route, chunks[1].1));
+    eventually("an open lane is cut", || is_allowed(&mut lane, &read, b"").is_err());
+    eventually("meta turns it away", || {
+        let outcome = session.caller.call_blocking(&meta::Request::Usage, PATIENCE);
+        outcome.is_err_and(|error| error.to_string().contains("have been revoked"))
+    });
+    store(&site.owner, "later", CONTENTS);
+}
+
+/// One of each kind of call that changes a file, or that would hold up its writers.
+fn changes(inode: InodeId) -> Vec<Operation> {
+    let (parent, name, epoch) = (VolumeId::of(inode).root(), || b"file".to_vec(), Epoch(1));
+    let (kind, target, own, renew_parent) = (meta::Kind::File, None, true, false);
+    let new = meta::NewInode { kind, permissions: 0, uid: 0, gid: 0, device: 0, target, own, renew_parent };
+    let (bound, discarded, then) = (Default::default(), vec![], meta::Tenure::Abandon);
+    vec![
+        Operation::Acquire { inode, want: Want::Own },
+        Operation::Acquire { inode, want: Want::Write },
+        Operation::Lookup { parent, name: name(), want: Want::Own },
+        Operation::Create { parent, name: b"new".into(), inode: new },
+        Operation::Link { inode, parent, name: b"new".into() },
+        Operation::Remove { parent, name: name(), directory: false },
+        Operation::Rename {
+            parent,
+            name: name(),
+            new_parent: parent,
+            new_name: b"new".into(),
+            how: meta::RenameMode::Replace,
+        },
+        Operation::Graft { parent, name: b"new".into(), volume: VolumeId(9) },
+        Operation::SetAttributes {
+            inode,
+            changes: meta::AttributeChanges { size: Some(0), ..Default::default() },
+        },
+        Operation::SetXattr { inode, name: name(), value: "x".into(), how: meta::XattrMode::Any },
+        Operation::RemoveXattr { inode, name: name() },
+        Operation::Commit(meta::Commit { inode, epoch, size: 9, modified: None, bound, discarded, then }),
+        Operation::Allow { inode, epoch, allocated_bytes: 9 },
+        Operation::Reserve { inode, epoch, bytes: 0..9 },
+        Operation::Wrote { inode, reserved: None },
+        Operation::Append { inode, bytes: "x".into() },
+        Operation::Order { inode, bytes: "x".into(), oldest: None },
+    ]
+}
+
+#[test]
+fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
+    let site = Site::up();
+    let (raw, [hidden, readable, _]) = (site.raw(&["--read=1", "--write=2"]), site.files);
+    let [mut passer, mut reader] = [0, 1].map(|volume| raw.join(VolumeId(volume)));
+    for (session, inode, refusal) in
+        [(&mut passer, hidden, Error::Forbidden), (&mut reader, readable, Error::ReadOnly)]
+    {
+        for operation in changes(inode) {
+            assert_eq!(session.call(operation.clone()), Err(refusal), "{operation:?}");
+        }
+        // A join is another way to append.
+        let appends = vec![meta::Unwritten { inode, sequence: 1, serial: Serial(1), bytes: "x".into() }];
+        let join = meta::Join {
+            client: session.client,
+            floor: Some(session.joined),
+            claims: vec![],
+            appends,
+            last: true,
+        };
+        assert_eq!(session.ask(meta::Request::Join(join)), Err(Error::Forbidden));
+        assert_eq!(session.ask(meta::Request::Backup { from: 0 }), Err(Error::NeedsAdmin));
+    }
+    let lock = meta::Lock { flock: true, owner: 1, kind: meta::LockKind::Read, first: 0, last: 9, pid: 0 };
+    assert_eq!(reader.call(Operation::Lock { inode: readable, lock, wait: false }), Err(Error::MayNotLock));
+
+    let theirs = site.owner.lookup(site.teams, b"theirs").unwrap().inode;
+    let look_up = |parent, name: &str| Operation::Lookup { parent, name: name.into(), want: Want::Name };
+    for operation in [
+        look_up(ROOT, "file"),
+        look_up(ROOT, "no such file"),
+        look_up(site.teams, "theirs"),
+        look_up(theirs, ".."),
+        Operation::Acquire { inode: hidden, want: Want::Name },
+        Operation::List { directory: theirs, after: 0, limit: 9 },
+        Operation::ListXattrs { inode: ROOT },
+    ] {
+        assert_eq!(passer.call(operation.clone()), Err(Error::Forbidden), "{operation:?}");
+    }
+    for request in [meta::Request::Usage, meta::Request::Survey { chains: vec![], after: None }] {
+        assert_eq!(passer.ask(request), Err(Error::Forbidden));
+    }
+    site.owner.mkdir(ROOT, b"follows teams", CREATOR).unwrap();
+    let Ok(Reply::Listing(listing)) = passer.call(Operation::List { directory: ROOT, after: 0, limit: 9 })
+    else {
+        panic!()
+    };
+    let names = Vec::from_iter(listing.entries.iter().map(|entry| str::from_utf8(&entry.name).unwrap()));
+    assert_eq!(names, ["volume-1", "volume-2", "teams"]);
+    let walk = Operation::Walk {
+        parent: ROOT,
+        name: b"teams".into(),
+        expected: listing.entries[2].cookie,
+        ahead: 9,
+    };
+    assert!(matches!(passer.call(walk), Ok(Reply::Found(found)) if found.following.is_empty()));
+
+    let client =
+        Client::connect(Config::new(site.issue(&["--read=1", "--write=2"]), site.cluster.plan().managers()))
+            .unwrap();
+    let ours = client.lookup(client.lookup(ROOT, b"teams").unwrap().inode, b"ours").unwrap().inode;
+    let (_, handle) = client.create(ours, b"new", CREATOR, WRITE).unwrap();
+    client.write(handle, 0, CONTENTS).and_then(|_| client.release(handle)).unwrap();
+    let handle = client.open(readable, OpenOptions::default()).unwrap();
+    assert_eq!(File { client: client.clone(), inode: readable, handle }.contents(), CONTENTS);
+    assert_eq!(errno(client.open(readable, WRITE)), Some(libc::EROFS));
+    assert_eq!(errno(client.open(hidden, OpenOptions::default())), Some(libc::EACCES));
+}

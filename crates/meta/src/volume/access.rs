@@ -1,0 +1,131 @@
+//! What clients with limited credentials may do. In a volume that it may not write, a client is a *guest*.
+//!
+//! A guest that may read the volume gets the calls that change nothing. Any other sees only the *passage*: the root,
+//! and the directories on the way to the grafts that it may read. So a path means the same on every host.
+//!
+//! Invariants:
+//! - A guest cannot speak for a writer, whatever it knows: their sessions' identities differ in the top bit.
+//! - A guest has no lock, and cannot keep a right that is wanted for longer than two leases. It is not trusted to
+//!   answer recalls, so while it owes one for too long its lease is not renewed, and it lapses like a dead host.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catena_types::{ClientId, InodeId};
+use catena_wire::Scope;
+use catena_wire::meta::{Error, Listing, Operation, Reply, Request, VolumeId, Want};
+
+use super::namespace::entry;
+use super::{LAPSE_AFTER, Ticket, Time, Volume};
+use crate::tree::Link;
+
+pub const GUEST_PATIENCE: Duration = Duration::from_secs(5);
+const GUEST_BIT: u64 = 1 << 63;
+
+pub fn is_guest(client: ClientId) -> bool {
+    client.0 & GUEST_BIT != 0
+}
+
+/// The entries that may be seen, by directory and cookie.
+type Passage<'tree> = BTreeMap<(InodeId, u64), &'tree Link>;
+
+impl Volume {
+    /// As [`Self::request`], from a client whose credentials have this scope.
+    pub fn request_within(&mut self, scope: &Scope, ticket: Ticket, mut request: Request, now: Time) {
+        self.now = now;
+        let may_write = scope.may_write(self.settings.volume);
+        let client = match &mut request {
+            Request::Join(join) => Some(&mut join.client),
+            Request::Poll(poll) => Some(&mut poll.client),
+            Request::Call(call) => Some(&mut call.client),
+            _ => None,
+        };
+        client
+            .into_iter()
+            .for_each(|client| client.0 = client.0 & !GUEST_BIT | if may_write { 0 } else { GUEST_BIT });
+        match if may_write { Ok(None) } else { self.screen(scope, &mut request) } {
+            Ok(None) => self.request(ticket, request, now),
+            Ok(Some(reply)) => self.reply_when_durable(ticket, Ok(reply)),
+            Err(error) => self.reply_when_durable(ticket, Err(error)),
+        }
+    }
+
+    /// Refuses a guest's request, answers it, or with `None` lets it through. Whatever is not named here is refused.
+    fn screen(&self, scope: &Scope, request: &mut Request) -> Result<Option<Reply>, Error> {
+        let may_read = scope.may_read(self.settings.volume);
+        match request {
+            Request::Join(join) if join.appends.is_empty() => self.check_owes_nothing(join.client),
+            Request::Poll(poll) => self.check_owes_nothing(poll.client),
+            Request::Usage | Request::Survey { .. } if may_read => Ok(()),
+            Request::Call(call) if matches!(call.operation, Operation::Release | Operation::Leave) => Ok(()),
+            Request::Call(call) if may_read => check_only_reads(&call.operation),
+            Request::Call(call) => return self.screen_passer(scope, &mut call.operation),
+            _ => Err(Error::Forbidden),
+        }
+        .map(|()| None)
+    }
+
+    fn screen_passer(&self, scope: &Scope, operation: &mut Operation) -> Result<Option<Reply>, Error> {
+        let passage = self.passage(scope);
+        let within = |directory| passage.range((directory, 0)..=(directory, u64::MAX));
+        let may_look_up = |parent, name: &[u8]| {
+            within(parent).any(|(_, link)| matches!(name, b"." | b"..") || *link.name == *name)
+        };
+        let is_allowed = match operation {
+            Operation::Lookup { parent, name, want: Want::Name | Want::Status } => may_look_up(*parent, name),
+            Operation::Walk { parent, name, ahead, .. } => {
+                *ahead = 0;
+                may_look_up(*parent, name)
+            }
+            &mut Operation::Acquire { inode, want: Want::Name | Want::Status } => {
+                inode == self.settings.volume.root() || within(inode).next().is_some()
+            }
+            &mut Operation::List { directory, after, .. } if within(directory).next().is_some() => {
+                let later = within(directory).filter(|((_, cookie), _)| *cookie > after);
+                let entries = later.map(|(&(_, cookie), &link)| entry((cookie, link))).collect();
+                let parent = self.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
+                return Ok(Some(Reply::Listing(Listing { parent, entries, end: true })));
+            }
+            _ => false,
+        };
+        if is_allowed { Ok(None) } else { Err(Error::Forbidden) }
+    }
+
+    fn passage(&self, scope: &Scope) -> Passage<'_> {
+        let above = |&((directory, _), _): &((InodeId, u64), &Link)| {
+            let (parent, name) = self.inode(directory).ok()?.record.position()?;
+            self.tree.find(parent, name).map(|(cookie, link)| ((parent, cookie), link))
+        };
+        let grafts = self.tree.grafts.iter().map(|key| (*key, &self.tree.entries[key]));
+        let open = grafts.filter(|(_, link)| scope.may_read(VolumeId::of(link.inode)));
+        open.flat_map(|graft| std::iter::successors(Some(graft), above)).collect()
+    }
+
+    /// After a failover, a session owes the list of what it holds.
+    fn check_owes_nothing(&self, client: ClientId) -> Result<(), Error> {
+        let mut recalls =
+            self.sessions.get(&client).into_iter().flat_map(|session| session.recalled.values());
+        let is_late = recalls.any(|&since| self.ticked - since >= GUEST_PATIENCE)
+            || self.unreclaimed.contains(&client) && self.ticked - self.began >= LAPSE_AFTER;
+        if is_late { Err(Error::Busy) } else { Ok(()) }
+    }
+}
+
+fn check_only_reads(operation: &Operation) -> Result<(), Error> {
+    match operation {
+        Operation::Lookup { want, .. } | Operation::Acquire { want, .. }
+            if matches!(want, Want::Name | Want::Status | Want::Read) =>
+        {
+            Ok(())
+        }
+        Operation::Walk { .. }
+        | Operation::List { .. }
+        | Operation::GetXattr { .. }
+        | Operation::ListXattrs { .. }
+        | Operation::Report { .. }
+        | Operation::TestLock { .. } => Ok(()),
+        // Even a shared lock would keep out, for ever, a writer that wants an exclusive one.
+        Operation::Lock { .. } => Err(Error::MayNotLock),
+        _ => Err(Error::ReadOnly),
+    }
+}

@@ -1,0 +1,91 @@
+//! Guests that do not keep to the protocol. What they may ask is tested against real servers, in `files/scopes.rs`.
+
+use catena_wire::{Scope, Volumes};
+
+use super::*;
+use crate::volume::LAPSE_AFTER;
+use crate::volume::access::GUEST_PATIENCE;
+
+const READER: Scope = Scope { read: Volumes::All, write: Volumes::NONE };
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Rig {
+    fn post_as_guest(&mut self, request: Request) -> Option<Response> {
+        self.tickets += 1;
+        self.volume.request_within(&READER, Ticket(self.tickets), request, self.now);
+        self.answer(Ticket(self.tickets))
+    }
+
+    /// Under the identity of the writer `A`.
+    fn join_as_guest(&mut self, floor: Option<Serial>, last: bool) -> Response {
+        self.post_as_guest(Request::Join(Join { client: A, floor, claims: vec![], appends: vec![], last }))
+            .unwrap()
+    }
+
+    fn call_as_guest(&mut self, joined: Serial, operation: Operation) -> Response {
+        let call = Call { client: A, joined, sequence: 1, settled: 0, releases: vec![], operation };
+        self.post_as_guest(Request::Call(call)).unwrap()
+    }
+
+    /// How long a call waits while the guest does this every second.
+    fn wait_beside(&mut self, ticket: Ticket, mut guest: impl FnMut(&mut Self)) -> Duration {
+        let seconds = (1..60).find(|_| {
+            guest(self);
+            self.wait(ticket, SECOND).map(Result::unwrap).is_some()
+        });
+        SECOND * seconds.expect("the guest holds the writer up for ever")
+    }
+}
+
+fn assert_is_one_lease_or_two(waited: Duration) {
+    assert!(waited >= LAPSE_AFTER && waited <= 2 * LAPSE_AFTER + SECOND, "{waited:?}");
+}
+
+#[test]
+fn a_guest_that_renews_its_session_and_ignores_recalls_lapses() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 1);
+    let Ok(Reply::Joined(Joined { joined, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    assert_eq!(mode(&node(rig.call_as_guest(joined, acquire(inode, Want::Read)))), Mode::Cached);
+    let ticket = rig.send(B, acquire(inode, Want::Own));
+    assert_is_one_lease_or_two(rig.wait_beside(ticket, |rig| {
+        rig.post_as_guest(Request::Poll(Poll { client: A, joined, received: Serial(u64::MAX) }));
+        drop(rig.join_as_guest(Some(joined), true));
+    }));
+}
+
+#[test]
+fn so_does_one_that_never_finishes_reclaiming() {
+    let mut rig = Rig::new();
+    rig.make_written("file", 1);
+    rig.join_as_guest(None, true).unwrap();
+    rig.fail_over();
+    [A, B, C].into_iter().for_each(|client| drop(rig.rejoin(client, vec![])));
+    let Err(Error::Rejoin { floor }) = rig.join_as_guest(None, false) else { panic!() };
+    let ticket = rig.send(B, unlink("file"));
+    assert_is_one_lease_or_two(rig.wait_beside(ticket, |rig| drop(rig.join_as_guest(Some(floor), false))));
+}
+
+#[test]
+fn one_that_answers_is_renewed_for_ever() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 1);
+    let Ok(Reply::Joined(Joined { joined, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    rig.call_as_guest(joined, acquire(inode, Want::Read)).unwrap();
+    let ticket = rig.send(B, acquire(inode, Want::Own));
+    let serial = Serial(u64::MAX);
+    let releases = vec![Release { inode, serial, names: false, mode: true, forget: false, abandon: false }];
+    let call = Call { client: A, joined, sequence: 2, settled: 0, releases, operation: Operation::Release };
+    rig.post_as_guest(Request::Call(call));
+    rig.answer(ticket).unwrap().unwrap();
+    rig.pass(GUEST_PATIENCE + SECOND);
+    rig.join_as_guest(Some(joined), true).unwrap();
+}
+
+#[test]
+fn a_guest_that_knows_a_writers_identity_cannot_use_its_session() {
+    let mut rig = Rig::new();
+    let (owned, joined) = (rig.make_owned(A, "file"), rig.peer(A).joined);
+    assert_eq!(rig.call_as_guest(joined, Operation::Leave), Err(Error::Expired));
+    rig.call(A, commit(&owned, 1, Tenure::Release)).unwrap();
+}
