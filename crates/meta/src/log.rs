@@ -93,6 +93,17 @@ struct Header {
     extent: Extent,
 }
 
+impl Header {
+    /// A leader could count on from here.
+    fn is_possible(&self) -> bool {
+        let chores = self.closes.iter();
+        let counted = chores
+            .flat_map(|it| [it.uncounted_bytes, it.pass.as_ref().map_or(0, |pass| pass.restated_bytes)]);
+        let Extent { first, next, written_bytes } = self.extent;
+        first < next && counted.chain([next, written_bytes]).all(|count| count < 1 << 62)
+    }
+}
+
 fn key(number: u64) -> Vec<u8> {
     [PREFIX, &number.to_be_bytes()].concat()
 }
@@ -172,6 +183,7 @@ impl Reader {
             "the volume is stored in meta format {format}, and this release reads only {FORMAT}; nothing was changed, so run the release that wrote it"
         );
         let (header, body): (Header, _) = postcard::take_from_bytes(rest).context("a damaged log segment")?;
+        ensure!(header.is_possible(), "a damaged log segment");
         if header.extent.next != self.extent.next + 1 {
             // What lay between has been trimmed, so what is left holds a whole rewrite.
             *self = Self::default();
@@ -242,7 +254,7 @@ impl Writer {
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.extent.written_bytes - self.chores.needed_from.written_bytes
+        self.extent.written_bytes.saturating_sub(self.chores.needed_from.written_bytes)
     }
 
     /// What a rewrite has yet to add before anything can be trimmed: the one under way, or else the next.
@@ -308,6 +320,32 @@ impl Writer {
         if over {
             let uncounted_bytes = pass.restated_bytes.saturating_sub(tree.totals.record_bytes);
             self.chores = Chores { pass: None, needed_from: pass.began, uncounted_bytes };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tree::Link;
+
+    #[test]
+    fn an_entry_that_comes_back_under_another_name_leaves_no_trace_of_the_first() {
+        let (mut tree, inode) = (Tree::default(), catena_types::InodeId(1));
+        let link = |name: &[u8]| Link { name: name.into(), inode, kind: catena_wire::meta::Kind::File };
+        for link in [Some(link(b"a")), Some(link(b"a longer name")), None] {
+            tree.apply(Change::Entry { directory: inode, cookie: 3, link });
+        }
+        assert_eq!(tree, Tree::default());
+    }
+
+    #[test]
+    fn a_segment_with_an_impossible_extent_is_damaged() {
+        for (first, next, written_bytes) in [(0, u64::MAX, 0), (0, 1, u64::MAX), (u64::MAX, 1, 0), (0, 1, 0)]
+        {
+            let header = Header { opens: true, closes: None, extent: Extent { first, next, written_bytes } };
+            let outcome = Reader::default().read(&postcard::to_extend(&header, vec![FORMAT]).unwrap());
+            assert_eq!(outcome.is_ok(), (first, next, written_bytes) == (0, 1, 0));
         }
     }
 }

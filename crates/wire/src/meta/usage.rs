@@ -51,7 +51,8 @@ pub struct Usage {
 impl Usage {
     /// How many more files may be created.
     pub fn free_files(&self) -> u64 {
-        let by_size = self.record_bytes_max.saturating_sub(self.record_bytes) * self.files.max(1);
+        let by_size =
+            self.record_bytes_max.saturating_sub(self.record_bytes).saturating_mul(self.files.max(1));
         let by_count = self.files_max.min(self.quota.files.unwrap_or(u64::MAX)).saturating_sub(self.files);
         by_count.min(by_size / self.record_bytes.max(1))
     }
@@ -99,5 +100,17 @@ impl Usage {
             )
         });
         limits.into_iter().filter_map(warning).chain(restoring).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_beyond_counting_does_not_wrap_around() {
+        let (record_bytes, record_bytes_max) = (1 << 20, (1 << 63) + (1 << 20));
+        let usage = Usage { files: 2, files_max: 10, record_bytes, record_bytes_max, ..Usage::default() };
+        assert_eq!(usage.free_files(), 8);
     }
 }
