@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build package test test-python test-pytorch test-monitoring conformance demo lint
+.PHONY: build package test test-python test-pytorch test-monitoring conformance fuzz demo lint
 
 build:
 	@scripts/provide compiler
@@ -37,6 +37,11 @@ test-monitoring: build
 
 conformance: build
 	scripts/conformance target/release/catena
+
+# Ten minutes for each of eleven targets, as many at a time as there are cores.
+fuzz:
+	@scripts/provide compiler fuzzing
+	@scripts/fuzz
 
 demo: build
 	@scripts/provide fuse

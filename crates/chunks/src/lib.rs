@@ -50,5 +50,14 @@ pub use pinned::{Pinned, Plan, Span};
 pub use scrub::Scrubbed;
 pub use throttle::THROTTLE_FILE;
 
+/// What `fuzz/` needs to tamper with a drive.
+#[cfg(fuzzing)]
+pub mod fuzzing {
+    pub use crate::record::{Change, Key, Record};
+    pub use crate::{
+        carried::Cargo, directory::Directory, disk::HostDisk, engine::Engine, index::Index, log::Log,
+    };
+}
+
 #[cfg(test)]
 mod tests;

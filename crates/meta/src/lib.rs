@@ -36,10 +36,11 @@ pub use crate::log::FORMAT;
 use crate::office::Office;
 pub use crate::volume::Settings;
 
-/// A volume without the process around it, for the simulator.
+/// A volume without the process around it, for the simulator and the fuzzer.
 pub mod decisions {
     pub use crate::log::Reader;
-    pub use crate::volume::{GarbageCursor, Output, Ticket, Time, Volume};
+    pub use crate::tree::Change;
+    pub use crate::volume::{GarbageCursor, Job, JobError, Output, Ticket, Time, Volume, Work};
 }
 
 /// Run two or more for each volume, on the same etcd cluster: one leads, and the others stand by.

@@ -12,6 +12,8 @@
 mod adapter;
 mod calls;
 mod fuse;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod memory;
 mod metrics;
 mod workers;

@@ -9,9 +9,9 @@ use crate::BLOCK_BYTES;
 /// Little enough to stay in the second-level cache.
 const RECEIVE_STEP_BYTES: usize = 256 << 10;
 
-/// CRC-32C.
+/// CRC-32C. A fuzzer would never get past it.
 pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
+    if cfg!(fuzzing) { 0 } else { crc_fast::crc32_iscsi(bytes) }
 }
 
 /// Cuts `length` bytes that start `offset` into a chunk at the block boundaries. The ranges count from

@@ -14,6 +14,8 @@ mod credentials;
 mod endpoint;
 mod error;
 mod fork;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod handshake;
 mod lane;
 mod listener;

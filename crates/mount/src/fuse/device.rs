@@ -76,6 +76,11 @@ impl Device {
         Ok(device)
     }
 
+    #[cfg(fuzzing)]
+    pub fn null() -> std::io::Result<Self> {
+        Ok(Self(std::fs::File::open("/dev/null")?.into()))
+    }
+
     /// Waits for a request and returns its length, or `None` once the file system is unmounted.
     pub fn receive(&self, buffer: &mut [u8]) -> Result<Option<usize>> {
         loop {

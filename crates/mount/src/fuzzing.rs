@@ -1,0 +1,49 @@
+//! The adapter without a kernel, for `fuzz/`.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+
+use catena_client::Client;
+
+use crate::adapter::Adapter;
+use crate::calls::Calls;
+use crate::fuse::{Device, Request};
+use crate::memory::{LEAST_MIB, Memory};
+
+/// A request may rightly wait for ever, for a lock for instance. After this long its caller is killed.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+pub struct Kernel {
+    adapter: Adapter,
+    memory: Memory,
+    calls: Calls,
+}
+
+impl Kernel {
+    pub fn new(client: Client) -> std::io::Result<Self> {
+        let adapter = Adapter::new(client, Arc::new(Device::null()?));
+        Ok(Self { adapter, memory: Memory::new((LEAST_MIB as usize) << 20), calls: Calls::default() })
+    }
+
+    /// The answer, which is empty after an error.
+    pub fn send(&self, bytes: &[u8]) -> Vec<u8> {
+        let Ok(request) = Request::parse(bytes) else { return Vec::new() };
+        let mut call = self.calls.begin(request.header).expect("never closed");
+        let (interrupt, (_running, ended)) = (call.interrupt.clone(), channel::<()>());
+        std::thread::spawn(move || {
+            (ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout)).then(|| interrupt.raise())
+        });
+        let early = RefCell::new(Vec::new());
+        let reply_early = |bytes: &[u8]| drop(early.replace(bytes.into()));
+        match call
+            .interrupt
+            .clone()
+            .guard(|| self.adapter.answer(request, &mut call, &self.memory, &reply_early))
+        {
+            Ok(Some(answer)) => answer.bytes().into(),
+            Ok(None) | Err(_) => early.take(),
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Raw bytes into the decoder of every type that crosses the network.
+
+use std::fmt::Debug;
+
+use catena_chain::Envelope;
+use catena_types::{ChunkState, Layout, Version};
+use catena_wire::{manager, meta, storage};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub fn run(input: &[u8]) {
+    let Some((choice, bytes)) = input.split_first() else { return };
+    match choice % 11 {
+        0 => decode::<meta::Request>(bytes, drop),
+        1 => decode::<meta::Response>(bytes, drop),
+        2 => decode::<manager::Request>(bytes, drop),
+        3 => decode(bytes, |response| {
+            if let manager::Response::Chains(chains) = response {
+                chains.iter().for_each(|chain| drop((chain.peek(), chain.unpack())));
+            }
+        }),
+        4 => decode::<storage::Request>(bytes, drop),
+        5 => decode::<storage::Response>(bytes, drop),
+        6 => decode(bytes, |(read, length): (storage::Read, u32)| _ = read.span(length)),
+        7 => decode(bytes, |envelope: Envelope| drop(envelope.copied_ranges())),
+        8 => decode(bytes, |(state, base): (ChunkState, Version)| drop(state.changed_since(base))),
+        9 => decode(bytes, |usage: meta::Usage| drop((usage.free_files(), usage.warnings(0)))),
+        _ => decode(bytes, |(mut layout, newer, hole): (Layout, Layout, _)| {
+            layout.overlay(&newer);
+            drop((layout.chains(), layout.chunk_count(), layout.slice(Clone::clone(&hole))));
+            layout.unbind(hole);
+            layout.runs().iter().for_each(|run| drop(run.narrowed()));
+        }),
+    }
+}
+
+/// Whatever is accepted must also survive being sent on.
+fn decode<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8], then: impl FnOnce(T)) {
+    if let Ok(value) = postcard::from_bytes::<T>(bytes) {
+        assert_eq!(postcard::from_bytes::<T>(&postcard::to_stdvec(&value).unwrap()).unwrap(), value);
+        then(value);
+    }
+}

@@ -1,0 +1,252 @@
+//! Hostile clients of one volume's leader, with commits, jobs, silences and failovers between their requests.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use catena_meta::Settings;
+use catena_meta::decisions::{Job, JobError, Output, Reader, Ticket, Time, Volume, Work};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, Place, Run};
+use catena_wire::meta::*;
+use catena_wire::{Scope, Volumes};
+use serde::Deserialize;
+
+use crate::source::Source;
+
+/// Three writers, one that may only read, and one that may use only another volume.
+const CLIENTS: u8 = 5;
+/// Small, so that the log is rewritten and trimmed too.
+const SLACK_BYTES: u64 = 1000;
+
+/// All but the first are requests whose envelopes are in order, so that they reach their operations.
+#[derive(Deserialize)]
+enum Step {
+    Anything(Request),
+    Call(u8, Operation),
+    CallReleasing(u8, Release, Operation),
+    Retry(u8, u64, Operation),
+    Acquire(u8, InodeId, Want),
+    Commit(u8, InodeId, Epoch, Range<u64>, Tenure),
+    Rejoin(u8, Vec<Claim>, Vec<Unwritten>),
+    /// Gives up whatever has been recalled.
+    Oblige(u8),
+    Pass(u8),
+    Finish(u8),
+    StoreGoesOrReturns,
+    FailOver,
+}
+
+#[derive(Default)]
+struct Peer {
+    joined: Serial,
+    sequence: u64,
+    notices: Vec<Notice>,
+}
+
+struct Rig<'a> {
+    source: Source<'a>,
+    volume: Volume,
+    store: BTreeMap<Vec<u8>, Vec<u8>>,
+    store_is_up: bool,
+    term: u64,
+    now: Time,
+    /// Who sent each ticket.
+    senders: Vec<Option<u8>>,
+    peers: [Peer; CLIENTS as usize],
+    jobs: Vec<Job>,
+}
+
+pub fn run(input: &[u8]) {
+    play(input);
+}
+
+/// The log that the volume wrote.
+pub fn play(input: &[u8]) -> Vec<Vec<u8>> {
+    let (store, now, senders, peers, jobs) = Default::default();
+    let (source, volume) = (Source::new(input), elect(&store, 1, now));
+    let mut rig = Rig { source, volume, store, store_is_up: true, term: 1, now, senders, peers, jobs };
+    rig.furnish();
+    while let Some(step) = rig.source.next() {
+        rig.take(step);
+        rig.settle();
+    }
+    drop(rig.volume.garbage(Default::default(), 100));
+    rig.store.into_values().collect()
+}
+
+fn elect(store: &BTreeMap<Vec<u8>, Vec<u8>>, term: u64, now: Time) -> Volume {
+    let mut reader = Reader::default();
+    store.values().for_each(|segment| reader.read(segment).expect("a leader's own log can be read"));
+    let (tree, log) = reader.into_writer(SLACK_BYTES);
+    Volume::new(Settings::default(), term, tree, log, now)
+}
+
+fn identity(client: u8) -> ClientId {
+    ClientId((client % CLIENTS).into())
+}
+
+impl Rig<'_> {
+    fn furnish(&mut self) {
+        let parent = VolumeId(0).root();
+        self.source.learn("InodeId", parent.0);
+        for client in 0..CLIENTS {
+            let kind = if client == 0 { Kind::Directory } else { Kind::File };
+            let join =
+                Join { client: identity(client), floor: None, claims: vec![], appends: vec![], last: true };
+            self.post(Some(client), Request::Join(join));
+            self.settle();
+            let own = kind == Kind::File;
+            let inode = NewInode {
+                kind,
+                permissions: 0o755,
+                uid: 0,
+                gid: 0,
+                device: 0,
+                target: None,
+                own,
+                renew_parent: false,
+            };
+            self.call(client, None, vec![], Operation::Create { parent, name: vec![client + 1], inode });
+            self.settle();
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Anything(request) => self.post(None, request),
+            Step::Call(client, operation) => self.call(client, None, vec![], operation),
+            Step::CallReleasing(client, release, operation) => {
+                self.call(client, None, vec![release], operation)
+            }
+            Step::Retry(client, sequence, operation) => self.call(client, Some(sequence), vec![], operation),
+            Step::Acquire(client, inode, want) => {
+                self.call(client, None, vec![], Operation::Acquire { inode, want })
+            }
+            Step::Commit(client, inode, epoch, bytes, then) => {
+                let run =
+                    Run { indexes: indexes(&bytes), generation: epoch.0, stripe: [0, 1].map(ChainId).into() };
+                let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
+                let (size, modified, discarded) = (bytes.end, None, vec![]);
+                let commit = Commit { inode, epoch, size, modified, bound, discarded, then };
+                self.call(client, None, vec![], Operation::Commit(commit));
+            }
+            Step::Rejoin(client, claims, appends) => {
+                self.call(client, None, vec![], Operation::Release);
+                self.settle();
+                let floor = Some(self.peer(client).joined);
+                let join = Join { client: identity(client), floor, claims, appends, last: true };
+                self.post(Some(client), Request::Join(join));
+            }
+            Step::Oblige(client) => self.oblige(client),
+            Step::Pass(ticks) => (0..ticks % 16).for_each(|_| {
+                self.now.moment = self.now.moment + Duration::from_millis(if ticks < 128 { 25 } else { 900 });
+                self.volume.tick(self.now);
+            }),
+            Step::Finish(how) => self.finish(how),
+            Step::StoreGoesOrReturns => self.store_is_up ^= true,
+            Step::FailOver => {
+                self.term += 1;
+                self.volume = elect(&self.store, self.term, self.now);
+                self.jobs.clear();
+            }
+        }
+    }
+
+    fn peer(&mut self, client: u8) -> &mut Peer {
+        &mut self.peers[usize::from(client % CLIENTS)]
+    }
+
+    fn post(&mut self, sender: Option<u8>, request: Request) {
+        // Only what the decoder accepts can arrive.
+        if let Ok(request) = postcard::from_bytes(&postcard::to_stdvec(&request).unwrap()) {
+            self.senders.push(sender);
+            let scope = match sender.map(|client| client % CLIENTS) {
+                Some(3) => Scope { read: Volumes::All, write: Volumes::NONE },
+                Some(4) => Scope { read: Volumes::NONE, write: "1".parse().unwrap() },
+                _ => Scope::UNLIMITED,
+            };
+            self.volume.request_within(&scope, Ticket(self.senders.len() as u64 - 1), request, self.now);
+        }
+    }
+
+    fn call(&mut self, client: u8, sequence: Option<u64>, releases: Vec<Release>, operation: Operation) {
+        let peer = self.peer(client);
+        peer.sequence += 1;
+        let (joined, sequence) = (peer.joined, sequence.unwrap_or(peer.sequence));
+        let call = Call { client: identity(client), joined, sequence, settled: 0, releases, operation };
+        self.post(Some(client), Request::Call(call));
+    }
+
+    fn oblige(&mut self, client: u8) {
+        let poll = Poll { client: identity(client), joined: self.peer(client).joined, received: Serial(0) };
+        self.post(Some(client), Request::Poll(poll));
+        self.settle();
+        for notice in std::mem::take(&mut self.peer(client).notices) {
+            if let Notice::Recall(Recall { inode, serial, names, mode, unlinked }) = notice {
+                let release = Release { inode, serial, names, mode, forget: unlinked, abandon: false };
+                self.call(client, None, vec![release], Operation::Release);
+            }
+        }
+    }
+
+    fn finish(&mut self, how: u8) {
+        let Some(Job { inode, epoch, work }) = self.jobs.pop() else { return };
+        let created = match work {
+            Work::Write { offset, records, holes, bound, .. } => {
+                let end = offset + records.iter().map(|record| record.len() as u64).sum::<u64>();
+                let written = if records.is_empty() { 0..0 } else { indexes(&(offset..end)) };
+                let new = written.filter(|&index| bound.place(index).is_none()).chain(holes);
+                new.map(|index| Run::single(index, Place { generation: epoch.0, chain: ChainId(0) }))
+                    .collect()
+            }
+            Work::Repair { .. } => Layout::default(),
+        };
+        let failure =
+            [JobError::Stalled, JobError::NoSpace, JobError::Damaged].get(usize::from(how % 8)).copied();
+        self.volume.finished(inode, failure.map_or(Ok(created), Err), self.now);
+    }
+
+    fn settle(&mut self) {
+        while self.store_is_up && self.volume.wants_commit() {
+            for (key, value) in self.volume.seal().iter().flat_map(|batch| batch.changes()) {
+                match value {
+                    Some(value) => self.store.insert(key.into(), value.into()),
+                    None => self.store.remove(key),
+                };
+            }
+            self.volume.committed();
+        }
+        for output in self.volume.take_outputs() {
+            match output {
+                Output::Job(job) => self.jobs.push(job),
+                Output::Reply(ticket, response) => {
+                    self.senders[ticket.0 as usize].inspect(|&client| self.hear(client, &response));
+                }
+            }
+        }
+    }
+
+    fn hear(&mut self, client: u8, response: &Response) {
+        match response {
+            &Ok(Reply::Joined(Joined { joined, .. })) | &Err(Error::Rejoin { floor: joined }) => {
+                self.peer(client).joined = joined;
+            }
+            Ok(Reply::Node(node)) => {
+                self.source.learn("InodeId", node.inode.0);
+                self.source.learn("Serial", node.serial.0);
+                let epoch = node.grant.as_ref().and_then(|(mode, _)| mode.epoch());
+                epoch.inspect(|epoch| self.source.learn("Epoch", epoch.0));
+            }
+            Ok(Reply::Ordered(ordered)) => self.source.learn("Serial", ordered.serial.0),
+            Ok(Reply::Notices { notices, .. }) => {
+                notices.iter().for_each(|notice| self.source.learn("Serial", notice.serial().0));
+                self.peer(client).notices.clone_from(notices);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn indexes(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / u64::from(CHUNK_BYTES)..bytes.end.div_ceil(CHUNK_BYTES.into())
+}
