@@ -15,7 +15,8 @@ reader that learns the size, and reads after the file has grown, can still cut a
 after a short read. `catena lab chaos` then found the same tear inside one mount, between an owner's reader and its writer.
 
 **Appends** go through the leader, which writes each batch past the end and commits the size together with the calls'
-identities. A durable mark comes first, so that its successor knows to fence the last chunk before it appends.
+identities. A durable mark comes first, so that its successor knows to fence the last chunk before it appends. (Since
+then an append [no longer waits for its batch](ordered-appends.md); the figures here are from before.)
 
 At first each batch waited for the commit of the one before. It need not: if that commit is lost, both lie past the size.
 `catena bench append MOUNT... --writers N --seconds 3`, one writer a mount, on `lab up --etcd --mounts 64`, on disk, alternately.

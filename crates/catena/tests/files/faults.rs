@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread::spawn;
 
 use catena_client::{
-    Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode,
+    Aim, Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode,
 };
 use catena_lab::{Cut, Flag, Kind, Options};
 
@@ -162,6 +162,27 @@ fn more_stuck_files_than_threads_hold_up_no_other_files_sync() {
         cluster.client().lookup(ROOT, b"healthy").unwrap().size == 8
     });
     assert_eq!(load(&other, "healthy"), b"unsynced");
+}
+
+#[test]
+fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leader() {
+    let cluster = Cluster::up();
+    let files = cluster.clients::<2>().map(|client| File::open(&client, "log"));
+    let append = |number: u8| {
+        let (file, aim) =
+            (&files[usize::from(number % 2)], Aim { offset: 0, usually_appends: true, is_append: &|| true });
+        file.client.write_for_kernel(file.handle, aim, &[number], &|| ()).unwrap();
+    };
+    // Taking turns makes the file shared.
+    (0..10).for_each(append);
+    let (servers, meta) = (cluster.plan().nodes(Kind::Storage), Kind::Meta.node(0));
+    servers.iter().for_each(|&server| cluster.pause(server).unwrap());
+    (10..100).for_each(append);
+    cluster.kill(meta).unwrap();
+    servers.iter().for_each(|&server| cluster.resume(server).unwrap());
+    cluster.start(meta).unwrap();
+    assert_eq!(files[0].contents(), Vec::from_iter(0..100));
+    files.iter().for_each(File::sync);
 }
 
 fn may_cut() -> bool {

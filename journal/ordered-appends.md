@@ -1,0 +1,54 @@
+# An append that waits for no disk
+
+**Problem.** A shared append returned once it was on three drives and in meta's log. Two writers made 349 a second, where MooseFS
+makes 2,764. Worse, the kernel lets one append at a time through each mount, so beside a checkpoint on one disk, a few slow syncs in a row
+became calls of 3.0 to 4.4 s, some with no fault at all. We promise three.
+
+But we never promised that an append is durable when it returns: only that everyone sees it, and that nothing short of its own host's
+death loses it. And it tells its caller nothing, since FUSE cannot even return the offset.
+
+| | Verdict |
+|---|---|
+| Faster syncs, and small writes ahead of large ones | [Done before](small-operations.md#appends). The wait is still a multiple of the disk's |
+| Buffer on the writer's host, and merge when someone looks | No round trip at all, but one append that returns before another begins must lie before it, and only synchronised clocks could tell |
+| Answer from the leader's memory | A leader's death would lose a live host's write |
+| **Answer from the leader's memory, and have the writer keep the record** | Chosen |
+
+The leader gives the record a serial and answers. It writes its backlog in batches, as before. Whoever asks for the size waits for the records
+that came earlier, so nothing that anyone has seen can be undone. A writer keeps its records until a later answer says that they are durable, and
+lists them when it joins a new leader, which merges them by serial. The outcomes that make any call take effect once tell it which are written already.
+
+Three cases took thought.
+
+- **An answer that arrives after the join.** The record was not listed, so the answer is not believed, and the call is sent again.
+- **A writer that is silent through a failover.** Others go on without its records, which must then never appear, even if it joins a third leader. The
+  file's durable mark therefore says from which serial on a record may be written. The writer gets `EIO`, as an owner would, and only if the file was wanted.
+- **`stat` could be answered at once,** by adding up the backlog. We dropped that on paper: a record whose answer was lost comes again in another place, and
+  a size that someone saw would then lie inside a record.
+
+**The price** is paid by those who look. While hosts take turns at a file, `stat` and `open` wait for the batch in progress and the next, and for as long as
+the file's last chain takes no writes. `ENOSPC` comes from a later call. `Client::append`, which returns the offset, and `O_SYNC` still wait for the disks.
+
+## Figures
+
+Appends a second, `catena bench append MOUNT... --writers N --seconds 2` (1 s for two), one writer to a mount, a lab on the disk of a quiet 32-core VM.
+
+APPENDS
+
+The longest append in `catena bench train --gibps 0.5 --data 256M --seconds 10 --checkpoint-every 3 --checkpoint-size 512M` on `lab up --etcd`, in seconds,
+with the fault during the second checkpoint. One disk, shared with other work: the load average was 20 to 32 after, and 33 to 51 before. The old code did not repeat
+the 3 to 4 s of the first report in these runs.
+
+| | Before | After |
+|---|---|---|
+| No fault | 0.73 | 0.20 |
+| A storage server frozen (not one that held the log's end, by the look of it) | 0.83, 1.02 | 0.09, 0.09 |
+| The meta leader killed | 2.48 | 0.96, 0.93 |
+
+`appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leader` freezes every server and appends 90 times.
+
+## Checking it
+
+[Meta's simulation](meta-leases.md#the-simulation) now checks that each record lies after all that returned before it began, and within every size asked for
+later. 60,000 seeds pass. Broken by hand, it failed this many of 5,000: sizes that do not wait 1,346; answering before the mark is durable 360; not waiting for
+every writer to join 191; merging in the order of joins 73; calling a record durable before its commit 33; letting an overtaken record back in **4**. That last one has a scenario of its own.
