@@ -67,7 +67,8 @@ same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`. The diffe
 | Read every writer's `/proc/TID/syscall` | Right, but every write pays, and a thread's call shows only once it sleeps |
 | **Read it only where it matters** | Chosen. An owner needs no answer for a write at the true end, or below the furthest offset that it has itself written or grown the file to |
 
-So writing a new file, in any order after sizing it, costs nothing more. Writes to shared files and a first pass over an old file pay for the look.
+So writing a new file, in any order after sizing it, costs nothing more. Writes to shared files and a first pass over an old file pay for the look:
+4 KiB overwrites took 48 to 83 µs with it and 41 to 68 without (six pairs on a quiet VM; it was the slower in four).
 
 Write-back of mapped pages is cut to the true size for the same reason, or it would undo another host's truncation.
 

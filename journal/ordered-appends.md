@@ -33,7 +33,12 @@ the file's last chain takes no writes. `ENOSPC` comes from a later call. `Client
 
 Appends a second, `catena bench append MOUNT... --writers N --seconds 2` (1 s for two), one writer to a mount, a lab on the disk of a quiet 32-core VM.
 
-APPENDS
+| | 2 mounts | 64 mounts | Ratio |
+|---|---|---|---|
+| Before ([the baseline's figure](baseline.md), from another run) | 349 | | |
+| **After** | 5,807, 5,726, 5,955 | 60,519, 61,225, 63,368 | 10.4, 10.7, 10.6 |
+| With 12 threads for meta's connections, not 4 (not kept) | 6,509, 5,727, 6,492 | 69,634, 67,474, 70,827 | 10.7, 11.8, 10.9 |
+| On a VM that was waiting for its host's processors, with [spinning](small-operations.md#a-second-round) | 4,262, 3,903, 4,048 | 35,516, 44,109, 45,370 | 8.3, 11.3, 11.2 |
 
 The longest append in `catena bench train --gibps 0.5 --data 256M --seconds 10 --checkpoint-every 3 --checkpoint-size 512M` on `lab up --etcd`, in seconds,
 with the fault during the second checkpoint. One disk, shared with other work: the load average was 20 to 32 after, and 33 to 51 before. The old code did not repeat

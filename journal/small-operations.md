@@ -97,12 +97,45 @@ another, twice, at load averages of 20 to 50 from other work: take only large ra
 | Stats a second in `catena bench metadata` | 6,945 | **18,417** | 5,817 | 596 |
 | Appends a second, two writers | 276, 657 | **3,166, 4,671** | the run failed | the run failed |
 
+## A second round
+
+Creates and stats as at the top of this page, with timers around every request, call and sync. These VMs halt an idle core at once, so each
+hand-over between threads costs 50 to 100 µs, and a call to meta 300. All figures are from a quiet 32-core VM with the lab on its disk, three runs each, in turn.
+
+**Fewer calls.** A `stat` cost one call and a create four.
+
+- A host that looks names up in the order of their listing, as `ls -l`, `rm -r` and `tar` do, now gets the next entries with each answer: two, then twice as many, up to 128.
+- The answer to a create gives the directory's lease back, and shows whether anyone else has made an entry. While nobody has, the host knows every name, and answers
+  the kernel's lookup itself. That leaves two calls.
+
+| 2 s of creates, on a VM that waited 5 to 15 s for its host in each run | Creates a second | Stats a second |
+|---|---|---|
+| Before | 1,146, 1,082, 1,164 | 10,251, 8,769, 9,949 |
+| With both | 1,350, 1,329, 1,137 | 16,452, 17,033, 15,301 |
+
+**Watching for the next request, again.** A FUSE server of a few lines showed why that had failed. With four callers a request took 66 to 77 µs with six sleeping receivers, 28 to 30 with four
+that spin, and 69 to 72 with six that sleep and one that spins: the caller pays for waking a sleeper whether or not it is needed. So during a run of requests the sleepers are now used up and not
+replaced. Our first version (91004e1) was *slower* than none: 12,119 to 13,287 stats a second against the last row above. We think that the caller was woken on the core
+where its server then spun; yielding in the loop turned the loss into a gain.
+
+| 4 s of creates | Stats a second | 64 KiB writes, GiB/s | Creates a second |
+|---|---|---|---|
+| No watching | 18,381, 20,308, 19,912 | 0.58, 0.68, 0.65 | 1,516, 1,587, 1,507 |
+| No watching, three receivers and not six | 20,260, 22,767, 21,506 | 0.60, 0.66, 0.63 | 1,401, 1,650, 1,538 |
+| Watching and yielding, after every small request | **28,889, 30,769, 30,288** | 0.50, 0.54, 0.56 | 1,474, 1,656, 1,582 |
+
+Writes lost by it, so we kept it for `LOOKUP` and `GETATTR` alone, and only while a quarter of the cores is idle. Spinning for meta's answers too (205282f) gave at most a fifth more appends, in a
+run that changed two things, and was removed.
+
+**Attributes in the kernel, again.** Could a timeout that ends well before the lease be sound? The mount can check how long its own answer took, but the kernel starts the timeout
+when the *caller* next runs. If the whole host is paused in between, caller and mount wake together, and nothing orders the mount's invalidation before another thread's `fstat`. No.
+
 ## Where we are still behind
 
-- **Creates.** Ours wait for three durable steps in a row: the name, the bytes, the size. CephFS's `close` took 0.2 ms, less than one sync of this
-  disk, and in one round GlusterFS wrote nothing to the disk at all.
-- **Stats.** Every part of a path is a request to the mount.
-- **Appends from few clients.** Each of ours is on three disks and in meta's log when it returns.
+- **Creates**, at 1,500 to 1,650 a second: ahead of MooseFS's 631, but behind GlusterFS's 1,765 and CephFS's 2,922. Ours wait for three durable steps in a row. In a run with timers that made 1,272 a second, the name took
+  1.4 ms, the bytes 2.1 and the size 1.4. The syncs themselves were 0.3, 0.5 and 0.3 ms; the rest is waiting for the commit before, and, by our count, some thirty hand-overs. Writing a small new chunk through the page cache spares one trip to the
+  device, by too little for our runs to show. CephFS's `close` took 0.2 ms, less than one sync of this disk. Keeping small files in meta's log would drop the middle step, but their
+  bytes would not be where we promise. Binding the first chunk with the name would drop the last, but needs a repair that learns a size from a chunk, and by these figures would reach about 2,000. We built neither.
 - **A mapping for each sample.** The data set fitted the peers' page caches. The kernel drops a file's pages at each `open` and `mmap` of a file that is
   opened for direct I/O, which ours must be to stay current.
 - **64 KiB writes** reach 0.5 GiB/s on tmpfs, under a third of the 1.7 of 4 MiB writes. Each is a round trip of 0.1 ms through FUSE. FUSE over io_uring, which

@@ -16,6 +16,7 @@ mod fuse;
 pub mod fuzzing;
 mod memory;
 mod metrics;
+mod spin;
 mod workers;
 
 use std::path::PathBuf;

@@ -6,7 +6,7 @@
 //! buffer warm; other idle threads rest, and exit if they are not called.
 //!
 //! A path is several small requests in a row, and waking a receiver for each would cost more than serving it. So
-//! after a small request a receiver *watches* for the next, without sleeping. That helps only if no receiver is
+//! after one of them a receiver *watches* for the next, without sleeping. That helps only if no receiver is
 //! asleep in the kernel, which would wake it all the same: during such a run, they are used up and not replaced.
 
 use std::sync::Arc;
@@ -14,24 +14,22 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use catena_wire::spin::{Spin, has_spare_cores};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
 use crate::Ending;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::abi::{InHeader, InterruptIn, TransferIn, opcode};
+use crate::fuse::abi::{InHeader, InterruptIn, opcode};
 use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
+use crate::spin::{Spin, has_spare_cores};
 
 pub const MOST_THREADS: usize = 4096;
 const MOST_RECEIVERS: usize = 6;
 const REST_LIMIT: Duration = Duration::from_secs(10);
 /// Long enough for a caller to wake, and come back with its next request.
 const WATCH_LIMIT: Duration = Duration::from_micros(150);
-/// Beside more bytes than this, a wake-up costs little.
-const SMALL_BYTES: usize = 256 << 10;
 
 pub struct Workers {
     device: Arc<Device>,
@@ -42,7 +40,7 @@ pub struct Workers {
     called: Condvar,
     /// The receivers that are reading the device, or else the one that is looking at it.
     readers: AtomicUsize,
-    /// The last request was a small one, and there are cores to spare.
+    /// The last request was a step along a path, and there are cores to spare.
     expects_more: AtomicBool,
     end: SyncSender<Ending>,
 }
@@ -90,10 +88,9 @@ impl Workers {
             let received = self.device.receive(&mut inbox);
             self.readers.fetch_sub(1, SeqCst);
             let Some(length) = received? else { return Ok(Some(Ending::Unmounted)) };
-            let request = Request::parse(&inbox[..length])?;
-            let header = request.header;
-            let is_small = length.max(bytes_asked(request)) <= SMALL_BYTES;
-            self.expects_more.store(is_small && has_spare_cores(), SeqCst);
+            let header = Request::parse(&inbox[..length])?.header;
+            let is_on_path = matches!(header.opcode, opcode::LOOKUP | opcode::GETATTR);
+            self.expects_more.store(is_on_path && has_spare_cores(), SeqCst);
             let held = self.memory.hold(inbox, length);
             self.stop_receiving();
             self.serve(header, held);
@@ -194,9 +191,4 @@ impl Workers {
         crew.threads -= usize::from(!is_called);
         is_called
     }
-}
-
-fn bytes_asked(Request { header, mut arguments }: Request) -> usize {
-    let read = (header.opcode == opcode::READ).then(|| arguments.take::<TransferIn>().ok()).flatten();
-    read.map_or(0, |read| read.size as usize)
 }

@@ -22,7 +22,6 @@ mod listener;
 pub mod manager;
 pub mod meta;
 mod priority;
-pub mod spin;
 pub mod storage;
 #[cfg(test)]
 mod tests;

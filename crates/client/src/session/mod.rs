@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use catena_types::{ClientId, Moment};
 use catena_wire::meta::{self, Call, Meta, Operation, Release, Reply, Request, Serial, VolumeId};
-use catena_wire::spin::Spin;
 use catena_wire::{Caller, runtime};
 pub(crate) use keeper::Keeper;
 use parking_lot::Mutex;
@@ -25,8 +24,6 @@ use crate::{Error, Result, interrupt};
 /// A call may wait behind a dead client's lease. The keeper notices a dead leader long before this.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(60);
 const LEAVE_LIMIT: Duration = Duration::from_secs(2);
-/// What a call takes if it waits for no commit.
-const ROUND_TRIP: Duration = Duration::from_micros(300);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_BYTES: usize = 128 << 10;
 
@@ -177,11 +174,9 @@ impl Session {
         operation: Operation,
         believe: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
-        let is_quick = changes_nothing(&operation) || matches!(operation, Operation::Order { .. });
-        let spin = Spin::up_to(if is_quick { ROUND_TRIP } else { Duration::ZERO });
         let (client, joined) = Default::default();
         let call = Call { client, joined, sequence: ticket.sequence, settled: 0, releases, operation };
-        runtime().block_on(spin.awaiting(self.deliver(call, believe)))
+        runtime().block_on(self.deliver(call, believe))
     }
 
     /// Asks the leader something that needs no session.

@@ -1,15 +1,13 @@
 //! Waiting on the processor, for what is about to happen.
 //!
 //! Waking a thread on an idle core takes tens of microseconds, in a virtual machine above all, and that is most of
-//! what a small call costs. So a thread that expects something within such a time spins, but only while cores
+//! what a small request costs. So a thread that expects something within such a time spins, but only while cores
 //! are plainly to spare: otherwise it would take one from the very thread that it waits for.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::pin::pin;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use catena_types::Moment;
@@ -29,21 +27,9 @@ impl Spin {
 
     /// Pauses for an instant. Returns false once the time is over.
     pub fn goes_on(&self) -> bool {
-        (0..16).for_each(|_| std::hint::spin_loop());
+        // The caller that has just been answered is often woken on this very core.
+        std::thread::yield_now();
         Instant::now() < self.until
-    }
-
-    /// Polls `future` without sleeping for as long as this lasts. For a thread of its own, never a task.
-    pub async fn awaiting<T>(self, future: impl Future<Output = T>) -> T {
-        let mut future = pin!(future);
-        let poll = std::future::poll_fn(|context| {
-            let poll = future.as_mut().poll(context);
-            if matches!(poll, Poll::Pending) && self.goes_on() {
-                context.waker().wake_by_ref();
-            }
-            poll
-        });
-        poll.await
     }
 }
 
@@ -75,12 +61,5 @@ mod tests {
     #[test]
     fn the_census_counts_at_least_its_own_thread() {
         assert!(runnable_threads().is_some_and(|threads| threads >= 1));
-    }
-
-    #[test]
-    fn a_future_that_outlasts_the_spin_still_ends() {
-        let spin = Spin { until: Instant::now() + Duration::from_millis(1) };
-        crate::runtime()
-            .block_on(spin.awaiting(async { tokio::time::sleep(Duration::from_millis(20)).await }));
     }
 }
