@@ -86,6 +86,7 @@ pub fn receive(
     checksums: &[u32],
     charges: impl Send + 'static,
 ) -> io::Result<Result<Payload, BadChecksum>> {
+    let _bulk = catena_wire::Bulk::for_bytes(length as usize);
     let buffer = Charged { buffer: Buffer::new(length as usize), _charges: charges };
     Payload::receive(offset, buffer, checksums, |into| {
         lane.set_deadline(Instant::now() + LONGEST_SILENCE);

@@ -188,6 +188,7 @@ impl Slot {
     }
 
     fn ship(&self, to: SocketAddr, parcel: Parcel, payload: &Payload) {
+        let _bulk = catena_wire::Bulk::for_bytes(payload.bytes().len());
         let headers = |lane: &mut Lane| lane.queue(&Request::Peer).and_then(|()| lane.queue(&parcel));
         if let Err(error) = self.exchange::<Receipt>(to, parcel.envelope.version, headers, payload) {
             tracing::debug!(%to, %error, chain = %self.id, "a parcel was lost");

@@ -260,6 +260,7 @@ impl Slot {
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
         tombstones.note(self.id, chunk, &state);
+        let _bulk = catena_wire::Bulk::for_bytes(payload.bytes().len());
         let home = chunk.home(self.chain().members.iter().map(|member| member.target));
         let reservation = reservation.at_home(home == Some(self.target.id));
         meter.time_write(drive, patch.length, || drive.stage(reservation, state, payload))?;

@@ -5,13 +5,19 @@
 //!
 //! A thread inherits the priority of the one that starts it, so whatever an urgent thread may start calls
 //! [`be_usual`] first.
+//!
+//! In turn, a thread that moves a large write gives way to any that has just woken: see [`Bulk`].
 
+use std::marker::PhantomData;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 const URGENCY: i32 = 15;
+const LEAST_BULK_BYTES: usize = 1 << 20;
+/// Longer than the usual time slice, which is at most 3 ms.
+const BULK_SLICE_NS: u64 = 10_000_000;
 
 /// The niceness that the process was started with.
 static USUAL: LazyLock<i32> = LazyLock::new(|| getpriority_process(Some(getpid())).unwrap_or(0));
@@ -35,5 +41,38 @@ pub fn make_connections_urgent() {
 pub(crate) fn start_runtime_thread() {
     if CONNECTIONS_ARE_URGENT.load(Relaxed) {
         be_urgent();
+    }
+}
+
+/// While this lives, its thread asks for long time slices. It gets the same share of the processor, but from Linux
+/// 6.12 a thread that wakes need not wait for it, so a chunk that takes milliseconds holds up no caller.
+pub struct Bulk(PhantomData<*const ()>);
+
+impl Bulk {
+    pub fn for_bytes(bytes: usize) -> Option<Self> {
+        (bytes >= LEAST_BULK_BYTES).then(|| {
+            ask_for_slices(BULK_SLICE_NS);
+            Self(PhantomData)
+        })
+    }
+}
+
+impl Drop for Bulk {
+    fn drop(&mut self) {
+        ask_for_slices(0);
+    }
+}
+
+/// Zero is the usual length. A thread under another policy than the usual one is left alone.
+fn ask_for_slices(nanoseconds: u64) {
+    const BYTES: usize = size_of::<libc::sched_attr>();
+    // SAFETY: the attributes are integers, of which zero is a valid value. Both calls are given their true size.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        let is_known = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, BYTES, 0) == 0;
+        if is_known && attributes.sched_policy == libc::SCHED_OTHER as u32 {
+            attributes.sched_runtime = nanoseconds;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
     }
 }

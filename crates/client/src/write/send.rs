@@ -94,6 +94,7 @@ impl Core {
 
     fn transfer(self: &Arc<Self>, send: Send) {
         let run = &send.bytes.runs()[0];
+        let _bulk = catena_wire::Bulk::for_bytes(run.len());
         // A whole chunk need not wait for a troubled chain.
         let is_free = |place: &Place| run.len() == CHUNK_BYTES as usize && may_move(*place, send.epoch);
         let Some(place) =
