@@ -18,7 +18,7 @@ Up to `4750ec5` a word after the directory, `direct` or `cached`, chose between 
 
 Beside each pair, `fio --direct=1 --bs=4m --numjobs=16` wrote new files at 1.73 and 2.02 GiB/s and read them at 1.19
 and 1.46. Buffered writes are nine times slower into fresh page cache, cost 9 CPU-s for each GiB of three copies, and
-would push the corpus out of memory. **Writes are direct.** The price is that the first read of new data, at each
+would push the corpus out of memory. **Writes are direct** (later, [one copy of a new data set](new-data.md) became an exception). The price is that the first read of new data, at each
 replica, comes from the disk. A direct write over
 cached pages pays for dropping them, which is the second row. We do not mix the two by size: the kernel fails to
 invalidate a large folio that a buffered neighbour has dirtied, and reports that as an I/O error.

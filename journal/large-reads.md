@@ -48,7 +48,7 @@ The second could not be told from the first by its latencies alone. What did sho
 | Hit rates, 40 ms | 13, 15, 14 | 39, 43, 28 | 0.99, 1.32, 0.99 |
 
 The price is that a read from a frozen server's cache is hedged after 60 ms, not 10. And the first read of new data still comes
-from the disk, because writes are direct: a benchmark that does not warm up measures the disk.
+from the disk, because writes are direct: a benchmark that does not warm up measures the disk. ([No longer](new-data.md), for a data set that is loaded before its job.)
 
 ## One reader
 
