@@ -153,88 +153,124 @@ fn range_of(offset: u64, length: u64) -> Result<Range<u64>> {
     Ok(offset..end)
 }
 
+/// One write, and what its attempts so far have learned or taken.
+struct Write<'caller> {
+    file: &'caller OpenFile,
+    position: Position<'caller>,
+    bytes: &'caller [u8],
+    accepted: Option<&'caller dyn Fn()>,
+    want: Want,
+    credit: Option<Credit>,
+    progress: Progress,
+}
+
+impl Write<'_> {
+    /// How many of the bytes go into a file of this size.
+    fn length(&self, size: u64) -> usize {
+        match self.position {
+            Position::Inside(offset) => size.saturating_sub(offset).min(self.bytes.len() as u64) as usize,
+            _ => self.bytes.len(),
+        }
+    }
+}
+
 impl Core {
-    /// Returns where the bytes went, except at [`Position::AnyEnd`].
+    /// Returns where the bytes went, except at [`Position::AnyEnd`]. The lease may change during any wait, so
+    /// an attempt that has waited returns `None`, and the next begins by looking at it again.
     fn write(
         self: &Arc<Self>,
         file: &OpenFile,
-        mut position: Position,
+        position: Position,
         bytes: &[u8],
         accepted: Option<&dyn Fn()>,
     ) -> Result<u64> {
-        let inode = &file.inode;
-        let mut state = inode.state.lock();
-        let mut want = Want::Write;
-        let mut credit = None;
-        let mut progress = Progress::default();
+        let state = &mut file.inode.state.lock();
+        let progress = Progress::default();
+        let mut write = Write { file, position, bytes, accepted, want: Want::Write, credit: None, progress };
         loop {
-            self.lease(inode, &mut state, want)?;
-            file.check_writes(&state)?;
-            if let Position::Aimed(aim) = position
-                && !aim.is_certain(&state)
-            {
-                let is_append = Guard::unlocked(&mut state, aim.is_append);
-                position = if is_append { Position::AnyEnd } else { Position::At(aim.offset) };
-                continue;
-            }
-            let room = |offset| state.attributes.size.saturating_sub(offset).min(bytes.len() as u64) as usize;
-            let inside = if let Position::Inside(offset) = position { &bytes[..room(offset)] } else { bytes };
-            let Some(owner) = &state.owner else {
-                let outcome = match position.offset() {
-                    // Only an owner knows for certain where the file ends.
-                    _ if inside.len() < bytes.len() => Err(meta::Error::NeedsOwnership.into()),
-                    Some(offset) => self.write_shared(inode, &mut state, offset, bytes, &mut progress),
-                    None => {
-                        let may_hurry = matches!(position, Position::AnyEnd) && !file.options.sync;
-                        self.append_shared(inode, &mut state, bytes, may_hurry)
-                    }
-                };
-                match outcome {
-                    Err(error) if error.is(meta::Error::NeedsOwnership) => want = Want::Own,
-                    Err(error) if error.is(meta::Error::Recalled) => self.leave_sharing(inode, &mut state)?,
-                    outcome => return outcome,
+            self.lease(&file.inode, state, write.want)?;
+            file.check_writes(state)?;
+            let offset = match write.position {
+                Position::Aimed(aim) if !aim.is_certain(state) => {
+                    let is_append = Guard::unlocked(state, aim.is_append);
+                    write.position = if is_append { Position::AnyEnd } else { Position::At(aim.offset) };
+                    None
                 }
-                continue;
+                _ if state.owner.is_some() => self.attempt_as_owner(state, &mut write)?,
+                _ => self.attempt_as_sharer(state, &mut write)?,
             };
-            if owner.is_draining {
-                interrupt::wait(&inode.changed, &mut state)?;
-                continue;
-            }
-            // Nothing may land after an append that was lost.
-            if !state.kept.is_empty() {
-                self.await_appends(inode, &mut state)?;
-                continue;
-            }
-            let offset = position.offset().unwrap_or(state.attributes.size);
-            let range = range_of(offset, inside.len() as u64)?;
-            if let Some(allocated_bytes) = state.lacking_allowance(&range) {
-                allowance::ask(inode, &mut state, allocated_bytes)?;
-                continue;
-            }
-            let needed = indexes(&range).count() * CHUNK_BYTES as usize;
-            let enough = credit.take().filter(|credit: &Credit| credit.bytes() >= needed);
-            if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(&state, &range) {
-                drop(enough);
-                interrupt::wait(&inode.changed, &mut state)?;
-                continue;
-            }
-            match enough.or_else(|| self.write_budget.try_take(needed)) {
-                Some(mut credit) => {
-                    accepted.inspect(|accepted| accepted());
-                    if let Position::At(_) | Position::Aimed(_) = position {
-                        state.note_reached(range.end);
-                    }
-                    for piece in progress.remaining(range) {
-                        self.buffer(inode, &mut state, piece, &bytes[piece.in_buffer(offset)], &mut credit);
-                    }
-                    return Ok(offset);
-                }
-                None => {
-                    credit = Some(Guard::unlocked(&mut state, || {
-                        self.write_budget.take(needed, || self.make_room())
-                    })?)
-                }
+            if let Some(offset) = offset {
+                return Ok(offset);
             }
         }
+    }
+
+    fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
+        let (inode, bytes) = (&write.file.inode, write.bytes);
+        let outcome = match write.position.offset() {
+            // Only an owner knows for certain where the file ends.
+            _ if write.length(state.attributes.size) < bytes.len() => Err(meta::Error::NeedsOwnership.into()),
+            Some(offset) => self.write_shared(inode, state, offset, bytes, &mut write.progress),
+            None => {
+                let may_hurry = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
+                self.append_shared(inode, state, bytes, may_hurry)
+            }
+        };
+        match outcome {
+            Err(error) if error.is(meta::Error::NeedsOwnership) => write.want = Want::Own,
+            Err(error) if error.is(meta::Error::Recalled) => self.leave_sharing(inode, state)?,
+            outcome => return outcome.map(Some),
+        }
+        Ok(None)
+    }
+
+    fn attempt_as_owner(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
+        let inode = &write.file.inode;
+        if state.owner.as_ref().is_some_and(|owner| owner.is_draining) {
+            interrupt::wait(&inode.changed, state)?;
+            return Ok(None);
+        }
+        // Nothing may land after an append that was lost.
+        if !state.kept.is_empty() {
+            self.await_appends(inode, state)?;
+            return Ok(None);
+        }
+        let offset = write.position.offset().unwrap_or(state.attributes.size);
+        let range = range_of(offset, write.length(state.attributes.size) as u64)?;
+        if let Some(allocated_bytes) = state.lacking_allowance(&range) {
+            allowance::ask(inode, state, allocated_bytes)?;
+            return Ok(None);
+        }
+        let Some(mut credit) = self.credit_for(state, write, &range)? else { return Ok(None) };
+        write.accepted.inspect(|accepted| accepted());
+        if let Position::At(_) | Position::Aimed(_) = write.position {
+            state.note_reached(range.end);
+        }
+        for piece in write.progress.remaining(range) {
+            self.buffer(inode, state, piece, &write.bytes[piece.in_buffer(offset)], &mut credit);
+        }
+        Ok(Some(offset))
+    }
+
+    /// Memory to buffer `range` in. What it had to wait for is left in `write`, for the next attempt.
+    fn credit_for(
+        self: &Arc<Self>,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        range: &Range<u64>,
+    ) -> Result<Option<Credit>> {
+        let needed = indexes(range).count() * CHUNK_BYTES as usize;
+        let enough = write.credit.take().filter(|credit| credit.bytes() >= needed);
+        if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(state, range) {
+            drop(enough);
+            interrupt::wait(&write.file.inode.changed, state)?;
+            return Ok(None);
+        }
+        let credit = enough.or_else(|| self.write_budget.try_take(needed));
+        if credit.is_none() {
+            let take = || self.write_budget.take(needed, || self.make_room());
+            write.credit = Some(Guard::unlocked(state, take)?);
+        }
+        Ok(credit)
     }
 }
