@@ -169,8 +169,10 @@ fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leade
     let cluster = Cluster::up();
     let files = cluster.clients::<2>().map(|client| File::open(&client, "log"));
     let append = |number: u8| {
-        let (file, aim) =
-            (&files[usize::from(number % 2)], Aim { offset: 0, usually_appends: true, is_append: &|| true });
+        let (file, aim) = (
+            &files[usize::from(number % 2)],
+            Aim { offset: 0, may_append_inside: true, is_append: &|| true },
+        );
         file.client.write_for_kernel(file.handle, aim, &[number], &|| ()).unwrap();
     };
     // Taking turns makes the file shared.
