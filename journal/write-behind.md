@@ -36,8 +36,8 @@ the second copy cannot fail, and nobody can look before it ends, as the inode is
 | `--writers 1 --write-size 64K` | 0.41 / **0.47** / 0.53 | 0.36 / **0.38** / 0.43 |
 
 The median 4 MiB call fell from 2.07 to 1.43 ms. Small ones got slower, probably because the next request then wakes another thread. So
-only writes of 1 MiB or more are answered early; sizes in between were not measured. One thread is still short of 2 GiB/s, and 64 KiB
-writes reach a third of its rate, not half.
+only writes of 1 MiB or more are answered early; sizes in between were not measured. One thread was still short of 2 GiB/s, and 64 KiB
+writes reached a third of its rate, not half; see [large writes](large-writes.md) for what came next.
 
 ## A checkpoint waited for an eviction after all
 
