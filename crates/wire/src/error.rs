@@ -8,6 +8,9 @@ pub enum Error {
     /// The two ends can never talk: another cluster, protocol version or service, or bad credentials.
     #[error("cannot talk to {address}: {reason}")]
     Rejected { address: SocketAddr, reason: String },
+    /// The request was handled, by a build whose messages differ though its protocol version is ours.
+    #[error("cannot read the answer from {address} ({reason}); install the same build on both")]
+    Unreadable { address: SocketAddr, reason: String },
     /// The request was not delivered.
     #[error("cannot reach {address}: {reason}")]
     Unreachable { address: SocketAddr, reason: String },
@@ -30,7 +33,7 @@ pub enum Error {
 impl Error {
     /// Whether trying again is pointless until an operator changes something.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Rejected { .. } | Self::TooLarge { .. })
+        matches!(self, Self::Rejected { .. } | Self::Unreadable { .. } | Self::TooLarge { .. })
     }
 }
 

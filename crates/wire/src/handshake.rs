@@ -25,7 +25,7 @@ use crate::error::malformed;
 use crate::{Claims, Endpoint, Error, Peer, RENEW};
 
 /// Raised by any change to a message that older nodes would misread. Nodes talk only if theirs are equal.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 const MAGIC: &[u8; 6] = b"CATENA";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -96,7 +96,7 @@ fn explain(error: &io::Error, address: SocketAddr) -> Error {
 }
 
 /// A running node waits out a rejection as it does an outage, so someone must be told why it waits.
-fn complain(error: &Error) {
+pub(crate) fn complain(error: &Error) {
     static LAST: Mutex<Option<Instant>> = Mutex::new(None);
     let mut last = LAST.lock();
     if error.is_permanent() && last.is_none_or(|last| last.elapsed() >= COMPLAINT_INTERVAL) {

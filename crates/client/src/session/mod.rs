@@ -256,6 +256,7 @@ async fn attempt(
     links: &mut watch::Receiver<Link>,
     interruptible: bool,
 ) -> Result<Option<meta::Response>> {
+    use catena_wire::Error::{TooLarge, Unreadable};
     use meta::Error::{Busy, Expired, NotLeader, Rejoin};
     let outcome = tokio::select! {
         biased;
@@ -264,7 +265,8 @@ async fn attempt(
         error = interruption(), if interruptible => return Err(error),
     };
     match outcome {
-        Err(error @ catena_wire::Error::TooLarge { .. }) => return Err(Error::io(error.to_string())),
+        // Asking again would end the same way, while the keeper saw nothing wrong.
+        Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
         // The keeper meets the same trouble, and deals with it. Even a rejection is waited out: an operator can
         // renew credentials or undo an upgrade, but cannot bring back buffered writes that an error dropped.
         Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | Expired)) => {}

@@ -62,8 +62,12 @@ impl<S: Service> Caller<S> {
         let frame = Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?;
         let body = timeout(limit, connection.call(call, frame)).await;
         let body = body.map_err(|_| Error::Timeout { address })??;
-        postcard::from_bytes(&body)
-            .map_err(|error| Error::Rejected { address, reason: format!("malformed response: {error}") })
+        let reason = match postcard::take_from_bytes(&body) {
+            Ok((response, [])) => return Ok(response),
+            Ok(_) => "it is longer than expected".into(),
+            Err(error) => error.to_string(),
+        };
+        Err(Error::Unreadable { address, reason }).inspect_err(handshake::complain)
     }
 
     /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.

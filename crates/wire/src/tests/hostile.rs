@@ -48,6 +48,28 @@ fn mistakes_are_explained() {
 }
 
 #[test]
+fn an_answer_from_a_build_with_other_messages_is_an_error_even_if_its_beginning_can_be_read() {
+    struct Misreading<T>(T);
+    impl<T: Serialize + serde::de::DeserializeOwned + Send + Sync + 'static> Service for Misreading<T> {
+        const NAME: &'static str = Echo::NAME;
+        type Request = Ask;
+        type Response = T;
+        type Message = ();
+    }
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let errors = [
+        Caller::<Misreading<u8>>::new(&cluster.client, server.address())
+            .call_blocking(&hello(), PATIENCE)
+            .err(),
+        Caller::<Misreading<[u8; 30]>>::new(&cluster.client, server.address())
+            .call_blocking(&hello(), PATIENCE)
+            .err(),
+    ];
+    assert!(errors.iter().all(|error| matches!(error, Some(Error::Unreadable { .. }))), "{errors:?}");
+}
+
+#[test]
 fn no_certificate_and_a_foreign_certificate_are_refused() {
     struct Present(Option<Arc<dyn rustls::client::ResolvesClientCert>>);
     impl std::fmt::Debug for Present {
