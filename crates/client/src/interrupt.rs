@@ -18,7 +18,7 @@ thread_local! {
 }
 
 /// Makes a call that waits for a lock, a lease, a server or memory return `EINTR`. A change that may
-/// already be on its way to meta is never interrupted; a write to a shared file may be, and may still land.
+/// already be on its way to meta is never interrupted; a write or an append to a shared file may be, and may still land.
 #[derive(Clone, Debug, Default)]
 pub struct Interrupt(Arc<AtomicBool>);
 

@@ -4,10 +4,10 @@ use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 
-use catena_lab::Kind;
+use catena_lab::{Kind, poll};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{MIB, await_call, eventually, exit_of, lab, open, shell};
+use crate::{LIMIT, MIB, await_call, eventually, exit_of, lab, open, shell};
 
 #[test]
 fn sigterm_saves_what_was_written_and_unmounts_despite_open_files() {
@@ -52,6 +52,33 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
     servers.iter().for_each(|&server| lab.resume(server).unwrap());
     let exit = exit_of(&mut signalled);
     assert!(exit.success(), "{exit}");
+}
+
+#[test]
+fn a_process_whose_append_cannot_go_on_can_be_killed() {
+    let (lab, here, there) = lab();
+    let append = |path, record: &str| {
+        let mut file = fs::OpenOptions::new().append(true).create(true).open(path).unwrap();
+        file.write_all(record.as_bytes()).map(|()| file).unwrap()
+    };
+    // Taking turns makes the file shared, so that appends go by way of meta.
+    let files = [&here, &there, &here, &there, &here].map(|path| append(path, "a"));
+    files.iter().for_each(|file| file.sync_all().unwrap());
+    let servers = lab.plan().nodes(Kind::Storage);
+    servers.iter().for_each(|&server| lab.pause(server).unwrap());
+
+    let script = r#"exec perl -MFcntl -e 'sysopen(F, shift, O_WRONLY | O_APPEND | O_DSYNC); syswrite(F, "k" x 7)' "$1""#;
+    let mut killed = shell(script, &here).spawn().unwrap();
+    await_call(&killed, &format!("{} ", libc::SYS_write));
+    killed.kill().unwrap();
+    let has_died = poll(LIMIT, || Ok(killed.try_wait()?.is_some())).unwrap();
+
+    // Before any failure, since closing the files would wait for them.
+    servers.iter().for_each(|&server| lab.resume(server).unwrap());
+    assert!(!exit_of(&mut killed).success() && has_died);
+    append(&here, "z");
+    let text = fs::read_to_string(&there).unwrap();
+    assert!(matches!(&*text, "aaaaaz" | "aaaaakkkkkkkz"), "{text}");
 }
 
 /// As `mount -t catena` runs it.

@@ -202,17 +202,19 @@ impl Session {
 
     async fn deliver(&self, mut call: Call, believe: impl Fn(&Reply) -> bool) -> Result<Reply> {
         let changes_nothing = changes_nothing(&call.operation);
+        // An append may wait for as long as a chain is down, and leaves nothing here half done.
+        let may_abandon = changes_nothing || call.operation.record().is_some();
         let mut links = self.link.subscribe();
         let mut in_doubt = false;
         loop {
-            let joined = await_leader(&mut links, !in_doubt).await?;
+            let joined = await_leader(&mut links, may_abandon || !in_doubt).await?;
             if in_doubt && joined.client != call.client {
                 return Err(meta::Error::Expired.into());
             }
             (call.client, call.joined, call.settled) = (joined.client, joined.serial, self.settled());
             in_doubt = !changes_nothing;
             if let Some(response) =
-                attempt(&joined, &Request::Call(call.clone()), &mut links, !in_doubt).await?
+                attempt(&joined, &Request::Call(call.clone()), &mut links, may_abandon).await?
                 && response.as_ref().map_or(true, &believe)
             {
                 return Ok(response?);
