@@ -65,7 +65,7 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 impl Adapter {
     pub(super) fn setattr(&self, node: u64, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
         let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
-        if self.is_kernels_truncate(header, has(set::SIZE) && has(set::HANDLE)) {
+        if self.is_kernels_truncate(header, &request) {
             return Err(Errno::IO);
         }
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {

@@ -14,7 +14,7 @@ use catena_client::InodeId;
 use parking_lot::Mutex;
 
 use super::Adapter;
-use crate::fuse::abi::{InHeader, TransferIn};
+use crate::fuse::abi::{InHeader, SetattrIn, TransferIn, set};
 use crate::fuse::caller::{self, SystemCall};
 
 /// Programs that list attributes ask the same question, and never truncate.
@@ -49,6 +49,11 @@ impl Signs {
         self.count(thread, -i64::from(is_announced));
         is_announced
     }
+}
+
+/// All are but `chmod` and `utimes`, which must not use up the announcement of another thread that we cannot see.
+fn is_announced_change(valid: u32) -> bool {
+    valid & (set::SIZE | set::UID | set::GID) != 0 || valid & (set::MODE | set::ATIME | set::MTIME) == 0
 }
 
 /// Where the signs leave it open, a ring's truncate is refused, since an error does less harm than a loss.
@@ -92,10 +97,14 @@ impl Adapter {
     }
 
     /// Whether a change of attributes is the kernel's own, after a failed write.
-    pub(super) fn is_kernels_truncate(&self, header: InHeader, truncates_handle: bool) -> bool {
+    pub(super) fn is_kernels_truncate(&self, header: InHeader, request: &SetattrIn) -> bool {
+        let has = |bits| request.valid & bits != 0;
+        if !is_announced_change(request.valid) {
+            return false;
+        }
         let take = |signs: &mut Signs| (signs.take_announcement(header.pid), signs.is_unreliable);
         let (is_announced, is_unreliable) = self.with_signs(InodeId(header.node), take).unwrap_or_default();
-        truncates_handle && is_clean_up(header.pid, is_announced, is_unreliable)
+        has(set::SIZE) && has(set::HANDLE) && is_clean_up(header.pid, is_announced, is_unreliable)
     }
 
     /// Whether a write belongs at the end of the file, wherever its offset points.
@@ -131,6 +140,12 @@ mod tests {
         let taken = [8, 7, 7, 0, 0, 0].map(|thread| signs.take_announcement(thread));
         assert_eq!(taken, [false, true, false, true, true, false]);
         assert!(signs.announced.is_empty());
+    }
+
+    #[test]
+    fn a_change_of_mode_or_times_uses_up_no_announcement() {
+        let changes = [set::MODE, set::ATIME | set::MTIME, set::SIZE | set::MTIME, set::UID | set::MODE, 0];
+        assert_eq!(changes.map(is_announced_change), [false, false, true, true, true]);
     }
 
     #[test]
