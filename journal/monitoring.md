@@ -42,6 +42,10 @@ No request reaches the planner. One task takes the status each second, or rests 
 thread at the usual priority serves that copy. It keeps 32 connections, and closes the oldest when another comes. Refusing the newest
 would have let 32 idle sockets lock Prometheus out.
 
+A status of 240 servers holds the planner's lock for 41-56 ms (`cargo test --release -p catena-manager full_size -- --ignored --nocapture`, on a
+busy machine), against a lease of 2 s. One does no harm, but twenty copies of `catena top` would have held it all the time. So callers share
+each status that is begun after they ask, and the manager rests four times as long as the last one took.
+
 At 240 servers the page's document is 277 kB. One server's mean heartbeat, over three seconds, in turn with and without 100 idle connections and sixteen
 clients fetching in a loop:
 

@@ -11,6 +11,7 @@ mod metrics;
 mod office;
 mod page;
 pub mod planner;
+mod pooled;
 pub mod restore;
 mod service;
 #[cfg(test)]

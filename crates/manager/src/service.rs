@@ -15,6 +15,7 @@ use crate::expiries::Expiries;
 use crate::hot_files::HotFiles;
 use crate::office::{FORMAT, Office, PLAN_INTERVAL, stored_records};
 use crate::planner::Planner;
+use crate::pooled::Pooled;
 
 /// A meta server that has not announced itself for this long is no longer listed.
 const META_EXPIRY: Duration = Duration::from_secs(10);
@@ -34,6 +35,7 @@ pub struct Service {
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
     hot_files: HotFiles,
+    statuses: Pooled<Option<Status>>,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
     /// When the pages that have been handed out will all have left, at their rate.
@@ -95,6 +97,7 @@ impl Service {
             metas: Mutex::default(),
             expiries: Expiries::default(),
             hot_files: HotFiles::default(),
+            statuses: Pooled::default(),
             turnstile: tokio::sync::Mutex::default(),
             pages_sent_at: Instant::now().into(),
         }
@@ -130,6 +133,10 @@ impl Service {
 
     /// Nothing, unless this manager leads.
     pub async fn status(&self) -> Option<Status> {
+        self.statuses.get(self.take_status()).await
+    }
+
+    async fn take_status(&self) -> Option<Status> {
         let (status, founded, now) =
             self.in_turn(|planner, now| (planner.status(now), planner.volumes(), now)).await?;
         let (leader, sent_bytes) = (self.office.address.to_string(), catena_wire::control_bytes_sent());
