@@ -45,3 +45,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A new test failed three times in fifteen: `EIO` for a write to a sound chunk | When an append failed, calls that had only queued behind it got its `EIO` or `ENOSPC` | A call fails only with a job that it was waiting for | `an_append_that_fails_does_not_fail_the_calls_that_waited_behind_it` |
 | Review: an ordinary user could list the names of `trusted.` attributes | The kernel guards their values, but leaves the list to the file system | They are left out for all but root | `what_one_user_has_brought_into_the_mount_is_closed_to_another` |
 | Review: an open lane outlived its credentials | TLS checks the date only in the handshake | A lane's credentials are checked before each request | `credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side` |
+| Review: a process whose append waited for a chain that was down could not be killed | An append was treated as a change to a name, which must be finished once it is on its way | It may be abandoned, as a write to a shared file may | `a_process_whose_append_cannot_go_on_can_be_killed` |
+| Review: `chmod` or `touch` could make a racing `ftruncate` give `EIO`, for callers in another process namespace | They all look like one thread, and any change of attributes used up the truncate's announcement | Only changes that the kernel announces do | `a_change_of_mode_or_times_uses_up_no_announcement` |
+| Review: enough callers of `status` could have held up heartbeats | Each had its own taken, under the planner's lock | [They share one](monitoring.md#a-page-that-cannot-hurt-the-manager) | `a_crowd_shares_fresh_answers_with_a_rest_between_them` |
+| Chaos with mismatched builds: calls hung for ever | Messages had changed under one protocol version, and an answer that could not be read was waited out like an outage | The version is raised, and such an answer fails its call. A *request* that cannot be read still only ends its connection, with a warning in the server's log | `an_answer_from_a_build_with_other_messages_is_an_error_even_if_its_beginning_can_be_read` |
