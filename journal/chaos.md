@@ -41,7 +41,46 @@ Longest call under a single fault, over all those runs, apart from that stall:
 
 A mount cut from one storage server held up another's read for the whole cut, 15.2 s. It is not dead, so no limit is promised.
 
-## A wrong guess
+## Python, unsynced appends, and other machines
+
+**Problem.** Three things had come to be promised that no history could show: the same answers through the Python package, appends that return
+before they are on any disk, and all of it through a real power cut.
+
+| Question | Chosen | Why not the alternative |
+|---|---|---|
+| How to record Python | The recorder sends each call to a Python process and times it with its own clock | A second recorder in Python would need every workload twice, and the single-threaded ones could not move between a mount and the package |
+| How to catch an append on no disk | A second file that each host reads every 10 s and syncs every 500 records, under `chase` and `outage` | On the tailed file, every look makes the earlier appends durable |
+| What excuses a missing append | Its own host was hit, and no later record of that descriptor is there | "Its host was hit" alone would pass a log with a hole in one writer's records |
+| How to order calls on separate machines | All hosts of a history share one machine, and so one monotonic clock; the servers are elsewhere | Clocks synchronised to within a round trip blur exactly the races that matter, which last less than one |
+
+Each of these is `catena lab chaos DIR --python PYTHON --ignore-stalls`, on drives in tmpfs at a load average of up to 150. With three shorter runs
+they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `lab witness` has so far run only against servers on one machine.
+
+| Commit | Flags | Calls | Faults |
+|---|---|---|---|
+| `907f3b4` | `--seconds 240 --seed 101 --on meta,mount --faults chase,outage,kill,pause,cut --workloads append,modes,resize --gibps 0.03` | 307,360 | 35 |
+| `907f3b4` | `--seconds 240 --seed 202` | 854,165 | 45 |
+| `4c79c33` | `--seconds 360 --seed 400 --on meta,mount --faults chase,outage,kill,pause,cut,mute,split --workloads append,resize --gibps 0` | 277,912 | 47 |
+| `4c79c33` | `--seconds 360 --seed 500` | 1,326,292 | 68 |
+| `4c79c33` | `--seconds 360 --seed 600 --on storage --faults rollback,rewind,kill,wipe --workloads overwrite,append,slices --gibps 0.03` | 532,960 | 59 |
+| `b8a5161` | `--seconds 240 --seed 700` | 910,022 | 42 |
+| `b8a5161` | `--seconds 240 --seed 800 --on meta,mount --workloads append,resize,modes --gibps 0` | 343,106 | 36 |
+
+The first two already had the appends that `353b328` added to resize.
+
+Scripts, not kept, tried what chaos does not draw. Three hosts appended to one file until a quota (5 runs) or full drives (3) stopped them, in six of the
+runs with a script killing the metas in turn: each host's records were a prefix of what it had written, and a host that lost any was told by `close`.
+Shared appends also survived the killing of both metas and both writers straight after `rename`, `close`, `O_DSYNC`, `RWF_DSYNC`,
+SIGTERM, or `fsync` of another descriptor.
+
+## Wrong guesses
+
+With seed 26 every call hung. The injector had restarted a mount while it held both managers frozen, and waited for that mount before it would
+wake them. Nodes now start on threads of their own, and must be up by the end of the episode.
+
+Python's first appends hung for good in three rounds, and we blamed a client that joins during a new leader's wait. Sixteen such clients did not
+hang. The package had been reinstalled in mid-campaign, and only processes started after that hung: the messages had changed between the two
+commits, and the protocol's number had not. With matching builds the same seeds pass.
 
 The test of a host cut from meta first failed with a successful `fsync`, and once hung. The test was at fault: to cut, the lab starts
 `nft`, and each start called `close_range` with `CLOSE_RANGE_UNSHARE`, which still copies and closes the first 64 descriptors. Each close is a FUSE flush, so the
