@@ -1,6 +1,6 @@
 # Bugs found
 
-Each had a test that failed before its fix. Those that the simulator found are in [simulator.md](simulator.md).
+Each had a test that failed before its fix. Those that the simulator found are in [simulator.md](simulator.md), and the fuzzer's in [fuzzing.md](fuzzing.md).
 
 | How it was found | Cause | Fix | Test |
 |---|---|---|---|
