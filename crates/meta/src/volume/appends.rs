@@ -162,10 +162,22 @@ impl Volume {
         self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete || !backlog.records.is_empty())
     }
 
+    /// A backlog came before every call that waits on its file. If it needs a repair, they must not take again
+    /// the leases that have just been given up for that.
+    pub(super) fn prepare_for_backlog(&mut self, inode: InodeId) {
+        if self.is_due(inode) {
+            let _ = self.begin_sequencing(inode);
+        }
+    }
+
+    fn is_due(&self, inode: InodeId) -> bool {
+        let is_ready = |backlog: &Backlog| !backlog.is_incomplete && !backlog.records.is_empty();
+        !self.is_busy(inode) && self.backlogs.get(&inode).is_some_and(is_ready)
+    }
+
     /// Starts to write the file's next batch, if it has one and may.
     pub(super) fn write_backlog(&mut self, inode: InodeId) {
-        let is_due = |backlog: &Backlog| !backlog.is_incomplete && !backlog.records.is_empty();
-        if self.is_busy(inode) || !self.backlogs.get(&inode).is_some_and(is_due) {
+        if !self.is_due(inode) {
             return;
         }
         match self.begin_sequencing(inode) {

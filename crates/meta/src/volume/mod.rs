@@ -307,6 +307,7 @@ impl Volume {
         while !(self.woken.is_empty() && self.gathered.is_empty() && self.unwritten.is_empty()) {
             while let Some(inode) = self.woken.pop_first() {
                 self.barred.remove(&inode);
+                self.prepare_for_backlog(inode);
                 for waiter in self.waiters.remove(&inode).unwrap_or_default() {
                     self.waiting_bytes -= waiter.bulk_bytes();
                     self.attempt(waiter, true);

@@ -139,3 +139,19 @@ fn large_appends_to_a_stuck_file_leave_room_for_other_large_calls() {
     assert_eq!(waiting, WAITING_BYTES_MAX / APPEND_BYTES_MAX);
     assert!(matches!(rig.call(B, append(healthy)), Ok(Reply::Ordered(_))));
 }
+
+#[test]
+fn a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let appending = rig.send(A, Operation::Append { inode, bytes: vec![1].into() });
+    rig.peer(C).manner = Manner::Manual;
+    rig.node(C, acquire(inode, Want::Read));
+    rig.finish(Err(JobError::Stalled));
+    let [recall] = rig.notices(C)[..] else { panic!("the repair needs the reader's lease") };
+    let reading = rig.send(C, acquire(inode, Want::Read));
+    rig.oblige(C, recall);
+    assert_eq!(write_all(&mut rig), [1]);
+    assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: 10 })));
+    assert!(rig.answer(reading).is_some());
+}
