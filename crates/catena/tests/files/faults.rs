@@ -119,11 +119,18 @@ fn overwrites_that_wait_for_dead_chains_hold_up_no_other_file() {
     let flags = vec![Flag { kind: Kind::Manager, argument: "--copies=1".into() }];
     let cluster = Cluster::with(Options { servers: Some(3), drives: Some(1), flags, ..Options::default() });
     let client = Client::connect(Config { write_behind_mib: 32, ..cluster.config() }).unwrap();
-    let (chains, stuck, victim) = (Chains::of(&cluster), File::open(&client, "stuck"), Kind::Storage.node(0));
+    let (chains, stuck) = (Chains::of(&cluster), File::open(&client, "stuck"));
     (0..900).for_each(|index| stuck.write(index * CHUNK, b"old"));
     stuck.sync();
-    let mut doomed = chains.chunks_of(stuck.inode);
-    doomed.retain(|&(chain, _)| chains.members(chain) == [cluster.plan().address(victim)]);
+    let chunks = chains.chunks_of(stuck.inode);
+    let held_by = |server| {
+        let address = cluster.plan().address(server);
+        let held = chunks.iter().filter(|&&(chain, _)| chains.members(chain) == [address]);
+        (server, Vec::from_iter(held))
+    };
+    // New chunks go around a disk that lags, so only the fullest server is sure to have a third of them.
+    let servers = cluster.plan().nodes(Kind::Storage).into_iter();
+    let (victim, doomed) = servers.map(held_by).max_by_key(|(_, held)| held.len()).unwrap();
     let (patch, healthy) = (pattern(1, MIB / 4), pattern(2, 12 * CHUNK));
     let ends: Vec<_> = doomed.iter().map(|(_, chunk)| (chunk.index as usize + 1) * CHUNK).collect();
 
