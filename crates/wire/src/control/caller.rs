@@ -1,8 +1,9 @@
 //! The calling end of a control connection.
 //!
 //! A connection is opened on first use, and replaced on the first use after it fails. While the server
-//! owes anything, silence is met with a ping, and then the connection is given up: a fresh one finds a
-//! healed network at once, where TCP's retransmissions may have backed off for minutes.
+//! owes anything, silence is met with a ping, and then the calls fail. The connection itself is given up only
+//! once a fresh one gets through. That finds a healed network at once, where TCP's retransmissions may have backed
+//! off for minutes; but on a link that is merely full, the old connection recovers and no handshake would finish.
 
 use std::collections::HashMap;
 use std::io;
@@ -28,6 +29,10 @@ use crate::{Endpoint, Error, Expiry, runtime};
 /// Silence is counted in ticks that this process has lived through, so its own pause blames nobody.
 const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
+/// It bounds how late a request can still be delivered.
+const LONGEST_DOUBT: Duration = Duration::from_secs(10);
+/// The highest priority in this host's queue for its link that needs no privileges.
+const AHEAD_OF_BULK: u32 = 6;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Talks to one server. Clones share the connection, which closes with the last of them.
@@ -244,28 +249,33 @@ impl Connection {
         let error = match handshake::dial(&endpoint, self.address, purpose).await {
             Ok(established) => {
                 self.status.send_replace(Status::Open);
-                let reason = self.converse(established.stream, drain).await;
+                let reason = self.converse(established.stream, drain, &endpoint, service).await;
                 Error::Lost { address: self.address, reason }
             }
             Err(error) => error,
         };
         tracing::debug!(service, %error, "a control connection ended");
         self.status.send_replace(Status::Failed(error.clone()));
+        self.fail_calls(&error);
+    }
+
+    fn fail_calls(&self, error: &Error) {
         for (_, answer) in self.waiting.lock().drain() {
             let _ = answer.send(Err(error.clone()));
         }
     }
 
     /// Returns why the connection ended.
-    async fn converse(&self, stream: Stream, drain: Drain) -> String {
+    async fn converse(&self, stream: Stream, drain: Drain, endpoint: &Endpoint, service: &str) -> String {
         // Closing discards what is unsent, so that a healed network does not deliver it minutes later.
         let _ = SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO));
+        let _ = SockRef::from(stream.get_ref().0).set_priority(AHEAD_OF_BULK);
         let (reader, writer) = tokio::io::split(stream);
         let outcome = tokio::select! {
             biased;
             outcome = drain.write_to(writer) => outcome,
             outcome = self.read(reader) => outcome,
-            () = self.watch_for_silence() => Err(io::Error::other("it has gone silent")),
+            () = self.watch_for_death(endpoint, service) => Err(io::Error::other("it has gone silent")),
         };
         match outcome {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => error.to_string(),
@@ -295,6 +305,31 @@ impl Connection {
             if let Some(waiting) = self.waiting.lock().remove(&head.call) {
                 let _ = waiting.send(answer);
             }
+        }
+    }
+
+    /// Returns once the connection is not worth keeping.
+    async fn watch_for_death(&self, endpoint: &Endpoint, service: &str) {
+        let silence = Error::Lost { address: self.address, reason: "it has gone silent".into() };
+        loop {
+            self.watch_for_silence().await;
+            self.status.send_replace(Status::Dialing);
+            let recovery = async {
+                while !self.heard.load(Relaxed) {
+                    self.fail_calls(&silence);
+                    sleep(TICK).await;
+                }
+            };
+            let replacement = async {
+                let purpose = || Purpose::Control { service: service.into() };
+                while handshake::dial(endpoint, self.address, purpose()).await.is_err() {
+                    sleep(REDIAL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                () = recovery => self.status.send_replace(Status::Open),
+                _ = timeout(LONGEST_DOUBT, replacement) => return,
+            };
         }
     }
 
