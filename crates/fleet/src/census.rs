@@ -3,6 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
+/// Looking at all of a million sockets takes most of a minute.
+const SAMPLED_PROCESSES: usize = 4;
+
 #[derive(Clone, Copy, Default)]
 pub struct Census {
     /// Their own memory. The program's code, cached files and the kernel's sockets are not in it.
@@ -14,10 +17,12 @@ pub struct Census {
 impl Census {
     pub fn of(processes: &[u32]) -> Self {
         let sum = |of: &dyn Fn(u32) -> Option<u64>| processes.iter().filter_map(|&id| of(id)).sum();
+        let sampled = &processes[..processes.len().min(SAMPLED_PROCESSES)];
         Self {
             memory_bytes: sum(&|id| Some(status_field(id, "RssAnon:")? << 10)),
             threads: sum(&|id| status_field(id, "Threads:")),
-            connections: sum(&sockets),
+            connections: sampled.iter().filter_map(|&id| sockets(id)).sum::<u64>() * processes.len() as u64
+                / sampled.len().max(1) as u64,
         }
     }
 }
