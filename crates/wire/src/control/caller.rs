@@ -33,6 +33,7 @@ const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
 const LONGEST_DOUBT: Duration = Duration::from_secs(10);
 /// The highest priority in this host's queue for its link that needs no privileges.
 const AHEAD_OF_BULK: u32 = 6;
+const SILENT: &str = "it has gone silent";
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Talks to one server. Clones share the connection, which closes with the last of them.
@@ -62,10 +63,12 @@ impl<S: Service> Caller<S> {
     /// `limit` is, so a long poll may use a long one. Dropping the future abandons the call.
     pub async fn call(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
         let address = self.address();
-        let connection = self.connection();
-        let call = connection.next_call.fetch_add(1, Relaxed);
-        let frame = Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?;
-        let body = timeout(limit, connection.call(call, frame)).await;
+        let exchange = async {
+            let connection = self.trusted_connection().await?;
+            let call = connection.next_call.fetch_add(1, Relaxed);
+            connection.call(call, Frame::new(Kind::Request, call, request).within(S::MAX_FRAME_BYTES)?).await
+        };
+        let body = timeout(limit, exchange).await;
         let body = body.map_err(|_| Error::Timeout { address })??;
         let reason = match postcard::take_from_bytes(&body) {
             Ok((response, [])) => return Ok(response),
@@ -103,7 +106,7 @@ impl<S: Service> Caller<S> {
         self.retire_outdated();
         let connection = self.connection();
         let mut status = connection.status.subscribe();
-        match status.wait_for(|status| !matches!(status, Status::Dialing)).await.as_deref() {
+        match status.wait_for(|status| matches!(status, Status::Open | Status::Failed(_))).await.as_deref() {
             Ok(Status::Failed(error)) => Err(error.clone()),
             _ => Ok(()),
         }
@@ -120,6 +123,20 @@ impl<S: Service> Caller<S> {
         if let Some((_, task)) = self.link.current.lock().take_if(is_outdated) {
             task.abort();
         }
+    }
+
+    /// Waits a while for one that is in doubt to recover or be replaced.
+    async fn trusted_connection(&self) -> Result<Arc<Connection>, Error> {
+        let connection = self.connection();
+        if !matches!(*connection.status.borrow(), Status::Doubted) {
+            return Ok(connection);
+        }
+        let mut status = connection.status.subscribe();
+        let verdict = status.wait_for(|status| !matches!(status, Status::Doubted));
+        if timeout(TICK * SILENT_TICKS_TO_GIVE_UP, verdict).await.is_err() {
+            return Err(Error::Unreachable { address: self.address(), reason: SILENT.into() });
+        }
+        Ok(self.connection())
     }
 
     fn connection(&self) -> Arc<Connection> {
@@ -156,6 +173,8 @@ impl Drop for Link {
 enum Status {
     Dialing,
     Open,
+    /// It has gone silent, and no other has got through yet.
+    Doubted,
     Failed(Error),
 }
 
@@ -275,7 +294,7 @@ impl Connection {
             biased;
             outcome = drain.write_to(writer) => outcome,
             outcome = self.read(reader) => outcome,
-            () = self.watch_for_death(endpoint, service) => Err(io::Error::other("it has gone silent")),
+            () = self.watch_for_death(endpoint, service) => Err(io::Error::other(SILENT)),
         };
         match outcome {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => error.to_string(),
@@ -310,10 +329,10 @@ impl Connection {
 
     /// Returns once the connection is not worth keeping.
     async fn watch_for_death(&self, endpoint: &Endpoint, service: &str) {
-        let silence = Error::Lost { address: self.address, reason: "it has gone silent".into() };
+        let silence = Error::Lost { address: self.address, reason: SILENT.into() };
         loop {
             self.watch_for_silence().await;
-            self.status.send_replace(Status::Dialing);
+            self.status.send_replace(Status::Doubted);
             let recovery = async {
                 while !self.heard.load(Relaxed) {
                     self.fail_calls(&silence);

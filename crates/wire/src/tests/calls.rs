@@ -104,6 +104,21 @@ fn a_silent_connection_is_replaced_for_calls_and_for_messages() {
 }
 
 #[test]
+fn a_connection_that_is_only_late_is_kept_while_no_other_gets_through() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let relay = Relay::to(server.address());
+    let caller = cluster.caller(relay.address);
+    caller.call_blocking(&hello(), PATIENCE).unwrap();
+
+    relay.refuses.store(true, SeqCst);
+    relay.held.store(true, SeqCst);
+    assert!(matches!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Lost { .. })));
+    relay.held.store(false, SeqCst);
+    eventually(|| caller.call_blocking(&hello(), PATIENCE).is_ok());
+}
+
+#[test]
 fn the_leader_is_found_past_frozen_dead_and_standby_servers() {
     let cluster = Cluster::new();
     let frozen = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -151,6 +151,9 @@ fn round_trip(lane: &mut Lane, bytes: &[u8]) {
 struct Relay {
     address: SocketAddr,
     cut: AtomicBool,
+    /// Bytes wait, and none is lost.
+    held: AtomicBool,
+    refuses: AtomicBool,
     seen: Mutex<Vec<u8>>,
 }
 
@@ -158,10 +161,11 @@ impl Relay {
     fn to(server: SocketAddr) -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let relay = Arc::new(Self { address, cut: false.into(), seen: Mutex::default() });
+        let (cut, held, refuses, seen) = Default::default();
+        let relay = Arc::new(Self { address, cut, held, refuses, seen });
         let shared = relay.clone();
         std::thread::spawn(move || {
-            for near in listener.incoming().flatten() {
+            for near in listener.incoming().flatten().filter(|_| !shared.refuses.load(SeqCst)) {
                 let Ok(far) = TcpStream::connect(server) else { continue };
                 shared.pass(near.try_clone().unwrap(), far.try_clone().unwrap());
                 shared.pass(far, near);
@@ -177,6 +181,7 @@ impl Relay {
             let mut dead = false;
             while let Ok(length @ 1..) = from.read(&mut buffer) {
                 relay.seen.lock().extend(&buffer[..length]);
+                eventually(|| !relay.held.load(SeqCst));
                 dead |= relay.cut.load(SeqCst);
                 dead = dead || to.write_all(&buffer[..length]).is_err();
             }
