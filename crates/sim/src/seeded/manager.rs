@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_manager::planner::{Change, Key, Planner, Record};
+use catena_manager::planner::{Change, Key, Planner, Record, first_misfit};
 use catena_store::election::{RENEWAL_INTERVAL, Tenure, Watch};
 use catena_types::Moment;
 use catena_wire::manager::Response;
@@ -72,6 +72,8 @@ impl Store {
                 if serial == self.serial + 1 {
                     self.serial = serial;
                     replaced = changes.into_iter().map(|change| (change.key, self.apply(change))).collect();
+                    let misfit = first_misfit(&Vec::from_iter(self.records.values().cloned()));
+                    assert_eq!(misfit, None, "the next leader would refuse this table as damaged");
                 }
                 StoreAnswer::Committed { term, serial }
             }
