@@ -80,3 +80,19 @@ downloaded, one run each, while other cores were busy:
 
 We had kept to one lab for fear of false evictions. With two, 17 further runs of the six binaries that start labs all passed. The
 cores are now 94% busy, so any new test will add its processor time in full.
+
+With 20,000 more lines, a cold run took 1,019 s. Sampling each process on the two cores showed why: once the compiling had ended,
+two labs kept them 10-50% busy. The same command, one run each, with every process of the run at one priority, above the machine's other work
+(in the first row only the compiler and the tests had it):
+
+| | Seconds |
+|---|---|
+| Two labs at once, and the other tests afterwards | 1,019 |
+| Four labs, in two lanes, beside a third lane of unit tests; no debugging information, and two code units for each crate | 809 |
+| **That, with the conformance tools and the lints beside the unit tests** | 781 |
+
+The profile took the first compilation from 458 CPU-seconds to 392. Switching off the dependencies' debug assertions gave nothing (446 and 445, on
+a later commit). The cores are about 90% busy again, over half of it compiling. A third of the code of `manager` and `meta`, the slowest crates, is instances of `BTreeMap`.
+
+Four labs on two cores failed one test, before its fault: it expected a third of a file's chunks on a given server, and found one in 900. New chunks go
+around a disk that lags, as they should. Stalling that disk gave the same failure, so the test now kills whichever server holds most.
