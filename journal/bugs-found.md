@@ -50,3 +50,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: enough callers of `status` could have held up heartbeats | Each had its own taken, under the planner's lock | [They share one](monitoring.md#a-page-that-cannot-hurt-the-manager) | `a_crowd_shares_fresh_answers_with_a_rest_between_them` |
 | Chaos with mismatched builds: calls hung for ever | Messages had changed under one protocol version, and an answer that could not be read was waited out like an outage | The version is raised, and such an answer fails its call. A *request* that cannot be read still only ends its connection, with a warning in the server's log | `an_answer_from_a_build_with_other_messages_is_an_error_even_if_its_beginning_can_be_read` |
 | A test of eight appenders hung, about one run in twenty | After a batch had stalled, its repair recalled a tailing reader's lease. But the backlog took its turn after the waiting calls, so the reader always got the lease back first | The backlog goes first | `a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair` |
+| 3,010 mounts in a checkpoint: **`EIO` on a shared log, with no fault on that host** | A control connection was dropped after 1.25 s of silence, and on a full uplink no handshake could finish, so the session lapsed | [It is kept until another gets through](scale.md#full-links) | `a_connection_that_is_only_late_is_kept_while_no_other_gets_through` |
+| Capped links: healthy servers were parted as cut off | A few lost packets in a row look like a second of silence | A complaint waits while parcels to several servers need resending | `losses_towards_several_servers_delay_a_complaint_but_do_not_silence_it` |
+| The same: a checkpoint sent much of its data two or three times | With no finished write to compare with, each was hedged after 750 ms | A burst is compared with itself, and nothing is hedged on suspicion while links are full | `a_burst_that_is_slow_all_over_is_not_hedged`, `a_lone_write_is_hedged_unless_links_are_full` |
+| 120 servers: a dead rack stalled calls for 7.5 s | A stuck call heard of its chain only with all the others, behind every other client | It asks for its own chain | `a_stuck_read_hears_of_its_chain_ahead_of_the_table` |

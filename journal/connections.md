@@ -48,6 +48,8 @@ TCP doubles its retransmission delay, so a partition can outlast its own healing
 | A timeout for each call | Cannot be short for a long poll |
 | **Ping when owed an answer; hang up after five silent ticks of 250 ms** | Chosen. Ticks are counted, not time, so a client that was itself paused blames nobody. An idle connection costs nothing |
 
+Since [running on full links](scale.md#full-links), those ticks fail the calls, but the connection is kept until another gets through.
+
 A connection attempt is dropped after 500 ms, before the kernel's first retry at one second. A server that is reading a large
 frame sends pongs unasked, because the pings are stuck behind that frame.
 

@@ -73,4 +73,5 @@ Writes wait out the 2 s lease and little more: a writer whose head is silent ask
 | One drive slowed to 10 MiB/s | 1,090-1,100 | 98-99% | 47-103 ms |
 
 That run sent 23 hedges for about 20,000 reads, 16 of them in its first second. The drive was back in full use within a second
-of recovering. A single busy client knows every queue exactly; many light ones must rely on reported queues, which was not measured.
+of recovering. A single busy client knows every queue exactly; many light ones must rely on reported queues, which [turned out not to be enough](scale.md#full-links).
+That entry also has what changed in the limits above.
