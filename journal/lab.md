@@ -89,7 +89,7 @@ two labs kept them 10-50% busy. The same command, one run each, with every proce
 |---|---|
 | Two labs at once, and the other tests afterwards | 1,019 |
 | Four labs, in two lanes, beside a third lane of unit tests; no debugging information, and two code units for each crate | 809 |
-| **That, with the conformance tools and the lints beside the unit tests** | 781 |
+| **That, with the conformance tools and the lints beside the unit tests** | 781, and 736 in a second run |
 
 The profile took the first compilation from 458 CPU-seconds to 392. Switching off the dependencies' debug assertions gave nothing (446 and 445, on
 a later commit). The cores are about 90% busy again, over half of it compiling. A third of the code of `manager` and `meta`, the slowest crates, is instances of `BTreeMap`.
