@@ -44,9 +44,13 @@ impl From<meta::Lock> for Lock {
 
 type Holder = (LockFamily, u64);
 
-/// Everyone who may hold a lock on one inode.
 #[derive(Default)]
-pub(crate) struct HeldLocks(HashMap<Holder, Holding>);
+pub(crate) struct HeldLocks {
+    /// Everyone who may hold a lock on one inode.
+    holders: HashMap<Holder, Holding>,
+    /// Those whose files have been closed, until meta has dropped their locks.
+    leaving: Vec<Holder>,
+}
 
 struct Holding {
     /// The handle through which the holder last asked.
@@ -68,16 +72,16 @@ impl Holding {
 
 impl HeldLocks {
     pub fn holds_any(&self) -> bool {
-        self.0.values().any(|holding| !holding.ranges.is_empty())
+        self.holders.values().any(|holding| !holding.ranges.is_empty())
     }
 
     pub fn clear_held(&mut self) {
-        self.0.values_mut().for_each(|holding| holding.ranges.clear());
+        self.holders.values_mut().for_each(|holding| holding.ranges.clear());
     }
 
     fn before_asking(&mut self, handle: Handle, lock: &Lock) {
         let holding =
-            self.0.entry((lock.family, lock.owner)).or_insert(Holding { handle, ranges: Vec::new() });
+            self.holders.entry((lock.family, lock.owner)).or_insert(Holding { handle, ranges: Vec::new() });
         holding.handle = handle;
         // Converting an `flock` lock may drop it first.
         if lock.kind == LockKind::Unlock || lock.family == LockFamily::Flock {
@@ -87,7 +91,7 @@ impl HeldLocks {
 
     fn granted(&mut self, handle: Handle, lock: &Lock) {
         let holding =
-            self.0.entry((lock.family, lock.owner)).or_insert(Holding { handle, ranges: Vec::new() });
+            self.holders.entry((lock.family, lock.owner)).or_insert(Holding { handle, ranges: Vec::new() });
         holding.subtract(lock);
         holding.ranges.push(lock.start..=lock.end);
     }
@@ -97,7 +101,14 @@ impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
     pub fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
         let inode = &self.core.handles.get(handle)?.inode;
-        inode.state.lock().locks.before_asking(handle, &lock);
+        let mut state = inode.state.lock();
+        // A kernel tells of a close late, and reuses the holder's name: the old holder's unlock must not overtake this.
+        let awaited = [&state.locks.leaving[..], &[(lock.family, lock.owner)]].concat();
+        inode.wait_while(&mut state, |state| {
+            awaited.iter().any(|holder| state.locks.leaving.contains(holder))
+        })?;
+        state.locks.before_asking(handle, &lock);
+        drop(state);
         loop {
             let floor = inode.session.floor();
             match inode.session.call(Operation::Lock { inode: inode.id, lock: lock.into(), wait }) {
@@ -140,14 +151,19 @@ pub(crate) fn drop_locks_of(inode: &Inode, handle: Handle) {
 
 fn drop_locks(inode: &Inode, is_meant: impl Fn(Holder, &Holding) -> bool) {
     let mut state = inode.state.lock();
-    let holders: Vec<_> = state.locks.0.extract_if(|&holder, holding| is_meant(holder, holding)).collect();
+    let meant = state.locks.holders.extract_if(|&holder, holding| is_meant(holder, holding));
+    let holders = Vec::from_iter(meant.map(|(holder, _)| holder));
+    state.locks.leaving.extend(&holders);
     drop(state);
-    for ((family, owner), _) in holders {
+    for holder @ (family, owner) in holders {
         let lock = Lock { family, kind: LockKind::Unlock, owner, pid: 0, start: 0, end: u64::MAX }.into();
         // It fails only if the lock is gone already, with the file or with the session.
         let _ = interrupt::shielded(|| {
             inode.session.call(Operation::Lock { inode: inode.id, lock, wait: false })
         });
+        let leaving = &mut inode.state.lock().locks.leaving;
+        leaving.iter().position(|left| *left == holder).map(|position| leaving.swap_remove(position));
+        inode.changed.notify_all();
     }
 }
 
