@@ -154,7 +154,7 @@ fn nor_does_one_that_came_through_a_ring() {
         }
         fs::write(&there, [7; 8192]).unwrap();
         assert_eq!(through(&mut ring, bad_write.clone()), -libc::EFAULT);
-        assert_eq!(fs::metadata(&there).unwrap().len(), 8192, "allocated: {has_allocated}");
+        assert_eq!(fs::read(&there).unwrap(), [7; 8192], "allocated: {has_allocated}");
         if has_allocated {
             file.set_len(5).unwrap();
         } else if lacks(
