@@ -8,51 +8,63 @@ it is warm. The VM's neighbours were busy, so compare within a table, never acro
 
 ## Against the baseline
 
-    scripts/compare results NAME=MOUNT,MOUNT --seconds 4      # the two commits in turn, three times
+    scripts/compare results NAME=MOUNT,MOUNT --only train      # the two commits in turn, three times; the rest with --seconds 3
 
-| | `baseline` | `aa73ae9` |
+| | `baseline` | `a6dc991` |
 |---|---|---|
-| Training at 90% use, GiB/s | 10.2, 12.5, 9.4 | 11.3, 12.6, 10.3 |
-| Its read p99.9, ms | 73, 44, 64 | 75, 42, 94 |
-| 16 readers, GiB/s | 2.5, 6.4, 4.8 | 10.9, 10.6, 10.0 |
-| Their p99, ms | 153, 53, 78 | 12, 12, 14 |
-| Their CPU-s/GiB, checking included | 2.06, 1.58, 1.65 | 1.52, 1.51, 1.54 |
-| 1 reader, GiB/s | 0.88, 1.01, 0.78 | 1.12, 1.20, 1.18 |
-| Durable checkpoint, GiB/s | 1.08, 0.90, 0.83 | 1.03, 1.01, 0.87 |
-| Creates a second | 741, 829, 666 | 1,029, 975, 945 |
-| Stats a second | 5,240, 6,271, 5,318 | 8,551, 7,779, 8,697 |
-| Drives on tmpfs: `fio`, one writer, GiB/s | 1.17, 1.02, 1.16 | 1.48, 1.55, 1.58 |
-| Drives on tmpfs: `fio`, 16 readers, GiB/s | 13.5, 13.7, 11.6 | 7.0, 12.7, 13.4 |
-| The [ceiling](large-reads.md) for that row | | 13.9, 13.3, 13.1 |
+| Training at 90% use, GiB/s | 10.9, 13.1, 13.2 | 14.0, 14.0, 14.6 |
+| Its read p99.9, ms | 90, 42, 52 | 34, 34, 34 |
+| 16 readers, GiB/s | 8.8, 10.3, 10.0 | 11.4, 12.2, 11.6 |
+| Their p99, ms | 28, 21, 25 | 12, 10, 11 |
+| Their CPU-s/GiB, checking included | 1.40, 1.27, 1.29 | 1.45, 1.39, 1.43 |
+| 1 reader, GiB/s | 0.92, 1.00, 1.16 | 1.35, 1.34, 1.49 |
+| Durable checkpoint, GiB/s | 1.09, 1.12, 1.07 | 1.14, 1.15, 1.12 |
+| Shared appends a second | 168, 238, 191 | 3,936, 4,241, 4,364 |
 
-The main job has gained little: the baseline's read path was already at the ceiling. The 16 readers' gain is in warming up, since a chunk is
-now cached once and not three times. We have not explained the run at 7.0.
+The main job has gained little, because the baseline's read path was already at [the ceiling](large-reads.md). Half an hour earlier, in runs of 4 s on another VM, it had gained
+nothing: `baseline` made 12.9, 12.9 and 12.4 GiB/s with p99.9 of 51, 55 and 51 ms, and `b8a5161` 13.7, 12.6 and 11.7 with 74, 75 and 36.
 
 ## Against MooseFS 3.0, GlusterFS 10.3 and CephFS 16.2
 
-`d1aa570`, three rounds of 3 s, each system in turn on a fresh cluster. The figures are in `docs/peers.csv`.
+`b8a5161`, three rounds, each system in turn on a fresh cluster. Rows marked `fio` read 4 GiB as in [large reads](large-reads.md), for 3 s after 2 s of warming, and write 2 GiB from eight jobs with an
+`fsync` at the end. Creates are of 4 KiB, by eight Python processes for 2 s, which then `stat` each other's files. The other rows are `scripts/compare --seconds 2` (4 for training).
 
 | Median (range) | Catena | MooseFS | GlusterFS | CephFS |
 |---|---|---|---|---|
-| Training at 90% use, GiB/s | 8.02 (7.56-8.14) | 4.02 (2.67-4.14) |  |  |
-| Training, read p99.9 ms (less is better) | 69.7 (54-71.8) | 80.2 (78.1-106) |  |  |
-| 16 readers, GiB/s | 6.59 (1.87-9.12) | 3.85 (3.68-4.51) | 2.62 (1.47-3.81) |  |
-| 16 readers, p99 ms (less is better) | 30.7 (16.4-213) | 39.6 (39.3-45.9) | 65 (34.1-92.8) |  |
-| 16 readers, CPU-s/GiB (less is better) | 2.17 (1.8-2.44) | 4.13 (3.81-4.46) | 6.81 (5.29-11.9) |  |
-| 1 reader, GiB/s | 0.955 (0.919-1.29) | 0.733 (0.411-0.739) | 0.645 (0.589-0.938) |  |
-| Durable checkpoint, GiB/s | 0.543 (0.354-0.59) | 0.293 (0.251-0.338) | 0.399 (0.277-0.456) | 0.509 (0.335-0.585) |
-| Checkpoint to one file, GiB/s | 0.319 (0.305-0.573) | 0.254 (0.254-0.254) | 0.0655 (0.0449-0.0921) | 0.0389 (0.0239-0.0416) |
-| An open for each sample, GiB/s | 9.56 (7-10.3) | 2.92 (2.87-3.7) | 3.21 (2.57-3.4) |  |
-| 100 kB sequential reads, GiB/s | 2.44 (1.65-3.16) | 2.58 (1.58-3.23) | 1.51 (1.43-1.61) |  |
-| Shared appends a second | 349 (308-464) | 2,764 (1,243-3,603) | 444 (444-444) |  |
-| Creates a second | 936 (714-1,118) | 458 (410-564) | 1,125 (913-1,179) | 1,864 (640-1,946) |
+| Training at 90% use, GiB/s | 12.6 (11.7-13.7) | 3.82 (3.73-4.08) |  |  |
+| Training, read p99.9 ms (less is better) | 74.5 (35.9-75) | 106 (102-123) |  |  |
+| fio: 16 readers, GiB/s | 14.1 (13-14.3) | 5.43 (5.12-5.58) | 4.07 (4.04-4.34) | 1.8 (1.76-1.93) |
+| fio: 16 readers, p99 ms (less is better) | 10.7 (9.9-11.9) | 28.7 (27.4-29.5) | 33.8 (31.9-34.9) | 85.5 (81.3-85.5) |
+| fio: 16 readers, CPU-s/GiB (less is better) | 1.34 (1.32-1.43) | 3.38 (3.37-3.49) | 4.9 (4.84-4.96) | 5.17 (4.88-5.29) |
+| fio: 1 reader, GiB/s | 1.86 (1.71-1.96) | 0.773 (0.706-0.799) | 1.37 (1.37-1.53) | 0.238 (0.226-0.263) |
+| fio: checkpoint, GiB/s | 0.15 (0.148-1.09) | 0.507 (0.303-0.582) | 0.152 (0.142-0.604) | 0.158 (0.156-0.227) |
+| fio: checkpoint, CPU-s/GiB (less is better) | 6.25 (3.68-6.3) | 23.5 (22.4-30.9) | 17.2 (16.9-18) | 9.89 (9.46-11.9) |
+| fio: checkpoint beside readers, GiB/s | 0.4 (0.245-0.491) | 0.38 (0.355-0.395) | 0.271 (0.196-0.401) | 0.166 (0.135-0.694) |
+| fio: readers beside a checkpoint, GiB/s | 11.2 (11-12.3) | 2.93 (2.92-3.36) | 2.31 (1.54-2.52) | 0.12 (0.0915-0.483) |
+| Creates a second | 1,390 (1,250-1,580) | 519 (469-584) | 1,110 (1,030-1,220) | 2,380 (2,290-2,480) |
+| Stats a second, through the other mount | 26,700 (25,800-30,000) | 14,700 (14,500-15,900) | 6,330 (5,280-6,440) | 554 (466-602) |
+| Stats a second, in bench metadata | 7,016 (6,615-7,134) | 15,840 (15,600-15,900) | 6,069 (5,949-6,070) |  |
+| Checkpoint to one file, GiB/s | 0.545 (0.543-0.618) | 0.315 (0.315-0.315) | 0.13 (0.114-0.134) |  |
+| An open for each sample, GiB/s | 9.73 (9.4-10.6) | 3.74 (3.4-3.79) | 3.7 (3.62-3.8) |  |
+| 100 kB sequential reads, GiB/s | 4.09 (3.26-4.17) | 3.04 (2.92-3.54) | 1.87 (1.83-1.95) |  |
+| All hosts reading one file, GiB/s | 11.8 (11.1-13.3) | 3.9 (3.76-4.03) | 3.57 (3.51-3.59) |  |
+| A mapping for each sample, GiB/s | 3.72 (3.47-3.75) | 9 (8.73-10.1) | 9.14 (8.52-9.61) |  |
+| Shared appends a second | 5,277 (3,969-5,306) | 4,544 (4,355-4,576) |  |  |
 
-- GlusterFS failed every training run, and two of three append runs, on the check of appended records; CephFS failed all three append
-  runs. MooseFS could not create the shared checkpoint file in two runs. We did not look into why. CephFS ran only the write benchmarks.
-- MooseFS answers `fsync` before its disks have the data. Catena's appends to a shared file are durable on return.
-- Catena's run at 1.87 GiB/s has the p99 of a disk, so it had probably not warmed up. Its writes are direct, where the others leave new data in memory.
-- In the same rounds, with the page cache dropped every 0.1 s, `fio` read 2.7, 1.7 and 1.4 GiB/s through Catena and 2.0, 1.5 and 1.7 from the
-  bare disk. One writer made 619, 673 and 659 MiB/s, where the bare disk took 1,864, 1,024 and 931. A mount peaked at 502 MiB, and a
-  server of two drives at 382.
+In the same rounds the ceiling read 14.6, 13.6 and 13.4 GiB/s at 1.18, 1.25 and 1.26 CPU-s/GiB. So 16 readers get 97-103% of it, for 1.06-1.14 times its processor time, and 2.3-2.8 times the best peer.
 
+Where we are behind, or short of the aim:
+
+- **The `fio` checkpoint ran at 0.15 GiB/s in two rounds of three.** So did `baseline` (0.13-0.21), GlusterFS and CephFS, each just after writing 12 GiB to the same virtual disk, while `catena bench checkpoint` on a fresh
+  cluster made 0.96-1.21. We suspect a limit on the disk, and have not shown it. MooseFS answers `fsync` before its disks have the data.
+- **One reader** is 1.2-1.4 times GlusterFS, and the aim is 1.5. [The second copy cannot be shared out](large-reads.md#one-reader).
+- **A mapping for each sample.** The peers serve it from the host's page cache. Ours is dropped at each `mmap`: the price of reads that are never stale.
+- **Creates** wait for [three durable steps in a row](small-operations.md).
+- **Stats** lead in one test and trail MooseFS in `catena bench metadata`. We have not found out why the two differ.
+
+GlusterFS failed all three append runs, as it did before on the check of appended records, and so was not given the training job. MooseFS could not create the shared checkpoint file in two runs. CephFS ran only `fio`, creates and stats.
+
+## From disk
+
+At `d1aa570`, with the page cache dropped every 0.1 s, `fio` read 2.7, 1.7 and 1.4 GiB/s through Catena and 2.0, 1.5 and 1.7 from the bare disk.
 With `--drive-mibps 40`, 48 readers got 93-97% of the drives' sum, and 91-93% under Zipf 0.99 (three runs each, on a 4-core VM).
