@@ -54,7 +54,7 @@ before they are on any disk, and all of it through a real power cut.
 | How to order calls on separate machines | All hosts of a history share one machine, and so one monotonic clock; the servers are elsewhere | Clocks synchronised to within a round trip blur exactly the races that matter, which last less than one |
 
 Each of these is `catena lab chaos DIR --python PYTHON --ignore-stalls`, on drives in tmpfs at a load average of up to 150. With three shorter runs
-they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `lab witness` has so far run only against servers on one machine.
+they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `lab witness`, on [separate machines](separate-machines.md#every-promise-checked-from-outside), then found two that they had not.
 
 | Commit | Flags | Calls | Faults |
 |---|---|---|---|

@@ -54,4 +54,5 @@ was making several copies of 256 MiB. Its first version also ran only 17,344 tin
 - The pages of the index and of the embedded store, which are redb's. A forged page with a true checksum can panic it: see [the chunk index](chunk-index.md).
 - A volume's log whose changes decode, but make no sense together, such as a writer with no period. It loads, and can stop the leader.
 - Overflow in the manager and the drive, which only servers' own numbers reach. It wraps there, as in a release build; everywhere else it is a finding.
+- Copies of 5 MiB or more, which `fuse` has drawn only by a stray edit since those two alarms. Without that cap, five more minutes (29,403 inputs) found nothing.
 - A client that is answered by a hostile server. Responses are decoded, but not acted on.

@@ -13,6 +13,50 @@ Five servers of two drives, with three etcd members, two managers and two metas 
 | `7db6e96` | 5,272 | 5.5 GiB | 0 | 0 | 2.2, 8.2, 5.3, 5.9 |
 | `aa73ae9`, with small writes in the drive's log | 4,667 | 4.8 GiB | 0 | 0 | 2.1, 8.6, 6.3, 6.5 |
 
+## Every promise, checked from outside
+
+The ledger predates two changes that a power cut could expose: one copy of new data goes through the page cache, and shared appends return before
+they are durable. So a tester who had read none of the system ran [`catena lab witness`](../docs/promises.md#on-separate-machines) on eight VMs with Linux 7.3.
+Six of 2 cores were storage servers with two drives, and three of those also ran etcd, a manager and a meta. Two of 8 cores each ran a witness:
+three mounts, three Python processes, nine workloads and the main job. The servers were 55 to 100% busy, so stalls here are not the best case.
+
+    catena lab witness DIR --managers ... --credentials client.pem --python PYTHON --gibps 0.03 --seconds N
+
+| Plan | Faults |
+|---|---|
+| Power, 135 s | Nine cuts of 1 to 4 s: twice one server, twice two, once three, and four times all six, one of those 7 s after they had restarted |
+| Everything, 185 s | Three servers' clocks a day back and the hosts' a day forward; a disk at 30 operations a second, then all at 300; two partitions, one of them one way; five cuts, three to all six, and three during a slow disk or a partition; a server destroyed, and replaced by an empty one |
+| One at a time, 165 s, with `--stall-seconds 3` | Seven cuts, four freezes, a partition and a clock jump, each to one whole machine |
+
+| Commit | Plan | Calls | Lost, wrong or failed | Witnesses that saw a lock held twice | Longest call |
+|---|---|--:|--:|--:|---|
+| `a6dc991` | Power | 492,199 | 0 | **1** | 7.5 s; **3.9 s** for one machine |
+| `a6dc991` | Everything | 671,044 | 0 | **2** | 16.8 s |
+| `a6dc991` | One at a time | 718,577 | 0 | **1** | **4.0 s** |
+| `432c58e` | Power | 528,514 | 0 | 0 | 7.2 s |
+| `432c58e` | Everything | 678,568 | 0 | 0 | 16.1 s |
+
+**Two hosts held one `flock`.** It first showed about five seconds after power came back, but the power was innocent: the next time it came before any fault.
+In the three histories that we traced, the holder had closed the locked file, reopened it and locked it again 12 to 19 ms later. Sixteen processes that did only that,
+while a second mount tried the lock, showed it on one machine in 8 s:
+
+| Rounds in which both held the lock | `a6dc991` | `432c58e` |
+|---|--:|--:|
+| `flock`: close, reopen, lock | 74 of 10,551 | 0 of 12,840 |
+| The same, unlocking before the close | 26 of 6,643 | 0 of 9,827 |
+| Open-file-description locks | 37 of 8,672 | 0 of 12,197 |
+| `flock`, reopening before the close | 0 of 10,074 | 0 of 12,927 |
+| `fcntl` locks | 0 of 7,216 | 0 of 12,319 |
+
+The last two rows gave the cause away. The kernel names these holders by the address of the open file, which the next `open` reuses, and the old
+file's unlock overtook the new lock. With the fix, 138,629 more rounds, with 64 processes or a starved mount, gave none. Chaos on one machine had never caught it, and did not at
+`a6dc991` either: `--python PYTHON --seconds 240 --seed 9001` and `--overlap 1 --seconds 120 --seed 9101` passed, with stalls judged (1,610,512 calls, 55 faults). The first passed again at `432c58e` (1,096,336 calls, 41 faults).
+
+**Two waits in a row; not fixed.** A lab hits one process, and a machine takes several with it. Each of the four times that the one machine hit held the managers' leader,
+the longest call took 3.8 to 4.0 s, where 3 are promised. The logs show why: the next leader is elected, and only then begins the 2.1 s of silence after which the storage
+server on the same machine counts as dead. Other faults of one machine cost 2.6 s at most. The power plan passed at `432c58e` only because its cuts of one machine missed the leader;
+the third plan was not run again.
+
 ## Outages
 
 `scripts/outages CATENA DIR CASE`, at `34d5b07`. With a server frozen, the longest read of clean chunks took 63-64 ms in three runs. A minute with both
