@@ -17,15 +17,14 @@ const FIRST_VOLUME: u64 = (1 << 48) - 1;
 const REQUESTS_MAX: usize = 12;
 const DATA_BYTES_MAX: u32 = 1 << 16;
 
-/// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; `size`, of the
-/// `data`; and the length of a `Copy`, which is kept short because a dozen long ones would pass for a hang.
+/// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; and `size`, of the `data`.
 #[rustfmt::skip]
 const SHAPES: [(u32, &str); 36] = [
     (1, "n"), (2, "L"), (3, "LH"), (4, "wwHLLLLLwwwwwwww"), (5, ""), (6, "nn"), (8, "wwwwn"), (9, "wwn"), (10, "n"),
     (11, "n"), (12, "Nnn"), (13, "Nn"), (14, "ww"), (15, "HLwwLww"), (16, "HLswLwwd"), (17, ""), (18, "HL"), (20, "HL"),
     (21, "swxd"), (22, "wwx"), (23, "ww"), (24, "x"), (25, "HLL"), (27, "ww"), (28, "HLwwLww"), (29, "HL"), (30, "HL"),
     (31, "HLLLwwww"), (32, "HLLLwwww"), (33, "HLLLwwww"), (35, "wwwwn"), (39, "H"), (42, "wwNLNL"), (43, "HLLww"),
-    (45, "Nwwnn"), (47, "HLNHLCL"),
+    (45, "Nwwnn"), (47, "HLNHLLL"),
 ];
 
 #[derive(Deserialize)]
@@ -76,7 +75,6 @@ fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
             'N' => request.extend((source.next::<Node>()?.0 & FIRST_VOLUME).to_ne_bytes()),
             'H' => request.extend(source.next::<Handle>()?.0.to_ne_bytes()),
             'L' => request.extend(source.next::<u64>()?.to_ne_bytes()),
-            'C' => request.extend((source.next::<u64>()? % (5 << 20)).to_ne_bytes()),
             'w' => request.extend(source.next::<u32>()?.to_ne_bytes()),
             'n' => request.extend([b'.' + source.next::<u8>()? % 8, 0]),
             'x' => request.extend([b"user.", &[source.next::<u8>()? % 4, 0][..]].concat()),
