@@ -339,15 +339,18 @@ impl Connection {
                     sleep(TICK).await;
                 }
             };
-            let replacement = async {
-                let purpose = || Purpose::Control { service: service.into() };
-                while handshake::dial(endpoint, self.address, purpose()).await.is_err() {
+            let replacement = async |patience| {
+                let dial =
+                    || handshake::dial(endpoint, self.address, Purpose::Control { service: service.into() });
+                while !matches!(timeout(patience, dial()).await, Ok(Ok(_))) {
                     sleep(REDIAL_INTERVAL).await;
                 }
             };
             tokio::select! {
                 () = recovery => self.status.send_replace(Status::Open),
-                _ = timeout(LONGEST_DOUBT, replacement) => return,
+                // A slow link needs a patient handshake, but one that a cut has swallowed must not hide its healing.
+                _ = timeout(LONGEST_DOUBT, replacement(LONGEST_DOUBT)) => return,
+                () = replacement(2 * TICK) => return,
             };
         }
     }

@@ -104,6 +104,21 @@ fn a_silent_connection_is_replaced_for_calls_and_for_messages() {
 }
 
 #[test]
+fn a_handshake_that_the_cut_swallowed_does_not_hide_its_healing() {
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let relay = Relay::to(server.address());
+    let caller = cluster.caller(relay.address);
+    caller.call_blocking(&hello(), PATIENCE).unwrap();
+
+    relay.cut.store(true, SeqCst);
+    assert!(matches!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Lost { .. })));
+    std::thread::sleep(Duration::from_millis(100));
+    relay.cut.store(false, SeqCst);
+    caller.call_blocking(&hello(), PATIENCE).unwrap();
+}
+
+#[test]
 fn a_connection_that_is_only_late_is_kept_while_no_other_gets_through() {
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
