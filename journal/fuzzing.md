@@ -46,13 +46,12 @@ All six came within the first minute of their target. Nothing that a *client* ca
 | A cookie stated twice with different names | The volume's size went below zero | Replacing an entry takes the old one out | `an_entry_that_comes_back_under_another_name_leaves_no_trace_of_the_first` |
 | A vast limit in a volume's usage | The count of free files wrapped | It saturates | `room_beyond_counting_does_not_wrap_around` |
 
-Three more alarms were the harness's own. `connections` died without a word, as libFuzzer's `main` does not ignore `SIGPIPE`. `fuse` seemed to hang twice, and
-was making several copies of 256 MiB. Its first version also ran only 17,344 tiny inputs, so arguments now follow each opcode's shape.
+Three more alarms were the harness's own. `connections` died without a word, as libFuzzer's `main` does not ignore `SIGPIPE`. `fuse` timed out twice on a crowded machine,
+apparently in several copies of 256 MiB; the inputs were not kept. Its ten-minute pass drew copies of under 5 MiB only. That cap weakened it and is gone; without it, five minutes (29,403 inputs) found nothing. Its first version also ran only 17,344 tiny inputs, so arguments now follow each opcode's shape.
 
 ## Left out
 
 - The pages of the index and of the embedded store, which are redb's. A forged page with a true checksum can panic it: see [the chunk index](chunk-index.md).
 - A volume's log whose changes decode, but make no sense together, such as a writer with no period. It loads, and can stop the leader.
 - Overflow in the manager and the drive, which only servers' own numbers reach. It wraps there, as in a release build; everywhere else it is a finding.
-- Copies of 5 MiB or more, which `fuse` has drawn only by a stray edit since those two alarms. Without that cap, five more minutes (29,403 inputs) found nothing.
 - A client that is answered by a hostile server. Responses are decoded, but not acted on.
