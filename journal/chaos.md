@@ -86,3 +86,23 @@ The test of a host cut from meta first failed with a successful `fsync`, and onc
 `nft`, and each start called `close_range` with `CLOSE_RANGE_UNSHARE`, which still copies and closes the first 64 descriptors. Each close is a FUSE flush, so the
 writes were durable before the cut. The same steps from another process gave `EIO` three times of three. The lab now starts every
 process from one thread, which leaves the descriptor table before any mount is up. The test's assertions are unchanged.
+
+## An hour, and one read that we cannot explain
+
+`catena lab chaos DIR --seconds 2880 --seed 7000 --keep-going --ignore-stalls` ran for over an hour at `6e6926d`, on a crowded machine: 433 faults, 24 crashes of everything, 7.7 M calls, no violation.
+At `d7e6bf8`, seeds 9001 and 9101 gave none in 1.2 M calls.
+
+But at that commit the chaos test of `make test` (seed 1, a debug build, a busy machine) failed once. **This is not fixed.** No fault was in force; a cut of the meta leader had ended 1.3 s before.
+
+| Seconds | Host | Call on one file | |
+|---|---|---|---|
+| 40.643-40.722 | 1 | Truncate to 119,632 | |
+| 40.657-40.912 | 0 | **Read 131,072 bytes at 0** | **Gave 120,072 bytes, with D among them** |
+| 40.723-40.854 | 1 | A: extend to 120,072 | |
+| 40.854-40.856 | 1 | B: extend to 122,864 | |
+| 40.856-40.879 | 0 | C: extend to 125,032 | |
+| 40.879-40.899 | 0 | D: overwrite 19,096 bytes at 86,096 | |
+| 40.899-40.920 | 0 | Write 55,040 bytes at 8,443,240 | |
+
+The read had its length from before B and its bytes from after D. Each byte was one that the file held during the call, and the next read saw all four writes, so nothing was lost.
+A read that meets the end asks for the size again after fetching (`client/src/read.rs`, `growing.rs`), which should rule this out. Reading that code, the hedged fetch and meta's answer did not show how it got through.
