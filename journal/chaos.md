@@ -106,3 +106,4 @@ But at that commit the chaos test of `make test` (seed 1, a debug build, a busy 
 
 The read had its length from before B and its bytes from after D. Each byte was one that the file held during the call, and the next read saw all four writes, so nothing was lost.
 A read that meets the end asks for the size again after fetching (`client/src/read.rs`, `growing.rs`), which should rule this out. Reading that code, the hedged fetch and meta's answer did not show how it got through.
+Ten thousand rounds of those same calls, with no faults, did not reproduce it.
