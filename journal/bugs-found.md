@@ -56,4 +56,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | 120 servers: a dead rack stalled calls for 7.5 s | A stuck call heard of its chain only with all the others, behind every other client | It asks for its own chain | `a_stuck_read_hears_of_its_chain_ahead_of_the_table` |
 | The last independent check: **two hosts held one `flock`**, in 74 of 10,551 rounds of close, reopen and lock, with no fault | The kernel tells of a close late, and names the new holder as it did the old. The old one's unlock overtook the new lock | A lock waits for the unlocks that are on their way | Only the `locks` workload of chaos. A loop on a busy machine gave 30 in 28,055 before and 0 in 24,692 after; three short tests that we wrote passed on the old code too, and were not kept |
 | A test that failed once in six: a healed network went unnoticed for seconds | The handshake that was to replace a silent connection could itself be swallowed by the cut, and was waited out | A second, impatient handshake is tried beside it | `a_handshake_that_the_cut_swallowed_does_not_hide_its_healing` |
-| Chaos, once: **a read with an old length and new bytes** | [Not known](chaos.md#an-hour-and-one-read-that-we-cannot-explain) | **None yet** | `every_promise_holds_under_random_faults`, rarely |
+| Chaos, once: **a read with an old length and new bytes** | An overwrite reached the last chunk before two appends that had already returned | [It waits for them, and later ones wait for their chain](ordered-appends.md#an-overwrite-that-overtook-an-append) | `an_overwrite_of_the_last_chunk_waits_for_the_appends_that_have_returned`, and the test after it |

@@ -87,12 +87,12 @@ The test of a host cut from meta first failed with a successful `fsync`, and onc
 writes were durable before the cut. The same steps from another process gave `EIO` three times of three. The lab now starts every
 process from one thread, which leaves the descriptor table before any mount is up. The test's assertions are unchanged.
 
-## An hour, and one read that we cannot explain
+## An hour, and one read that took a day to explain
 
 `catena lab chaos DIR --seconds 2880 --seed 7000 --keep-going --ignore-stalls` ran for over an hour at `6e6926d`, on a crowded machine: 433 faults, 24 crashes of everything, 7.7 M calls, no violation.
 At `d7e6bf8`, seeds 9001 and 9101 gave none in 1.2 M calls.
 
-But at that commit the chaos test of `make test` (seed 1, a debug build, a busy machine) failed once. **This is not fixed.** No fault was in force; a cut of the meta leader had ended 1.3 s before.
+But at that commit the chaos test of `make test` (seed 1, a debug build, a busy machine) failed once. No fault was in force; a cut of the meta leader had ended 1.3 s before.
 
 | Seconds | Host | Call on one file | |
 |---|---|---|---|
@@ -107,3 +107,6 @@ But at that commit the chaos test of `make test` (seed 1, a debug build, a busy 
 The read had its length from before B and its bytes from after D. Each byte was one that the file held during the call, and the next read saw all four writes, so nothing was lost.
 A read that meets the end asks for the size again after fetching (`client/src/read.rs`, `growing.rs`), which should rule this out. Reading that code, the hedged fetch and meta's answer did not show how it got through.
 Ten thousand rounds of those same calls, with no faults, did not reproduce it.
+
+They were not the same calls. The history shows an append as a write at the offset where it must land, and we had replayed it as one. What gave it away was that B took 2 ms, too little for any disk.
+B and C were appends, which return before they reach their chunk, and [D overtook them](ordered-appends.md#an-overwrite-that-overtook-an-append).

@@ -57,3 +57,21 @@ the 3 to 4 s of the first report in these runs.
 [Meta's simulation](meta-leases.md#the-simulation) now checks that each record lies after all that returned before it began, and within every size asked for
 later. 60,000 seeds pass. Broken by hand, it failed this many of 5,000: sizes that do not wait 1,346; answering before the mark is durable 360; not waiting for
 every writer to join 191; merging in the order of joins 73; calling a record durable before its commit 33; letting an overtaken record back in **4**. That last one has a scenario of its own.
+
+## An overwrite that overtook an append
+
+We had reasoned that whoever could notice a missing append must first ask meta for the size. An overwrite asks nobody: it goes straight to the chain. So a chunk could hold an overwrite, yet lack an append that had
+returned before that began. Most readers never saw it, since they ask for the size before and after. But a read that finds the file growing takes what the last chunk holds as one moment's state, and
+[once in some twenty million calls](chaos.md#an-hour-and-one-read-that-took-a-day-to-explain) that was a state which the file had never been in.
+
+| | Verdict |
+|---|---|
+| The reader starts again until the size holds still | Busy appenders starve it, which is why it does not |
+| The reader fetches, asks for the size, fetches again and compares | Wrong. Bytes that arrived between the fetches can be overwritten before the second, and nothing shows it |
+| Each overwrite of the last chunk first waits for the backlog | Still wrong. An append can return while the overwrite is on its way, and a read in the middle of the file then orders the overwrite after it |
+| Each such overwrite takes a reservation, as an extending write does | Right, but two more commits for every write to a small shared file |
+| **Early answers and overwrites of the last chunk exclude each other** | Chosen |
+
+A writer tells meta before its first overwrite of the chunk in which the file may end. Meta notes that durably, waits for the appends that it has answered, and answers later ones only once they are written, until the file has
+grown past that chunk or its writers have left. The note must be durable, since the writer does not ask again after a failover. Logs pay nothing, and files that are only overwritten pay one call for each lease.
+A file that gets both at its end has appends as slow as they were before this page.

@@ -2,7 +2,8 @@
 //!
 //! Such a read cannot stop at a size that it learnt beforehand, as a later write may lie across it. Nor can
 //! it start again until the size holds still: busy appenders would keep it going until its buffer was full.
-//! So it takes all that the last chunk has, and learns afterwards where to stop.
+//! So it takes all that the last chunk has, and learns afterwards where to stop. That is a state which the file
+//! has been in only because no overwrite reaches the chunk before an append that had returned; meta sees to that.
 
 use std::sync::Arc;
 

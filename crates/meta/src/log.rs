@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use crate::tree::{Change, Rewrite, Tree};
 
 /// Raised by any change to the log that another release would misread.
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
+/// Format 2 lacks only [`Change::Overwritable`].
+const OLDEST_FORMAT: u8 = 2;
 const PREFIX: &[u8] = b"log/";
 /// Below the smallest limit on a value among the stores that might back a volume.
 const SEGMENT_BYTES: usize = 64 << 10;
@@ -179,8 +181,8 @@ impl Reader {
     pub fn read(&mut self, segment: &[u8]) -> anyhow::Result<()> {
         let (format, rest) = segment.split_first().context("the volume's log has an empty segment")?;
         ensure!(
-            *format == FORMAT,
-            "the volume is stored in meta format {format}, and this release reads only {FORMAT}; nothing was changed, so run the release that wrote it"
+            (OLDEST_FORMAT..=FORMAT).contains(format),
+            "the volume is stored in meta format {format}, and this release reads only {OLDEST_FORMAT} to {FORMAT}; nothing was changed, so run the release that wrote it"
         );
         let (header, body): (Header, _) = postcard::take_from_bytes(rest).context("a damaged log segment")?;
         ensure!(header.is_possible(), "a damaged log segment");

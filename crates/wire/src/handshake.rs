@@ -25,7 +25,7 @@ use crate::error::malformed;
 use crate::{Claims, Endpoint, Error, Peer, RENEW};
 
 /// Raised by any change to a message that older nodes would misread. Nodes talk only if theirs are equal.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 const MAGIC: &[u8; 6] = b"CATENA";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -9,7 +9,7 @@ use catena_wire::meta::{self, Mode, Operation, Reply, Tenure};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
-use crate::piece::{Piece, pieces, touches_hole};
+use crate::piece::{CHUNK, Piece, pieces, touches_hole};
 use crate::{Error, Result, interrupt};
 
 /// The chunks that a call has changed already. If the call is redone under another lease, changing them
@@ -120,9 +120,12 @@ impl Core {
     }
 }
 
-/// Sees to it that every chunk in `range` exists. Returns whether the write grows the file.
+/// Sees to it that every chunk in `range` exists, and holds every append that has returned. Returns whether the
+/// write grows the file.
 fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64>) -> Result<bool> {
-    if range.end <= state.attributes.size && !touches_hole(&state.layout, range) {
+    let (size, chunks_end) = (state.attributes.size, range.end.next_multiple_of(CHUNK));
+    let is_admitted = chunks_end <= size || state.shared.overwritable == Some((epoch, chunks_end));
+    if is_admitted && range.end <= size && !touches_hole(&state.layout, range) {
         return Ok(false);
     }
     let operation = Operation::Reserve { inode: inode.id, epoch, bytes: range.clone() };
@@ -134,6 +137,9 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     }
     state.layout.overlay(&reserved.bound);
     state.attributes.size = state.attributes.size.max(reserved.size);
+    if !reserved.extends && chunks_end > state.attributes.size {
+        state.shared.overwritable = Some((epoch, chunks_end));
+    }
     Ok(reserved.extends)
 }
 

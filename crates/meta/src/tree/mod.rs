@@ -42,6 +42,8 @@ pub struct Tree {
     pub entries: BTreeMap<(InodeId, u64), Link>,
     pub xattrs: BTreeMap<(InodeId, Name), Bytes>,
     pub periods: BTreeMap<InodeId, Period>,
+    /// Only for files that have a period.
+    pub overwritable: BTreeMap<InodeId, u64>,
     pub writers: BTreeSet<(InodeId, ClientId)>,
     pub reservations: BTreeMap<(InodeId, u64), (u64, ClientId)>,
     pub appending: BTreeMap<InodeId, Serial>,
@@ -78,7 +80,13 @@ impl Tree {
                 let weigh = |(_, name): &(InodeId, Name), value: &Bytes| Totals::of_xattr(name, value);
                 set_counted(&mut self.xattrs, (inode, name), value, &mut self.totals, weigh);
             }
-            Change::Period { inode, period } => set(&mut self.periods, inode, period),
+            Change::Period { inode, period } => {
+                if period.is_none() {
+                    self.overwritable.remove(&inode);
+                }
+                set(&mut self.periods, inode, period);
+            }
+            Change::Overwritable { inode, below } => _ = self.overwritable.insert(inode, below),
             Change::Writer { inode, client, present } => include(&mut self.writers, (inode, client), present),
             Change::Reservation { inode, start, reservation } => {
                 set(&mut self.reservations, (inode, start), reservation);

@@ -210,4 +210,9 @@ pub enum Change {
         from: Option<Serial>,
     },
     SparedBelow(u64),
+    /// Until the file's period ends, its shared writers may overwrite anything below this offset.
+    Overwritable {
+        inode: InodeId,
+        below: u64,
+    },
 }

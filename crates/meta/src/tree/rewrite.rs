@@ -65,6 +65,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, &period) in &tree.periods {
         changes.push(Change::Period { inode, period: Some(period) });
     }
+    for (&inode, &below) in &tree.overwritable {
+        changes.push(Change::Overwritable { inode, below });
+    }
     for &(inode, client) in &tree.writers {
         changes.push(Change::Writer { inode, client, present: true });
     }

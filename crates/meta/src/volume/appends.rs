@@ -9,13 +9,15 @@
 //! - No size or layout is told, and nothing else moves the end, before the records that came earlier are written.
 //! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
 //!   takes such a file's backlog to be incomplete until every live session has joined.
+//! - Nor is one acknowledged early while the file ends in a chunk that may be overwritten. An overwrite goes
+//!   straight to the chain and would get there first, and a reader takes what a chunk holds for one moment's state.
 //! - A record that others have gone on without is never written, nor are its writer's later ones. The mark says
 //!   from which serial on one may be.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use catena_types::{ClientId, FILE_BYTES_MAX, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, FILE_BYTES_MAX, InodeId, Moment};
 use catena_wire::meta::{APPEND_BYTES_MAX, Error, Operation, Ordered, Reply, SHARED_IDLE, Serial, Unwritten};
 
 use super::calls::Waiter;
@@ -97,7 +99,7 @@ impl Volume {
 
     /// Answered from its outcome, once the record is written.
     pub(super) fn append(&mut self, waiter: &Waiter, inode: InodeId, bytes: &Bytes) -> Halt {
-        self.order(waiter, inode, bytes, None).err().unwrap_or(Halt::Wait(inode))
+        self.order(waiter, inode, bytes, None).expect_err("only an order is answered early")
     }
 
     /// Gives the record its place. A retry is not told the place again, as it may have missed a join.
@@ -118,10 +120,30 @@ impl Volume {
         if !self.backlogs.contains_key(&inode) {
             self.mark(inode, serial);
         }
-        let is_promised = matches!(waiter.operation, Operation::Order { .. });
+        let is_promised =
+            matches!(waiter.operation, Operation::Order { .. }) && !self.is_end_overwritable(inode);
         self.enqueue(inode, Record { client, sequence, serial, bytes: bytes.clone(), is_promised });
         self.unwritten.insert(inode);
+        if !is_promised {
+            return Err(Halt::Wait(inode));
+        }
         Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
+    }
+
+    /// Succeeds once an overwrite that ends at `end` can overtake no append, now or later in the period.
+    pub(super) fn admit_overwrite(&mut self, inode: InodeId, end: u64) -> Attempt {
+        let below = end.next_multiple_of(CHUNK_BYTES.into());
+        if below <= self.tree.inodes[&inode].record.size {
+            return Ok(());
+        }
+        if !self.is_end_overwritable(inode) {
+            self.change(Change::Overwritable { inode, below });
+        }
+        self.await_appends(inode, Serial(u64::MAX))
+    }
+
+    fn is_end_overwritable(&self, inode: InodeId) -> bool {
+        self.tree.overwritable.get(&inode).is_some_and(|&below| self.tree.inodes[&inode].record.size < below)
     }
 
     pub(super) fn gate_of_order(&self, inode: InodeId) -> Gate {

@@ -265,6 +265,8 @@ impl Volume {
             self.await_reservations(inode, bytes.clone())?;
             // That may have taken a lapsed writer's reservation.
             self.check_shared_writer(client, inode, epoch)?;
+        } else {
+            self.admit_overwrite(inode, bytes.end)?;
         }
         let needed = indexes(&bytes);
         if self.tree.inodes[&inode].layout.slice(needed.clone()).chunk_count() < needed.end - needed.start {

@@ -282,7 +282,8 @@ pub enum Operation {
         epoch: Epoch,
         allocated_bytes: u64,
     },
-    /// Under [`Mode::SharedWrite`], comes before a write that touches a hole or ends past the known size.
+    /// Under [`Mode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and before
+    /// the first overwrite of the chunk in which the file may end, which must not overtake an [`Self::Order`].
     /// Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly with
     /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
     /// A write that starts inside the file and ends past it gets [`Error::NeedsOwnership`].

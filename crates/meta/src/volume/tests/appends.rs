@@ -155,3 +155,37 @@ fn a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair() {
     assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: 10 })));
     assert!(rig.answer(reading).is_some());
 }
+
+#[test]
+fn an_overwrite_of_the_last_chunk_waits_for_the_appends_that_have_returned() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    order(&mut rig, B, inode, 1);
+    order(&mut rig, C, inode, 2);
+    let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
+    let overwriting = rig.send(A, Operation::Reserve { inode, epoch, bytes: 2..5 });
+    assert_eq!(rig.wait(overwriting, TICK), None);
+    assert_eq!(write_all(&mut rig), [1, 2]);
+    let answer = rig.answer(overwriting);
+    assert!(matches!(answer, Some(Ok(Reply::Reserved(Reserved { size: 12, extends: false, .. })))));
+}
+
+#[test]
+fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_any_leader() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", CHUNK - 2);
+    let [.., mode] = [A, B, A, B].map(|client| mode(&rig.node(client, acquire(inode, Want::Write))));
+    rig.call(A, Operation::Reserve { inode, epoch: mode.epoch().unwrap(), bytes: 2..5 }).unwrap();
+    rig.fail_over();
+    for writer in [A, B] {
+        rig.rejoin(writer, vec![Claim { inode, serial: Serial(0), names: false, mode, locked: false }]);
+    }
+    rig.rejoin(C, vec![]);
+    for offset in [CHUNK - 2, CHUNK - 1] {
+        let appending = rig.send(C, Operation::Order { inode, bytes: vec![1].into(), oldest: None });
+        assert_eq!(rig.wait(appending, TICK), None);
+        rig.finish(Ok(Layout::default()));
+        assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset })));
+    }
+    order(&mut rig, C, inode, 2);
+}
