@@ -7,6 +7,7 @@ use bytes::Bytes;
 use catena_types::{Moment, Place};
 
 use super::chains::Contents;
+use super::directory::Directory;
 use super::*;
 
 /// Only ever appended to, and never renamed or removed.
@@ -65,6 +66,7 @@ pub struct Client {
     calls: BTreeMap<u64, Call>,
     unsent: Vec<u64>,
     known: BTreeMap<InodeId, Known>,
+    root: Directory,
     log: Option<InodeId>,
     writing: Option<Writing>,
     /// Every append to the log that was acknowledged.
@@ -98,6 +100,7 @@ impl Client {
             calls: BTreeMap::new(),
             unsent: Vec::new(),
             known: BTreeMap::new(),
+            root: Directory::default(),
             log: None,
             writing: None,
             appended: Vec::new(),
@@ -152,13 +155,17 @@ impl Client {
         let offset = self.random.random_range(0..3) * CHUNK + self.random.random_range(0..30);
         let flip = self.random.random();
         let want = [Want::Name, Want::Status, Want::Read][self.random.random_range(0..3)];
+        let mut releases = Vec::new();
         let operation = match (action, file, self.log) {
             (.., None) if flip => create(ROOT, LOG, new_inode(Kind::File)),
             (.., None) => Operation::Lookup { parent: ROOT, name: LOG.into(), want },
             (0, ..) | (3.., None, _) if flip => {
-                create(ROOT, name, NewInode { own: true, ..new_inode(Kind::File) })
+                releases.extend(self.root.offer());
+                let renew_parent = !releases.is_empty();
+                create(ROOT, name, NewInode { own: true, renew_parent, ..new_inode(Kind::File) })
             }
             (0, ..) | (3.., None, _) => Operation::Lookup { parent: ROOT, name: name.into(), want },
+            (1, ..) if offset % 3 == 1 => self.root.question(name, &mut self.random),
             (1, ..) if flip => unlink(name),
             (1, ..) => {
                 let how = if offset.is_multiple_of(2) { RenameMode::Replace } else { RenameMode::Exchange };
@@ -185,7 +192,8 @@ impl Client {
             }
             (_, Some(inode), _) => return self.write(inode, offset..offset + 10, now),
         };
-        self.call(vec![], operation);
+        self.root.asks(self.sequence + 1, now);
+        self.call(releases, operation);
     }
 
     fn append(&mut self, inode: InodeId) -> Operation {
@@ -371,6 +379,7 @@ impl Client {
             && self.floor.is_none_or(|known| floor > known)
         {
             (self.floor, self.joined, self.keeper) = (Some(floor), None, None);
+            self.root.offer();
         }
         match (request, response) {
             (Request::Call(call), _) if !self.calls.contains_key(&call.sequence) => {}
@@ -386,6 +395,7 @@ impl Client {
                 self.note_appends(&call, &response);
                 self.calls.remove(&call.sequence);
                 self.unsent.retain(|&sequence| sequence != call.sequence);
+                self.root.answered(&call, &response, self.floor);
                 self.answered(call.operation, response);
             }
             (request, response) => {
@@ -404,6 +414,7 @@ impl Client {
             Reply::Joined(Joined { joined, lapsed, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
                 self.was_lapsed |= lapsed;
+                self.root.offer();
                 for (inode, known) in &mut self.known {
                     known.names.take_if(|_| lapsed || lost.contains(inode));
                     if lost.contains(inode) || lapsed && known.mode.epoch().is_none() {
@@ -423,6 +434,10 @@ impl Client {
         match notice {
             Notice::Query { inode, serial } => {
                 self.call(vec![], Operation::Report { inode, query: serial, status: None })
+            }
+            Notice::Recall(Recall { inode: ROOT, serial, .. }) => {
+                let release = self.root.recalled(serial);
+                self.call(vec![release], Operation::Release);
             }
             Notice::Recall(Recall { inode, serial, names, mode, .. }) => {
                 let pinned = self.writing.as_ref().is_some_and(|writing| writing.inode == inode);
@@ -505,7 +520,19 @@ impl Client {
                 self.log = self.log.or((name == LOG.as_bytes()).then_some(node.inode));
                 self.adopt(*node, Some(name));
             }
-            (_, Ok(Reply::Node(node))) => self.adopt(*node, None),
+            (Operation::Create { name, .. }, Ok(Reply::Created(created))) => {
+                self.adopt(created.node, Some(name))
+            }
+            (Operation::Walk { name, .. }, Ok(Reply::Found(found))) => {
+                let entries = found.following.into_iter().chain([(name, found.node)]);
+                for (name, node) in entries
+                    .filter(|(name, _)| name != LOG.as_bytes() || self.log.is_some())
+                    .collect::<Vec<_>>()
+                {
+                    self.adopt(node, Some(name));
+                }
+            }
+            (_, Ok(Reply::Node(node))) if node.inode != ROOT => self.adopt(*node, None),
             (_, Ok(_) | Err(Error::NotFound | Error::Exists | Error::Stale | Error::Revoked)) => {}
             (operation, Err(error)) => panic!("{operation:?}: {error}"),
         }
@@ -530,6 +557,9 @@ impl Client {
     }
 
     pub fn check(&mut self, tree: &Tree, chains: &Chains, now: Moment) {
+        if now < self.valid_until {
+            self.root.check(tree, now);
+        }
         let trusted =
             |known: &Known| now < self.valid_until && (known.names.is_some() || known.mode != Mode::None);
         for (&inode, known) in self.known.iter_mut().filter(|(_, known)| trusted(known)) {

@@ -7,6 +7,7 @@
 
 mod chains;
 mod client;
+mod directory;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
