@@ -19,17 +19,35 @@ Pooling needed no new way to move bytes. The other holders become *witnesses*, a
 is newer than the chain's. A witness that kept one now has everything, so it takes over, and the first holder joins from it. The price is
 one more comparison of indexes, during which the chain serves nothing.
 
-While no witness is up the survivor serves reads, because any one member must be enough. It takes no writes and no spare for the ten
-minutes that any lost member is waited for. That is a real cost: before, a lone survivor got a second copy at once.
+## While it is alone
 
-A copy made with `cp`, `tar` or `rsync` can be told after all, since it cannot keep a file's change time or inode number. Such a survivor
-serves nothing, and waits without limit. That leaves [snapshots of the device](../docs/semantics.md#when-something-fails).
+At first a lone survivor served reads, because any one member must be enough, and we documented that a snapshot would then serve stale
+ones. But a drive whose cache ignores syncs *is* a snapshot of the last second after every power cut, and servers boot minutes apart.
+
+No rule can both serve and be right here. Take two runs. In one, a write is acknowledged, all three servers stop, and A returns as it was a
+moment earlier. In the other the write never reached A's disk, so was never acknowledged, and A returns intact. Unless something outside
+the drives was recorded *between that write and its acknowledgement*, all that is left is the same in both. The second run should serve, and the first must not.
+
+| Outside the drives | |
+|---|---|
+| The manager's store, for every write | A consensus round in every write, and one etcd for 2,880 drives |
+| The manager's store, when a chain turns from idle to busy | Proves idle chains only, and a checkpoint keeps all of them busy |
+| The files' change times and inode numbers | Our first answer. It catches `cp` and `rsync`, but no snapshot of the device |
+| Nothing: a lone survivor always waits | Right, but killing three processes and losing two drives would need an operator |
+| **The machine's own memory** | Chosen. One 8-byte write to `/run` for each group commit, before it is acknowledged |
+
+That *tally* outlives the process but not the boot. A drive that opens at or above it keeps its stamp, and serves alone as before. Any other
+gets a new stamp, and then its chain waits for a second holder. So after a power cut a chain returns with its second server, not its first. If
+the other two are gone for good the data is still there, but a person must say that the drive is honest (`catena trust`). Replacing or forgetting
+the others used to count as saying so, and no longer does. The manager needed no new record, since it already compared stamps.
+
+Two holders that agree are still believed. Waiting for all three would stop thirty chains for each drive that a power cut kills.
 
 ## How we know
 
 The simulator copies a drive, cuts the power up to 0.6 s later, and starts the copy first. With witnesses switched off (the planted bug
 `RecentCopyTrusted`) seed 41 lost a write. With them, `cargo run --release -p catena-sim -- --seeds 100000` made 3,762 such swaps, in which
-or after plain power cuts witnesses kept 3,080 versions, and nothing was lost. It leaves out the two cases that we do not promise: reads from
-the snapshot while it is alone, and a snapshot that holds a write which was later dropped.
+or after plain power cuts witnesses kept 3,080 versions, and nothing was lost. It used to drop reads from the snapshot while it was alone. Now they
+are checked like any other, and the planted bug `LoneSurvivorTrusted` fails them. It leaves out a snapshot that holds a write which was later dropped.
 
 At first the fault ignored the marks, so the manager recognised most copies, and the planted bug survived until seed 2,070.

@@ -132,7 +132,7 @@ fn places(row: &Vec<u8>) -> impl Iterator<Item = usize> {
 }
 
 fn open(path: &Path) -> catena_chunks::Result<Drive> {
-    Drive::open(path, CLUSTER, Options { capacity_bytes: Some(1 << 20) })
+    Drive::open(path, CLUSTER, Options { capacity_bytes: Some(1 << 20), ..Options::default() })
 }
 
 fn chunk(index: u64) -> ChunkId {

@@ -19,6 +19,7 @@ mod status;
 mod supervisor;
 mod terminal;
 mod top;
+mod trust;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -70,6 +71,8 @@ enum Command {
     Quota(quota::Options),
     /// Give up on the chains whose every copy is lost, so that their files fail at once and can be deleted
     Abandon(abandon::Options),
+    /// Let chains serve from their last holder, when after a reboot nothing proves it current and no other will return
+    Trust(trust::Options),
     /// Copy a running cluster's metadata, though not the contents of files, into one file
     Backup(backup::Options),
     /// Bring metadata back from a backup, when its store is lost
@@ -183,6 +186,7 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),
+        Command::Trust(options) => trust::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(command) => backup::restore::run(command),
         Command::Storage(config) => catena_storage::run(config),

@@ -1,7 +1,7 @@
 //! The drive as the storage server sees it. Calls block, and any number of threads may make them.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,6 +17,7 @@ use crate::disk::{Disk, HostDisk};
 use crate::engine::{Claim, Engine};
 use crate::patch::{Draft, most_bytes};
 use crate::record::{Change, Entry, Key, Record, encode};
+use crate::tally::Tally;
 use crate::upkeep::Upkeep;
 use crate::welcome::memory_is_free;
 use crate::window::Window;
@@ -35,6 +36,8 @@ const NO_CHAIN: ChainId = ChainId(u32::MAX);
 pub struct Options {
     /// The most that chunks may take. By default, all that the host file system has.
     pub capacity_bytes: Option<u64>,
+    /// Where the drive's mark is noted, off the drive. Without it, [`Drive::stamp`] changes at every opening.
+    pub tally_directory: Option<PathBuf>,
 }
 
 /// Tests shrink these, so that little work fills the log and misses the cache.
@@ -122,10 +125,19 @@ impl Drive {
             Some(id) => id,
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
-        let engine = Arc::new(Engine::recover(directory, options, sizes.index_cache_bytes)?);
+        let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes)?;
+        engine.tally = options.tally_directory.as_ref().and_then(|directory| {
+            let complain = |error: &std::io::Error| {
+                let directory = directory.display();
+                tracing::warn!(%directory, %error, "cannot keep a tally, so after a restart this drive will not serve alone");
+            };
+            Tally::open(directory, id, engine.mark()).inspect_err(complain).ok()
+        });
+        let token = engine.tally.as_ref().map_or_else(rand::random, |tally| tally.token);
+        let engine = Arc::new(engine);
         Ok(Self {
             mark_at_open: engine.mark(),
-            stamp: engine.directory.stamp()?,
+            stamp: engine.directory.stamp()? ^ token,
             _upkeep: Upkeep::start(engine.clone())?,
             engine,
             window: Window::default(),
@@ -166,7 +178,7 @@ impl Drive {
         self.mark_at_open
     }
 
-    /// The same at every opening, unless the drive's files have been replaced by copies.
+    /// The same as at the last opening only if the drive is provably as that one left it.
     pub fn stamp(&self) -> u64 {
         self.stamp
     }

@@ -21,6 +21,7 @@ use crate::log::{Log, Position, Replay};
 use crate::record::{Change, Entry, Key};
 use crate::runs::Run;
 use crate::space::Space;
+use crate::tally::Tally;
 use crate::upkeep::Alarm;
 use crate::{Error, Options, Result};
 
@@ -49,6 +50,7 @@ pub struct Engine {
     /// Held during a checkpoint. It counts the changes that have been filed.
     filing: Mutex<Ticket>,
     mark: AtomicU64,
+    pub tally: Option<Tally>,
     failure: OnceLock<Error>,
     /// Last, so that the lock outlasts the index's final writes.
     pub directory: Directory,
@@ -88,6 +90,7 @@ impl Engine {
             unfiled: Unfiled { start: end, end, changes: Vec::new() }.into(),
             filing: Mutex::default(),
             mark: end.batches.into(),
+            tally: None,
             failure: OnceLock::new(),
             directory,
         })
@@ -205,6 +208,7 @@ impl Engine {
             unfiled.end = end;
             self.mark.store(end.batches, Ordering::Release);
         }
+        self.tally.iter().try_for_each(|tally| tally.note(self.mark()))?;
         if self.unfiled_pages() > self.checkpoint_pages() {
             self.log_alarm.ring();
         }

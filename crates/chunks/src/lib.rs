@@ -37,6 +37,7 @@ mod runs;
 mod scrub;
 mod sector;
 mod space;
+mod tally;
 mod throttle;
 mod upkeep;
 mod welcome;

@@ -5,7 +5,7 @@
 //! credentials/    one file a role       log/NODE.log  its output, across restarts
 //! mnt/N           the mounts            data/NODE/    all that it stores
 //! prometheus.yml  how to scrape every node
-//! run/            the cuts in force, and what tells each process from a stranger with its id
+//! run/            the cuts in force, what servers keep in /run, and what tells each process from a stranger with its id
 //! ```
 
 use std::fs::{self, File};
@@ -67,6 +67,11 @@ impl Directory {
 
     pub fn data(&self, node: Node) -> PathBuf {
         self.root.join(format!("data/{node}"))
+    }
+
+    /// What a server keeps until its machine restarts.
+    pub fn memory(&self, server: Node) -> PathBuf {
+        self.root.join(format!("run/{server}.memory"))
     }
 
     pub fn drive(&self, server: Node, drive: u16) -> PathBuf {

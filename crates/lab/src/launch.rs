@@ -48,6 +48,7 @@ fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
     for drive in 0..plan.drives {
         command.arg("--drive").arg(lab.directory.drive(node, drive));
     }
+    command.arg("--run-dir").arg(lab.directory.memory(node));
     command.args(plan.drive_gib.map(|gib| format!("--drive-gib={gib}")));
     command
 }

@@ -66,6 +66,9 @@ pub struct Config {
     /// Use at most this much of each drive [default: its whole file system]
     #[arg(long, value_name = "GIB", value_parser = parse_gib)]
     pub drive_gib: Option<f64>,
+    /// Where it notes how far each drive has come; not on a drive, and kept until the machine restarts
+    #[arg(long, value_name = "DIR", default_value = "/run/catena-storage")]
+    pub run_dir: PathBuf,
     /// Memory for writes in progress, for each drive
     #[arg(long, default_value_t = 192, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
     pub write_memory_mib: u32,

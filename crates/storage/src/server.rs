@@ -152,12 +152,12 @@ impl Server {
 
     fn options(&self) -> Options {
         let capacity_bytes = self.config.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64);
-        Options { capacity_bytes }
+        Options { capacity_bytes, tally_directory: Some(self.config.run_dir.clone()) }
     }
 }
 
 fn every_chain_is_served(manager: &Leader<Manager>) -> bool {
     let limit = Duration::from_secs(2);
     let status = manager.call_blocking(&Request::Status, limit, Instant::now() + limit);
-    matches!(status, Ok(Response::Status(status)) if status.unavailable.is_empty())
+    matches!(status, Ok(Response::Status(status)) if status.unavailable.is_empty() && status.unproven.is_empty())
 }

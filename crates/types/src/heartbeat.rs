@@ -40,7 +40,7 @@ pub struct TargetReport {
     /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
     pub mark: u64,
     pub mark_at_open: u64,
-    /// Changes when the drive's files are copied, though not when the device under them is.
+    /// Changes unless the drive is provably as its last process left it: after a reboot, a copy or a rollback.
     pub stamp: u64,
     /// The latest chain table that the drive has served under, in any incarnation.
     pub lineage: Option<Lineage>,

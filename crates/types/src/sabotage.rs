@@ -60,6 +60,8 @@ bugs! {
     OldCopyTrusted,
     /// The first holder back from an outage overwrites the others, though it may be a copy too recent to recognise.
     RecentCopyTrusted,
+    /// The first holder back from an outage serves reads alone, though nothing vouches for it.
+    LoneSurvivorTrusted,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
     /// A reader takes the answer of a fetch that was already out when it arrived.

@@ -166,6 +166,15 @@ pub enum Admin {
     Abandon(Vec<ChainId>),
     /// Takes the cluster to this era, unless it is there or further. Comes before a volume is restored.
     Reach(Era),
+    /// Lets chains serve from a lone holder for which nothing vouches.
+    Trust(Vec<ChainId>),
+}
+
+/// It serves nothing: its only holder that is up may have lost the last writes before an outage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnprovenChain {
+    pub chain: ChainId,
+    pub survivor: Drives,
 }
 
 /// One drive of a server, or all of them.
@@ -198,6 +207,7 @@ pub struct Status {
     pub chains: ChainHealth,
     /// Chains that serve nothing until one of their last holders returns.
     pub unavailable: Vec<UnavailableChain>,
+    pub unproven: Vec<UnprovenChain>,
     /// Chains that have been given up for lost. They count nowhere else.
     pub abandoned: Vec<ChainId>,
     pub activities: Vec<Activity>,

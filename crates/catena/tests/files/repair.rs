@@ -283,6 +283,30 @@ fn a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first() {
 }
 
 #[test]
+fn a_lone_survivor_serves_after_a_restart_but_after_a_reboot_only_at_the_operators_word() {
+    let cluster = Cluster::up();
+    let files = populate(&cluster.client(), 1);
+    cluster.fail_together(&[0, 1, 2].map(server), false).unwrap();
+    cluster.wipe_all(&[1, 2]);
+    cluster.restart(server(0)).unwrap();
+    cluster.assert_holds(&files);
+
+    cluster.kill(server(0)).unwrap();
+    fs::remove_dir_all(cluster.directory().memory(server(0))).unwrap();
+    cluster.start_all(&[0]);
+    let all_wait = |status: Status| status.unproven.len() == status.chains.total as usize;
+    eventually("every chain waits", || all_wait(cluster.now()));
+    let stalled = read_in_background(&cluster.client(), "0");
+    cluster.start_all(&[1, 2]);
+    assert!(!cluster.run("trust", &[]).status.success());
+    std::thread::sleep(WATCH);
+    assert!(!stalled.is_finished() && all_wait(cluster.now()));
+    assert!(cluster.run("trust", &["--drives-are-current"]).status.success());
+    assert_same(&stalled.join().unwrap().unwrap(), &files[0]);
+    cluster.whole();
+}
+
+#[test]
 fn a_short_outage_costs_only_the_bytes_that_were_missed() {
     let cluster = Cluster::up();
     let (client, mut bytes) = (cluster.client(), pattern(1, 2 * CHUNK));

@@ -12,7 +12,7 @@ use super::*;
 use crate::{Error, Span, THROTTLE_FILE};
 
 fn open_with_capacity(path: &Path, bytes: u32) -> Drive {
-    Drive::open(path, CLUSTER, Options { capacity_bytes: Some(bytes.into()) }).unwrap()
+    Drive::open(path, CLUSTER, Options { capacity_bytes: Some(bytes.into()), ..Options::default() }).unwrap()
 }
 
 fn used_bytes(drive: &Drive) -> u64 {
@@ -22,9 +22,24 @@ fn used_bytes(drive: &Drive) -> u64 {
 }
 
 #[test]
+fn a_drive_that_is_rolled_back_in_place_by_one_commit_loses_its_stamp() {
+    let (directory, memory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let options = Options { tally_directory: Some(memory.path().into()), ..Options::default() };
+    let open = || Drive::open(directory.path(), CLUSTER, options.clone()).unwrap();
+    let first = open().stamp();
+    let snapshot = ["log", "index"]
+        .map(|name| directory.path().join(name))
+        .map(|path| (std::fs::read(&path).unwrap(), path));
+    open().discard(CHAIN).unwrap();
+    assert_eq!(open().stamp(), first);
+    snapshot.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    assert_ne!(open().stamp(), first);
+}
+
+#[test]
 fn the_drive_follows_the_model_and_leaks_no_space() {
     for directory in [tempfile::tempdir().unwrap(), scratch()] {
-        let options = Options { capacity_bytes: Some(64 << 20) };
+        let options = Options { capacity_bytes: Some(64 << 20), ..Options::default() };
         let mut workload = Workload::new(3, 5);
         let reopen =
             || Drive::open_on(Arc::new(HostDisk), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
@@ -62,7 +77,7 @@ fn check_ranges(drive: &Drive, workload: &mut Workload) {
 #[test]
 fn small_writes_small_chunks_and_gaps_cost_little() {
     let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
-    let options = Options { capacity_bytes: Some(16 << 20) };
+    let options = Options { capacity_bytes: Some(16 << 20), ..Options::default() };
     let drive = Drive::open_on(disk.clone(), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
     write(&drive, 0, 1, Patch::overwrite(0, 100)).unwrap();
     assert_eq!(used_bytes(&drive), 4096);

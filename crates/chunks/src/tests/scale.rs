@@ -86,7 +86,9 @@ fn find(drive: &Drive, (chain, chunk): Key) -> Pinned {
 
 fn measure(path: &Path, chunks: u64) {
     let start = Instant::now();
-    let drive = Drive::open(path, CLUSTER, Options { capacity_bytes: Some(u64::MAX / 2) }).unwrap();
+    let drive =
+        Drive::open(path, CLUSTER, Options { capacity_bytes: Some(u64::MAX / 2), ..Options::default() })
+            .unwrap();
     println!("{chunks} chunks: opened in {:.1?}", start.elapsed());
     assert_eq!(drive.holdings().iter().map(|holding| holding.chunks).sum::<u64>(), chunks);
     println!("  finding a chunk, with the index on the device: {:.1?}", time_reads(&drive, chunks).0);

@@ -21,6 +21,7 @@ impl Planner {
             Admin::Undrain(drives) => self.intend(drives, Intent::Serve),
             Admin::Forget(drives) => self.intend(drives, Intent::Forget),
             Admin::Abandon(chains) => self.abandon(chains),
+            Admin::Trust(chains) => Ok(self.trust(chains)),
             Admin::Reach(era) => Ok(self.reach(*era)),
         };
         outcome.unwrap_or_else(Response::Refused)

@@ -188,8 +188,8 @@ impl Planner {
                 && !Bug::OldCopyTrusted.is_on();
             record.life = before.record.life + u32::from(!Bug::RestartUnnoticed.is_on());
             record.trusted_from = before.record.trusted_from;
-            let is_copy = report.stamp != before.record.stamp;
-            record.copied_in = if is_copy { record.life } else { before.record.copied_in };
+            let is_unproven = report.stamp != before.record.stamp;
+            record.unproven_in = if is_unproven { record.life } else { before.record.unproven_in };
             if is_old_copy {
                 warn!(target = %report.id, "a drive is an old copy of itself, and must join its chains afresh");
                 record.trusted_from = record.life;

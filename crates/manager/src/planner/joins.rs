@@ -108,7 +108,7 @@ impl Planner {
         let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
         let is_cut = |seat: &Seat| self.cuts.separate(server, self.fleet.targets[&seat.target].record.server);
         (self.is_in_good_standing(target) || !chain.has_enough_to_write())
-            && (chain.witnesses.is_empty()
+            && (chain.witnesses.is_empty() && !chain.is_suspect
                 || chain.has_witness(target.record.id)
                 || self.has_waited_for_witnesses(chain))
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)

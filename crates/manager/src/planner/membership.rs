@@ -62,7 +62,14 @@ impl Planner {
             let leavers = self.leavers(chain, &members);
             self.remove(chain, &members, &leavers)
         } else if let Some(successor) = self.successor(chain, &members) {
-            self.take_over(chain, &members, successor)
+            let is_lease_out = self.take_over(chain, &members, successor);
+            if !is_lease_out && members.len() > 1 {
+                // A witness of an earlier outage has missed what these members did since, and is no second opinion.
+                chain
+                    .witnesses
+                    .retain(|witness| chain.heirs.iter().any(|heir| heir.target == witness.target));
+            }
+            is_lease_out
         } else {
             let leavers = worthless(&members);
             self.remove(chain, &members, &leavers)

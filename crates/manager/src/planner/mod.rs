@@ -15,7 +15,8 @@
 //! - Once an incarnation is on record, no earlier one holds a lease (`admission`). It gets none itself
 //!   while a chain still counts on what its predecessor held in memory.
 //! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
-//! - After an outage of a whole chain, no holder gives up a version that the others lack (`witnesses`).
+//! - After an outage of a whole chain, no holder gives up a version that the others lack, and none serves alone
+//!   unless something vouches for it (`witnesses`).
 //! - No server that has seen a table which this store lacks is ever granted or told anything (`lineage`).
 
 mod admin;
@@ -102,6 +103,8 @@ pub struct Planner {
     orders: BTreeMap<TargetId, Intent>,
     /// Chains that the operator has asked to abandon.
     abandoning: BTreeSet<ChainId>,
+    /// Chains whose lone holder the operator has vouched for.
+    trusting: BTreeSet<ChainId>,
     cuts: Cuts,
     outlook: Outlook,
     /// Chains that something has happened to, or that wait for something to happen soon.
@@ -165,6 +168,7 @@ impl Planner {
             claims: BTreeMap::new(),
             orders: BTreeMap::new(),
             abandoning: BTreeSet::new(),
+            trusting: BTreeSet::new(),
             cuts: Cuts::default(),
             outlook: Outlook::default(),
             watched: BTreeSet::new(),
@@ -334,6 +338,7 @@ impl Planner {
             next =
                 ChainRecord { id, version, revision, min_copies, abandoned: true, ..ChainRecord::default() };
         }
+        next.is_suspect &= !self.trusting.remove(&id);
         let outcome = self.settle_members(&mut next);
         self.settle_joiner(&mut next, outcome, emptiest);
         self.settle_witnesses(&mut next);

@@ -94,8 +94,8 @@ pub struct TargetRecord {
     pub life: u32,
     /// The life in which it last turned out to be an old copy. Seats from before that are void.
     pub trusted_from: u32,
-    /// The life in which its files last turned out to be copies, which may lack the last moments' writes.
-    pub copied_in: u32,
+    /// The last life that began with nothing to vouch for the drive. It may lack the last writes of earlier ones.
+    pub unproven_in: u32,
     pub stamp: u64,
     /// A mark that it has reported, though seldom the latest.
     pub mark: u64,
@@ -114,7 +114,7 @@ impl TargetRecord {
             incarnation,
             life: 0,
             trusted_from: 0,
-            copied_in: 0,
+            unproven_in: 0,
             stamp: report.stamp,
             mark: report.mark,
             intent: Intent::Serve,
@@ -157,7 +157,7 @@ pub struct ChainRecord {
     pub heirs: Vec<Seat>,
     pub witnesses: Vec<Seat>,
     pub withholds_reads: bool,
-    /// It has witnesses, and the holder that took it over is known to be a copy of its drive.
+    /// Nothing vouched for the holder that took it over, and neither a second holder nor the operator has yet.
     pub is_suspect: bool,
     /// Who has left since the chain last had all its copies. They are the cheapest to bring back.
     pub former: Vec<TargetId>,

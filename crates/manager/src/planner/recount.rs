@@ -93,7 +93,7 @@ impl Recount {
         let era = self.era.next()?;
         self.targets
             .values_mut()
-            .for_each(|target| (target.life, target.trusted_from, target.copied_in) = (0, 0, 0));
+            .for_each(|target| (target.life, target.trusted_from, target.unproven_in) = (0, 0, 0));
         self.heard.clone().values().for_each(|heartbeat| self.enrol(heartbeat));
         let chains = self.chain_records(era);
         let servers = self.servers.into_values().map(Record::Server);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{
-    Activity, ActivityKind, ChainHealth, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status, Table,
-    TargetState, TargetStatus, UnavailableChain,
+    Activity, ActivityKind, ChainHealth, Drives, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status,
+    Table, TargetState, TargetStatus, UnavailableChain, UnprovenChain,
 };
 
 use super::Planner;
@@ -65,6 +65,7 @@ impl Planner {
             space: self.space(),
             chains,
             unavailable,
+            unproven: self.unproven().collect(),
             abandoned: self.table.abandoned.iter().copied().collect(),
             activities: self.work().into_iter().map(|(kind, work)| self.activity(kind, work)).collect(),
             servers: self
@@ -140,6 +141,18 @@ impl Planner {
             }
         }
         (health, unavailable)
+    }
+
+    fn unproven(&self) -> impl Iterator<Item = UnprovenChain> {
+        self.table.records().filter_map(|chain| {
+            let survivor = self.unproven_survivor(chain)?;
+            let (server, slot) =
+                (&self.fleet.host(survivor).record.name, self.fleet.targets[&survivor].record.slot);
+            Some(UnprovenChain {
+                chain: chain.id,
+                survivor: Drives { server: server.clone(), slot: Some(slot) },
+            })
+        })
     }
 
     fn work(&self) -> BTreeMap<ActivityKind, Work> {
@@ -258,6 +271,13 @@ impl Planner {
             warnings.push(format!(
                 "{in_doubt} chains lost all their members at once, and wait to compare their copies. Start the \
                  servers that are down, or `catena forget` those that will not return."
+            ));
+        }
+        let unproven = self.unproven().count();
+        if unproven > 0 {
+            warnings.push(format!(
+                "{unproven} chains serve nothing, as their one holder that is up may have lost its last writes. Start \
+                 another of their servers, or if none will return, see `catena trust`."
             ));
         }
         if self.fleet.is_in_doubt() {

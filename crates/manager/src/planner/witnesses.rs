@@ -4,11 +4,14 @@
 //! So the other holders become *witnesses*, and join one by one without giving up any version that is newer than
 //! the chain's. One that has such a version ends up with all that both had, and takes the chain over in turn.
 //!
-//! Until two holders agree, and every other that is up and able to join, the chain takes no writes. It serves reads only
-//! while there is nobody to ask, since any one survivor must be enough, and takes a spare only after the wait for a lost member.
-//! A survivor whose files are known to be copies does neither: its witnesses must return, be replaced or be forgotten.
+//! Until two holders agree, and every other that is up and able to join, the chain takes no writes. What a lone survivor
+//! may do depends on its stamp, which lasts only while the drive is provably as its last process left it:
+//! - With its stamp, it serves reads while there is nobody to ask, and takes a spare after the wait for a lost member.
+//! - Without, the chain is *suspect*, and does neither until a second holder has joined or the operator trusts the first.
 
-use catena_types::TargetId;
+use catena_types::sabotage::Bug;
+use catena_types::{ChainId, TargetId};
+use catena_wire::manager::Response;
 
 use super::Planner;
 use super::record::ChainRecord;
@@ -19,15 +22,34 @@ const LEAST_WAIT: u32 = 5;
 impl Planner {
     /// `successor` is about to become the only member.
     pub(super) fn note_suspicion(&self, chain: &mut ChainRecord, successor: TargetId) {
-        let copied_in = self.fleet.targets[&successor].record.copied_in;
-        let is_copy = chain.holders().any(|seat| seat.target == successor && seat.life < copied_in);
-        chain.is_suspect |= is_copy;
+        let unproven_in = self.fleet.targets[&successor].record.unproven_in;
+        let is_unproven = chain.holders().any(|seat| seat.target == successor && seat.life < unproven_in);
+        chain.is_suspect |= is_unproven && !Bug::LoneSurvivorTrusted.is_on();
+    }
+
+    pub(super) fn trust(&mut self, chains: &[ChainId]) -> Response {
+        let is_suspect = |id: &ChainId| self.table.get(*id).is_some_and(|entry| entry.record.is_suspect);
+        let left: Vec<ChainId> = chains.iter().copied().filter(is_suspect).collect();
+        self.trusting.extend(&left);
+        self.watched.extend(&left);
+        if left.is_empty() { Response::Done } else { Response::NotYet }
+    }
+
+    /// The holder that is up, if the chain is suspect and there is nobody to compare it with.
+    pub(super) fn unproven_survivor(&self, chain: &ChainRecord) -> Option<TargetId> {
+        let [survivor] = chain.members[..] else { return None };
+        let is_alone = || !chain.witnesses.iter().any(|seat| self.may_testify(chain, seat.target));
+        (chain.is_suspect && self.fleet.is_serving(survivor) && is_alone()).then_some(survivor.target)
+    }
+
+    /// An outage in the middle of a move can leave a witness in a member's failure domain, where it cannot join.
+    fn may_testify(&self, chain: &ChainRecord, witness: TargetId) -> bool {
+        !self.is_down(&self.fleet.targets[&witness]) && !self.shares_domain(witness, &chain.members)
     }
 
     /// Call it once the members and the joiner are settled.
     pub(super) fn settle_witnesses(&self, chain: &mut ChainRecord) {
-        if chain.witnesses.is_empty() {
-            chain.is_suspect = false;
+        if chain.witnesses.is_empty() && !chain.withholds_reads && !chain.is_suspect {
             return;
         }
         let mut witnesses = std::mem::take(&mut chain.witnesses);
@@ -43,7 +65,8 @@ impl Planner {
             if has_waited {
                 self.can_join(chain, witness)
             } else {
-                !self.is_down(witness) && (chain.members.len() < 2 || self.is_welcome(chain, witness))
+                self.may_testify(chain, seat.target)
+                    && (chain.members.len() < 2 || self.is_welcome(chain, witness))
             }
         });
         let enough = if has_waited { usize::from(chain.min_copies) } else { 2 };
@@ -54,8 +77,9 @@ impl Planner {
         if chain.has_enough_to_write() {
             chain.heirs.clear();
         }
-        chain.is_suspect &= !chain.witnesses.is_empty();
-        chain.withholds_reads = !chain.witnesses.is_empty() && (can_ask || chain.is_suspect);
+        // Whoever lets a chain write with one copy has chosen to take one drive's word.
+        chain.is_suspect &= !chain.witnesses.is_empty() || chain.members.len() < 2 && chain.min_copies > 1;
+        chain.withholds_reads = chain.is_suspect || !chain.witnesses.is_empty() && can_ask;
     }
 
     /// From now on the chain may take a spare.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catena_chain::Replica;
 use catena_manager::planner::{Key, Record};
 use catena_types::heartbeat::Note;
 use catena_types::{Chain, ChainId, JoinStage, TargetId};
@@ -87,13 +86,6 @@ impl Cluster {
         let is_allowed = self.destruction.rolled_back.is_none() && self.may_destroy(&[target]);
         self.destruction.rolled_back = self.destruction.rolled_back.or(is_allowed.then_some(target));
         is_allowed
-    }
-
-    /// The one thing that is not promised: reads from a recent copy of a drive, while all its witnesses are down.
-    pub(super) fn may_read_stale(&self, target: TargetId, chain: ChainId) -> bool {
-        let known = self.target(target).and_then(|target| target.replicas.get(&chain)).map(Replica::chain);
-        self.destruction.rolled_back == Some(target)
-            && known.is_some_and(|chain| !chain.witnesses.is_empty() && !chain.withholds_reads)
     }
 
     /// Notes that `targets` are destroyed, unless that could cost a chain its last copy in a run that is not

@@ -10,6 +10,7 @@ use super::manager::Manager;
 use super::server::{Bay, name_of};
 use super::world::{Happening, MANAGERS, Node};
 
+const OPERATOR_DELAY: Duration = Duration::from_secs(10);
 const RECENTLY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,6 +176,10 @@ impl Cluster {
     fn lose_power(&mut self) {
         self.world.coverage.hit(Path::PowerLoss);
         let spares_managers = self.world.dice.percent(50);
+        // A server that keeps its stamps stands for one whose process alone was killed.
+        for server in self.servers.iter_mut().filter(|_| self.world.dice.percent(70)) {
+            server.bays.iter_mut().for_each(|bay| bay.stamp += 1);
+        }
         for node in self.world.nodes() {
             let span = self.draw_span();
             if !(spares_managers && matches!(node, Node::Manager(_))) {
@@ -253,6 +258,7 @@ impl Cluster {
             let bay = &mut self.servers[server].bays[bay];
             let mut backup = bay.backup.take().expect("it has a mark");
             backup.is_full = false;
+            bay.stamp += 1;
             bay.target.drive = backup.clone();
             bay.crash(&mut self.world);
             if bay.target.drive.mark >= recorded_mark {
@@ -285,6 +291,7 @@ impl Cluster {
             (0..MANAGERS).for_each(|manager| self.crash(Node::Manager(manager), Duration::ZERO));
             copy.is_full = false;
             self.servers[server].bays[bay].target.drive = copy;
+            self.servers[server].bays[bay].stamp += 1;
             self.servers[server].start(&mut self.world);
             self.world.coverage.hit(Path::RecentCopy);
         }
@@ -296,6 +303,15 @@ impl Cluster {
             self.has_spare_server = false;
             self.servers[server].is_retired = true;
             self.servers[server].crash(&mut self.world);
+        }
+    }
+
+    /// The operator's part, once every holder that will ever return has.
+    pub(super) fn trust_last_survivors(&mut self) {
+        let leader = self.managers.iter_mut().find_map(|manager| manager.leading(&self.world));
+        if let Some((planner, now)) = leader.filter(|_| self.world.now > self.storm_end + OPERATOR_DELAY) {
+            let unproven = planner.status(now).unproven;
+            planner.admin(&Admin::Trust(unproven.iter().map(|unproven| unproven.chain).collect()), now);
         }
     }
 

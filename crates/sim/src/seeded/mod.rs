@@ -160,9 +160,6 @@ impl Cluster {
         if let Packet::Request(target, chain, Event::Read { .. }) = packet {
             let is_evicted = self.is_unknowingly_evicted(target, chain);
             self.world.coverage.add(Path::ReadAtEvicted, is_evicted);
-            if self.may_read_stale(target, chain) {
-                return Ok(());
-            }
         }
         match (to, packet) {
             (Node::Store, Packet::StoreRequest(boot, request)) => self.serve_store(from, boot, request),
@@ -216,7 +213,10 @@ impl Cluster {
                 return Ok(());
             }
             _ if self.world.is_stormy => return Ok(()),
-            _ => self.obstacle_to_recovery(),
+            _ => {
+                self.trust_last_survivors();
+                self.obstacle_to_recovery()
+            }
         };
         self.has_recovered = obstacle.is_none();
         match obstacle.filter(|_| self.world.now > self.storm_end + RECOVERY_LIMIT) {

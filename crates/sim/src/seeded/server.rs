@@ -27,6 +27,8 @@ pub struct Bay {
     /// An earlier state of the drive, for a careless operator to put back.
     pub backup: Option<Drive>,
     pub is_slow: bool,
+    /// Drawn anew when its machine restarts, or its drive is put back.
+    pub stamp: u64,
     mark_at_open: u64,
     counters: Counters,
     probe: Probe,
@@ -40,6 +42,7 @@ impl Bay {
             has_failed: false,
             backup: None,
             is_slow: false,
+            stamp: 0,
             mark_at_open: 0,
             counters: Counters::default(),
             probe: Probe::default(),
@@ -81,7 +84,7 @@ impl Bay {
             slot: slot as u16,
             mark: drive.mark,
             mark_at_open: self.mark_at_open,
-            stamp: 0,
+            stamp: self.stamp,
             lineage: None,
             capacity_bytes: CAPACITY_BYTES,
             free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },

@@ -109,13 +109,18 @@ fn a_lone_survivor_of_an_outage_serves_reads_and_takes_a_spare_only_after_the_wa
 }
 
 #[test]
-fn a_survivor_that_is_known_to_be_a_copy_waits_until_its_witnesses_are_gone_for_good() {
+fn a_survivor_that_nothing_vouches_for_serves_alone_only_at_the_operators_word() {
     let (mut cluster, [_, middle, tail]) = head_returns_first(true);
     cluster.restart_with_empty_drives(middle);
     cluster.fail_over(true);
     cluster.run(seconds(30));
     assert!(cluster.chain(CHAIN).withholds_reads && cluster.chain(CHAIN).joiner.is_none());
     assert_eq!(cluster.order(Admin::Forget, tail, None), Response::Done);
+    cluster.run(seconds(30));
+    assert!(cluster.chain(CHAIN).withholds_reads && cluster.chain(CHAIN).joiner.is_none());
+    let unproven: Vec<_> = cluster.status().unproven.iter().map(|unproven| unproven.chain).collect();
+    assert!(unproven.contains(&CHAIN));
+    assert_eq!(cluster.planner.admin(&Admin::Trust(unproven), cluster.now), Response::NotYet);
     cluster.until(seconds(1), |cluster| cluster.takes_writes(CHAIN) && all_serve_reads(cluster));
 }
 
@@ -262,4 +267,20 @@ fn a_drive_from_under_another_chain_table_is_refused_and_stops_nobody_else() {
     cluster.run(seconds(5));
     assert!(matches!(cluster.nodes[stray].last_answer, Some(Response::Refused(_))));
     assert!(cluster.planner.wrong_store().is_none() && cluster.chains() == before);
+}
+
+#[test]
+fn a_witness_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
+    let (mut cluster, [head, middle, tail]) = head_returns_first(true);
+    [middle, tail].into_iter().for_each(|index| cluster.restart(index));
+    cluster.until(seconds(2), |cluster| cluster.members(CHAIN).len() == 2);
+    let [first, second] = cluster.members(CHAIN).try_into().unwrap();
+    let third = head + middle + tail - first - second;
+    cluster.set([first, second, third], State::Killed);
+    cluster.nodes[second].heartbeat.targets.iter_mut().for_each(|drive| drive.stamp += 1);
+    [second, third].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run(seconds(15));
+    assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN) == [second]);
+    cluster.restart(first);
+    cluster.until_whole(seconds(5));
 }
