@@ -66,6 +66,7 @@ fn server(number: usize) -> Heartbeat {
         incarnation: 1,
         replaces: None,
         applied: None,
+        delay: Duration::ZERO,
         targets: vec![target],
     }
 }

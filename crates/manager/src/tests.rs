@@ -50,6 +50,7 @@ fn heartbeat(index: u8) -> Heartbeat {
         incarnation: 1,
         replaces: None,
         applied: None,
+        delay: Duration::ZERO,
         targets: vec![TargetReport {
             id,
             capacity_bytes: 1 << 30,

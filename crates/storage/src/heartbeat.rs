@@ -2,17 +2,22 @@
 //!
 //! This thread has a connection of its own, and takes no lock that is ever held across disk I/O.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catena_types::Moment;
 use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat};
-use catena_wire::Leader;
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
+use catena_wire::{Leader, runtime};
 use parking_lot::{Condvar, Mutex};
 
 use crate::server::Server;
 
-const ATTEMPT: Duration = Duration::from_millis(400);
+/// After this long the standbys are asked too.
+const HEAD_START: Duration = Duration::from_millis(400);
+/// An answer this late still brings a quarter of a lease, and asking again would only join the same queue.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// The weight of the latest answer in the mean delay is one in this many.
+const DELAYS_AVERAGED: u32 = 8;
 const LEAST_INTERVAL: Duration = Duration::from_millis(15);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
@@ -72,6 +77,7 @@ impl<'a> Pulse<'a> {
             incarnation: rand::random(),
             replaces: None,
             applied: None,
+            delay: Duration::ZERO,
             targets: Vec::new(),
         };
         Self { server, heartbeat, holdings_due: Moment::ZERO, is_recounting: false }
@@ -85,12 +91,13 @@ impl<'a> Pulse<'a> {
         let with_holdings = with_chains || !has_served || asked >= *holdings_due;
         heartbeat.targets =
             server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
-        server.peers.losses.lock().hold_back_complaints(&mut heartbeat.targets, asked);
         let request = Request::Heartbeat(heartbeat.clone());
-        match manager.call_blocking(&request, ATTEMPT, Instant::now() + ATTEMPT + HEARTBEAT_INTERVAL) {
+        match runtime().block_on(manager.race(&request, HEAD_START, PATIENCE)) {
             Ok(Response::Grant(grant)) => {
                 apply(server, &grant, asked);
                 heartbeat.applied = Some(grant.id);
+                heartbeat.delay =
+                    (heartbeat.delay * (DELAYS_AVERAGED - 1) + (Moment::now() - asked)) / DELAYS_AVERAGED;
                 if with_holdings {
                     *holdings_due = asked + HOLDINGS_INTERVAL;
                 }

@@ -15,7 +15,6 @@ mod budget;
 mod heartbeat;
 mod inspect;
 mod lineage;
-mod losses;
 mod meter;
 mod metrics;
 mod peers;

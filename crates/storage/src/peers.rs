@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Event, Message, Scope};
 use catena_chunks::{Error, Pinned};
-use catena_types::{CHUNK_BYTES, ChainId, ChainVersion, ChunkId, Moment, Payload, TargetId, Version};
+use catena_types::{CHUNK_BYTES, ChainId, ChainVersion, ChunkId, Payload, TargetId, Version};
 use catena_wire::storage::Request;
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
 use parking_lot::Mutex;
@@ -20,7 +20,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{self, COPY_HOP};
-use crate::losses::Losses;
 use crate::repair::Salvage;
 use crate::server::Server;
 use crate::slot::Slot;
@@ -82,7 +81,6 @@ struct Shipment {
 
 pub struct Peers {
     pub lanes: LanePool,
-    pub losses: Mutex<Losses>,
     endpoint: Endpoint,
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
     senders: Workers,
@@ -93,7 +91,6 @@ impl Peers {
     pub fn new(endpoint: &Endpoint) -> Self {
         Self {
             lanes: LanePool::new(endpoint),
-            losses: Mutex::default(),
             endpoint: endpoint.clone(),
             callers: Mutex::default(),
             senders: Workers::new("send", SENDER_THREADS),
@@ -232,9 +229,6 @@ impl Slot {
             if lane.readable_within(PATIENCE)
                 && let Some(reply) = lane.try_receive()?
             {
-                if lane.has_lost_packets() {
-                    self.target.peers.losses.lock().note(to, Moment::now());
-                }
                 lanes.put(lane);
                 return Ok(reply);
             }

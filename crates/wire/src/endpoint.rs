@@ -15,6 +15,8 @@ use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The highest priority in this host's queue for its link that needs no privileges.
+const AHEAD_OF_BULK: u32 = 6;
 
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
@@ -83,10 +85,22 @@ impl Endpoint {
 /// A port that `bind` chooses is barred to every `connect` on the machine, and there are only 28,000. One that
 /// `connect` chooses can be used again for each other peer.
 fn defer_choice_of_port(socket: &TcpSocket) {
-    let (on, option): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
+    turn_on(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT);
+}
+
+/// Helps small messages through a link that is full of bulk data.
+pub(crate) fn tune_for_control(socket: &TcpStream) {
+    let _ = SockRef::from(socket).set_priority(AHEAD_OF_BULK);
+    // TCP doubles its wait at each loss in a row, so three of them would outlast a lease.
+    turn_on(socket, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS);
+}
+
+/// For options that we can do without.
+fn turn_on(socket: &impl AsRawFd, level: libc::c_int, option: libc::c_int) {
+    let on: libc::c_int = 1;
     let length = size_of_val(&on) as libc::socklen_t;
     // SAFETY: the option takes an integer, which outlives the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, option, (&raw const on).cast(), length) };
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const on).cast(), length) };
 }
 
 /// Accepted sockets inherit all of this from the listening one.

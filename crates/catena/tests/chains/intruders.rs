@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Message, Stage};
 use catena_lab::Kind;
@@ -199,6 +199,7 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         incarnation: 1,
         replaces: None,
         applied: None,
+        delay: Duration::ZERO,
         targets: Vec::new(),
     };
     let drives = Drives { server, slot: None };

@@ -4,6 +4,9 @@
 //! paused is a matter for its lease. The two are then kept apart in every chain, for three times as long each
 //! time that it happens again. The end that leaves is the one at odds with more servers, so a server that is
 //! deaf to all, or accuses all, removes only itself.
+//!
+//! A link that is merely full also makes silences, so a complaint must last longer if either end is slow to
+//! reach the manager.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +19,11 @@ use super::record::{Seat, ServerId};
 
 const FIRST_SEPARATION: Duration = Duration::from_secs(4);
 const LONGEST_SEPARATION: Duration = Duration::from_secs(64);
+/// Heartbeats that take longer than this are queueing, or being lost and sent again.
+const QUICK_HEARTBEAT: Duration = Duration::from_millis(15);
+/// A first message to a neighbour and its answer take two handshakes, a dozen round trips with no loss.
+const EXCESSES_FORGIVEN: u32 = 32;
+const MOST_FORGIVEN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Cuts {
@@ -104,6 +112,7 @@ impl Cuts {
 
 impl Planner {
     pub(super) fn hear_complaints(&mut self, accuser: ServerId, heartbeat: &Heartbeat) {
+        self.fleet.server_mut(accuser).delay = heartbeat.delay.min(self.settings.lease);
         let mut standing = BTreeMap::new();
         for (report, note) in
             heartbeat.targets.iter().flat_map(|report| report.notes.iter().map(move |note| (report, note)))
@@ -145,7 +154,9 @@ impl Planner {
                 continue;
             }
             // One who is already at odds with another gets no benefit of the doubt.
-            if lasted >= lease / 7 || self.cuts.blames(accuser) || self.cuts.blames(accused) {
+            let is_at_odds = self.cuts.blames(accuser) || self.cuts.blames(accused);
+            let benefit = if is_at_odds { Duration::ZERO } else { lease / 7 };
+            if lasted >= benefit + self.allowance(accuser).max(self.allowance(accused)) {
                 proven.insert(pair(accuser, accused), complaint.suspect);
             } else {
                 looming.insert(pair(accuser, accused));
@@ -160,6 +171,11 @@ impl Planner {
                 .extend(self.fleet.servers[&low].chains.intersection(&self.fleet.servers[&high].chains));
         }
         self.cuts.assign_blame(&looming);
+    }
+
+    fn allowance(&self, server: ServerId) -> Duration {
+        let excess = self.fleet.servers[&server].delay.saturating_sub(QUICK_HEARTBEAT);
+        (excess * EXCESSES_FORGIVEN).min(MOST_FORGIVEN)
     }
 
     /// For how long the complaint was repeated while both ends sent heartbeats without a gap.

@@ -49,6 +49,8 @@ pub(super) struct Server {
     heard_listened: Duration,
     /// Since when its heartbeats have come without a gap.
     pub steady_since: Moment,
+    /// As its last heartbeat gave it, but at most a lease.
+    pub delay: Duration,
     pub dead: bool,
     /// When it last came back from the dead.
     pub revived_at: Option<Moment>,
@@ -231,7 +233,7 @@ impl Fleet {
     pub fn hear(&mut self, id: ServerId) -> bool {
         let (now, listened, gap) = (self.now, self.listened, self.lease / 5);
         let server = self.server_mut(id);
-        if !server.greeted || now - server.heard_at > gap {
+        if !server.greeted || now - server.heard_at > gap + 2 * server.delay {
             server.steady_since = now;
         }
         server.greeted = true;
@@ -297,6 +299,7 @@ impl Fleet {
             heard_at: self.now,
             heard_listened: self.listened,
             steady_since: self.now,
+            delay: Duration::ZERO,
             dead,
             revived_at: None,
             admitted_at: self.now,

@@ -239,6 +239,7 @@ impl Server {
             incarnation: memory.incarnation,
             replaces: memory.replaces,
             applied: memory.applied,
+            delay: Duration::ZERO,
             targets: self
                 .bays
                 .iter()

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::{Drain, Frame, Head, Kind, Outbox};
 use super::{MAX_CALLS, Service};
+use crate::endpoint::tune_for_control;
 use crate::error::malformed;
 use crate::handshake::{self, Purpose, Stream};
 use crate::{Endpoint, Error, Expiry, runtime};
@@ -31,8 +32,6 @@ const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
 /// It bounds how late a request can still be delivered.
 const LONGEST_DOUBT: Duration = Duration::from_secs(10);
-/// The highest priority in this host's queue for its link that needs no privileges.
-const AHEAD_OF_BULK: u32 = 6;
 const SILENT: &str = "it has gone silent";
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -288,7 +287,7 @@ impl Connection {
     async fn converse(&self, stream: Stream, drain: Drain, endpoint: &Endpoint, service: &str) -> String {
         // Closing discards what is unsent, so that a healed network does not deliver it minutes later.
         let _ = SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO));
-        let _ = SockRef::from(stream.get_ref().0).set_priority(AHEAD_OF_BULK);
+        tune_for_control(stream.get_ref().0);
         let (reader, writer) = tokio::io::split(stream);
         let outcome = tokio::select! {
             biased;

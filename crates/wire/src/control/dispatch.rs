@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::frame::{Frame, Head, Kind, Outbox};
 use super::{Handler, MAX_CALLS, Service};
 use crate::Peer;
+use crate::endpoint::tune_for_control;
 use crate::error::malformed;
 use crate::handshake::Stream;
 
@@ -48,6 +49,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     }
 
     pub async fn serve(self, stream: Stream, peer: Peer) {
+        tune_for_control(stream.get_ref().0);
         let (reader, writer) = tokio::io::split(stream);
         let (outbox, drain) = Outbox::new(S::MAX_FRAME_BYTES);
         let outcome = tokio::select! {

@@ -44,8 +44,6 @@ pub struct Lane {
     /// The header that is arriving, with its length, and how much of it is here.
     arriving: Vec<u8>,
     arrived: usize,
-    /// As of the last look.
-    retransmissions: u32,
 }
 
 impl Lane {
@@ -53,15 +51,7 @@ impl Lane {
         let peer = Box::new(established.peer);
         let transport = Transport::new(established)?;
         let arriving = vec![0; LENGTH_BYTES];
-        Ok(Self {
-            transport,
-            peer,
-            deadline: Instant::now(),
-            queued: Vec::new(),
-            arriving,
-            arrived: 0,
-            retransmissions: 0,
-        })
+        Ok(Self { transport, peer, deadline: Instant::now(), queued: Vec::new(), arriving, arrived: 0 })
     }
 
     pub fn peer(&self) -> Peer {
@@ -74,12 +64,6 @@ impl Lane {
 
     pub fn set_deadline(&mut self, deadline: Instant) {
         self.deadline = deadline;
-    }
-
-    /// Whether TCP has had to send anything again since this was last asked.
-    pub fn has_lost_packets(&mut self) -> bool {
-        let total = self.transport.retransmissions();
-        std::mem::replace(&mut self.retransmissions, total) < total
     }
 
     /// Holds a header back, to leave in one packet with whatever is sent next.

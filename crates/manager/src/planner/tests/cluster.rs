@@ -123,6 +123,7 @@ impl Cluster {
             incarnation: self.number(),
             replaces: None,
             applied: None,
+            delay: Duration::ZERO,
             targets: (0..drives).map(|slot| self.new_drive(index, slot)).collect(),
         };
         self.nodes.push(Node {

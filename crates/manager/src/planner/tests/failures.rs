@@ -165,6 +165,19 @@ fn a_cut_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
 }
 
 #[test]
+fn a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it() {
+    for slow in [1, 2] {
+        let mut cluster = Cluster::of(6);
+        let before = versions(&cluster);
+        cluster.nodes[slow].heartbeat.delay = ms(120);
+        cluster.cuts = vec![(1, 2)];
+        cluster.run(seconds(3));
+        assert_eq!(versions(&cluster), before);
+        cluster.until(seconds(2), |cluster| cluster.all_take_writes());
+    }
+}
+
+#[test]
 fn a_server_at_odds_with_everyone_evicts_only_itself() {
     for only_accuses in [false, true] {
         let mut cluster = Cluster::of(6);
