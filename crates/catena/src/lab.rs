@@ -84,6 +84,8 @@ pub enum Command {
     Chaos(catena_chaos::Config),
     /// Record and check as chaos does, against a cluster elsewhere whose faults you inject (needs root)
     Witness(catena_chaos::WitnessConfig),
+    /// Race hosts on tiny files while messages are delayed, and search for an order that explains every answer (needs root)
+    Races(catena_races::Config),
     /// Check again the history that a round of chaos has left
     Recheck {
         /// Such as DIR/chaos/1
@@ -159,6 +161,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Roll(place) => roll(&place.open()?),
         Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
         Command::Witness(config) => catena_chaos::witness(&config, &std::env::current_exe()?),
+        Command::Races(config) => catena_races::run(&config, &std::env::current_exe()?),
         Command::Recheck { round, output } => catena_chaos::recheck(&round, output.json),
         Command::Fleet(config) => catena_fleet::run(&config, &std::env::current_exe()?),
         Command::Hosts => catena_fleet::serve_hosts(),

@@ -8,7 +8,9 @@
 //! packet that it sends on it after the cut.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{Error, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixDatagram;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::SUBNET_PREFIX;
 use crate::process::{find_program, without_descriptors};
-use crate::{Kind, Node, Plan};
+use crate::{Kind, Lab, Node, Plan};
+
+/// On the sockets by which a relay reaches the nodes.
+pub const RELAY_MARK: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
@@ -48,8 +53,39 @@ pub(crate) fn group(plan: &Plan, member: Node) -> u32 {
 
 /// Replaces the lab's table in one step. With no cuts, there is no table.
 pub(crate) fn enforce(plan: &Plan, cuts: &[Cut]) -> Result<()> {
-    let nft = find_program("nft").context("cutting needs nft, from Debian's package nftables")?;
-    let script = script(plan, cuts);
+    change_filter(script(plan, cuts))
+}
+
+/// Gives this thread, and all that it starts from now on, a network of their own that has only loopback.
+pub fn isolate() -> Result<()> {
+    // SAFETY: it takes no pointer, and descriptors that are open keep the network that they have.
+    let has_left = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
+    ensure!(has_left, "cannot make a network namespace, which takes root: {}", Error::last_os_error());
+    let socket = UnixDatagram::unbound()?;
+    let mut ifr_name = [0; libc::IFNAMSIZ];
+    ifr_name[..2].copy_from_slice(&b"lo".map(|byte| byte as libc::c_char));
+    let request =
+        libc::ifreq { ifr_name, ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_UP as _ } };
+    // SAFETY: the command reads one `ifreq`, which outlives the call.
+    let is_up = unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &raw const request) } == 0;
+    ensure!(is_up, "cannot bring the loopback interface up: {}", Error::last_os_error());
+    Ok(())
+}
+
+impl Lab {
+    /// Sends every new connection to a node to this port of 127.0.0.1, unless its socket has [`RELAY_MARK`].
+    /// It lasts as long as the network does, so [`isolate`] first.
+    pub fn divert(&self, relay_port: u16) -> Result<()> {
+        let port = self.plan().port;
+        change_filter(format!(
+            "table ip catena_relay {{\nchain divert {{ type nat hook output priority -100;\n\
+             meta mark != {RELAY_MARK} tcp dport {port} redirect to :{relay_port}\n}}\n}}\n"
+        ))
+    }
+}
+
+fn change_filter(script: String) -> Result<()> {
+    let nft = find_program("nft").context("this needs nft, from Debian's package nftables")?;
     let output = without_descriptors(move || {
         let mut command = Command::new(nft);
         command.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());

@@ -1,0 +1,67 @@
+//! Histories with known verdicts, each beside the nearest one that has the other.
+
+use super::*;
+use crate::history::{CHUNK_BYTES, Cell, Opening};
+
+const SMALL: Geometry = Geometry { origin: 0, cell_bytes: 8 };
+
+fn call(thread: usize, time: Range<u64>, request: Request, answer: Answer) -> Call {
+    let time = Duration::from_millis(time.start)..Duration::from_millis(time.end);
+    let host = String::new();
+    Call { host, is_frail: false, thread, inode: Some(7), request, answer, time }
+}
+
+fn write(thread: usize, time: Range<u64>, at: usize, cells: Range<Cell>) -> Call {
+    call(thread, time, Request::Write { at, cells }, Answer::Done)
+}
+
+fn read(time: Range<u64>, cells: &[Cell]) -> Call {
+    call(9, time, Request::Read(0..8), Answer::Cells(cells.to_vec()))
+}
+
+fn is_explained(geometry: Geometry, calls: &[Call]) -> bool {
+    check(geometry, calls) == Verdict::Explained
+}
+
+#[test]
+fn a_read_that_sees_an_overwrite_must_see_the_append_before_it() {
+    let append = call(1, 3..4, Request::Append { cells: 2..3, asks_where: false }, Answer::Done);
+    let history = |seen| [write(0, 0..1, 0, 1..2), read(2..9, seen), append.clone(), write(2, 5..6, 0, 3..4)];
+    for seen in [&[1][..], &[1, 2], &[3, 2]] {
+        assert!(is_explained(SMALL, &history(seen)));
+    }
+    assert_eq!(check(SMALL, &history(&[3])), Verdict::Wrong(vec![0, 1, 2, 3]));
+}
+
+#[test]
+fn a_write_may_be_torn_only_between_chunks() {
+    let history = [write(0, 0..1, 0, 1..3), write(1, 2..5, 0, 3..5), read(3..4, &[1, 4])];
+    assert!(!is_explained(SMALL, &history));
+    assert!(is_explained(Geometry { origin: CHUNK_BYTES - 8, ..SMALL }, &history));
+}
+
+#[test]
+fn a_write_may_vanish_only_if_its_host_is_told_and_may_never_land_late() {
+    let frail = |call| Call { is_frail: true, ..call };
+    let history = |closed, seen| {
+        let close = frail(call(0, 6..7, Request::Close, closed));
+        [frail(write(0, 0..1, 0, 1..3)), write(1, 2..3, 0, 3..4), close, read(8..9, seen)]
+    };
+    let lost = || Answer::Failed(libc::EIO);
+    assert!(is_explained(SMALL, &history(lost(), &[3])) && is_explained(SMALL, &history(lost(), &[3, 2])));
+    assert!(!is_explained(SMALL, &history(lost(), &[1, 2])));
+    assert!(!is_explained(SMALL, &history(Answer::Done, &[3])));
+    assert!(!is_explained(SMALL, &[call(0, 0..1, Request::Close, lost())]));
+}
+
+#[test]
+fn only_one_of_two_rivals_wins_a_name_or_a_lock() {
+    let exclusive = Request::Open('a', Opening { create: true, exclusive: true, ..Opening::default() });
+    let lock = Request::Lock(catena_client::LockKind::Write);
+    for (request, refusal) in [(exclusive, libc::EEXIST), (lock, libc::EAGAIN)] {
+        let history =
+            |second| [call(0, 0..3, request.clone(), Answer::Done), call(1, 1..2, request.clone(), second)];
+        assert!(is_explained(SMALL, &history(Answer::Failed(refusal))));
+        assert!(!is_explained(SMALL, &history(Answer::Done)));
+    }
+}

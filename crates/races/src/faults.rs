@@ -1,0 +1,72 @@
+//! What goes wrong besides delays. Each kind has a thread of its own, so they overlap.
+
+use std::net::IpAddr;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use catena_lab::{Goal, Kind, Lab, Node};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::Random;
+use crate::relay::Relay;
+
+const RECOVERY: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// Connections break, and what was on its way arrives late
+    Reset,
+    /// The meta leader is killed, or frozen until another has taken over
+    Meta,
+    /// A storage server is killed, or frozen until it is evicted
+    Storage,
+    /// One more host takes part, and is cut off until its lease has run out
+    Lapse,
+}
+
+pub struct Injector<'a> {
+    pub lab: &'a Lab,
+    pub relay: &'a Relay,
+    pub frail: IpAddr,
+    pub random: Random,
+}
+
+impl Injector<'_> {
+    /// Lets the cluster run for a while, has the fault happen once, and ends it.
+    pub fn inject(&mut self, fault: Fault) -> Result<()> {
+        let plan = self.lab.plan();
+        sleep(self.milliseconds(1000, 4000));
+        match fault {
+            Fault::Reset => Ok(()),
+            Fault::Meta => self.fail(self.lab.leader(Kind::Meta)?),
+            Fault::Storage => {
+                let server = *plan.nodes(Kind::Storage).choose(&mut self.random).expect("a lab has servers");
+                self.fail(server)?;
+                self.lab.wait(Goal::Whole, RECOVERY)
+            }
+            Fault::Lapse => {
+                let nodes = if self.random.random() { plan.nodes(Kind::Meta) } else { plan.all_nodes() };
+                let others = Vec::from_iter(nodes.into_iter().map(|node| plan.address(node).ip()));
+                let length = self.milliseconds(10_000, 12_500);
+                self.relay.silence(self.frail, &others, length);
+                Ok(())
+            }
+        }
+    }
+
+    fn fail(&mut self, node: Node) -> Result<()> {
+        if self.random.random() {
+            self.lab.kill(node)?;
+            return self.lab.start(node);
+        }
+        self.lab.pause(node)?;
+        sleep(self.milliseconds(500, 3000));
+        self.lab.resume(node)
+    }
+
+    fn milliseconds(&mut self, least: u64, most: u64) -> Duration {
+        Duration::from_millis(self.random.random_range(least..most))
+    }
+}

@@ -1,0 +1,71 @@
+//! The two ways to use a cluster, behind one interface.
+
+mod library;
+mod mounted;
+
+use std::io::Result;
+use std::path::PathBuf;
+
+use catena_client::{Client, LockKind, RenameMode};
+use rustix::fs::FallocateFlags;
+
+use crate::history::Opening;
+
+const TAG: &str = "user.tag";
+
+pub struct Host {
+    pub name: String,
+    pub access: Access,
+    /// Faults may silence it for longer than its lease.
+    pub is_frail: bool,
+}
+
+pub enum Access {
+    Library(Client),
+    Mount(PathBuf),
+}
+
+impl Host {
+    /// A directory in the root, which is made if it is to be `new`.
+    pub fn folder(&self, name: &str, new: bool) -> Result<Box<dyn Folder>> {
+        Ok(match &self.access {
+            Access::Library(client) => Box::new(library::Directory::enter(client, name, new)?),
+            Access::Mount(root) => Box::new(mounted::Directory::enter(root.join(name), new)?),
+        })
+    }
+}
+
+pub struct Status {
+    pub inode: u64,
+    pub size: u64,
+    pub links: u32,
+    pub permissions: u16,
+}
+
+pub trait Folder {
+    fn open(&self, name: &str, opening: Opening) -> Result<Box<dyn File>>;
+    fn find(&self, name: &str) -> Result<Status>;
+    fn unlink(&self, name: &str) -> Result<()>;
+    fn rename(&self, name: &str, new_name: &str, mode: RenameMode) -> Result<()>;
+    fn list(&self) -> Result<Vec<(String, u64)>>;
+    fn remove(&self) -> Result<()>;
+}
+
+pub trait File {
+    fn inode(&self) -> u64;
+    fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    fn append(&self, bytes: &[u8], asks_where: bool) -> Result<Option<u64>>;
+    fn stat(&self) -> Result<Status>;
+    fn truncate(&self, size: u64) -> Result<()>;
+    fn fallocate(&self, mode: FallocateFlags, offset: u64, length: u64) -> Result<()>;
+    fn chmod(&self, permissions: u16) -> Result<()>;
+    fn set_tag(&self, tag: u8) -> Result<()>;
+    fn tag(&self) -> Result<u8>;
+    /// Locks the whole file, for this descriptor, and does not wait.
+    fn lock(&self, kind: LockKind) -> Result<()>;
+    /// Gives it another name in the folder where it was opened.
+    fn link(&self, name: &str) -> Result<()>;
+    fn sync(&self) -> Result<()>;
+    fn close(self: Box<Self>) -> Result<()>;
+}

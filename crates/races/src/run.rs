@@ -1,0 +1,216 @@
+//! The command: a lab behind a relay, and lanes that play one round after another.
+
+use std::collections::HashSet;
+use std::fmt::Write;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use catena_client::Client;
+use catena_lab::{Kind, Lab, Options};
+use catena_wire::Role;
+use clap::value_parser;
+use rand::SeedableRng;
+
+use crate::check::{Verdict, check};
+use crate::faults::{Fault, Injector};
+use crate::host::{Access, Host};
+use crate::relay::Relay;
+use crate::{Random, round};
+
+/// A round that takes longer than this has hung.
+const HANG: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// Where to start a lab, best in memory. It is stopped afterwards, and keeps its logs
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// How long to begin new rounds
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u64).range(1..=1 << 30))]
+    seconds: u64,
+    /// Gives the same kinds of call, delays and faults; the threads' timing still differs [default: random]
+    #[arg(long, value_name = "S")]
+    seed: Option<u32>,
+    /// What else goes wrong, besides the delays
+    #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Rounds at a time
+    #[arg(long, value_name = "N", default_value_t = 24, value_parser = value_parser!(u16).range(1..=512))]
+    lanes: u16,
+    /// Hosts that are mounts
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(0..=16))]
+    mounts: u16,
+    /// Hosts that use the library
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(0..=16))]
+    libraries: u16,
+    /// Carry on after a wrong answer
+    #[arg(long)]
+    keep_going: bool,
+}
+
+/// What the threads of a run share.
+struct Stage {
+    lab: Arc<Lab>,
+    relay: Arc<Relay>,
+    sturdy: Vec<Host>,
+    frail: Option<Host>,
+    frail_address: IpAddr,
+    next_seed: AtomicU64,
+    until: Instant,
+}
+
+enum News {
+    Round { calls: usize, had_failures: bool, is_undecided: bool, counterexample: Option<String> },
+    Fault,
+}
+
+#[derive(Default)]
+struct Tally {
+    rounds: u64,
+    calls: usize,
+    faults: u64,
+    with_failures: u64,
+    undecided: u64,
+    wrong: u64,
+}
+
+/// `binary` is `catena` itself. Fails if any answer was wrong. The process must not have started a thread yet.
+pub fn run(config: &Config, binary: &Path) -> Result<()> {
+    ensure!(config.mounts + config.libraries > 0, "there must be a host; raise --mounts or --libraries");
+    catena_lab::isolate()?;
+    let (servers, drives, mounts) = (Some(4), Some(1), Some(config.mounts));
+    let options = Options { servers, drives, mounts, etcd: true, ..Options::default() };
+    let lab = Arc::new(Lab::create(&config.directory, binary, &options)?);
+    let outcome = conduct(config, &lab);
+    outcome.and(lab.down())
+}
+
+/// Makes no call to the file system once the rounds have begun, so nothing can hang it.
+fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
+    let seed = u64::from(config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
+    let stage = Arc::new(Stage::set(config, lab, seed)?);
+    eprintln!("Racing for {} s with seed {seed}", config.seconds);
+    let (reporter, news) = sync_channel(64);
+    // Lanes that have the frail host stand still most of the time, so they come on top.
+    for lane in 0..config.lanes * if stage.frail.is_some() { 2 } else { 1 } {
+        let is_frail = lane >= config.lanes;
+        repeat(&stage, &reporter, move |stage| stage.play(is_frail));
+    }
+    for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
+        let mut seeds = seed << 32 | (fault as u64) << 24..;
+        repeat(&stage, &reporter, move |Stage { lab, relay, frail_address, .. }| {
+            let random = Random::seed_from_u64(seeds.next().expect("seeds do not run out"));
+            Injector { lab, relay, frail: *frail_address, random }.inject(fault).map(|()| News::Fault)
+        });
+    }
+    drop(reporter);
+    let Tally { rounds, calls, faults, with_failures, undecided, wrong } = listen(config, &stage, &news)?;
+    println!(
+        "{rounds} rounds, {calls} calls, {faults} faults. {with_failures} rounds in which a lapsed host got \
+         errors, {undecided} with too many orders to search, {wrong} with a wrong answer"
+    );
+    ensure!(wrong == 0, "promises were broken");
+    Ok(())
+}
+
+fn repeat(
+    stage: &Arc<Stage>,
+    reporter: &SyncSender<Result<News>>,
+    mut work: impl FnMut(&Stage) -> Result<News> + Send + 'static,
+) {
+    let (stage, reporter) = (stage.clone(), reporter.clone());
+    std::thread::spawn(move || while Instant::now() < stage.until && reporter.send(work(&stage)).is_ok() {});
+}
+
+fn listen(config: &Config, stage: &Stage, news: &Receiver<Result<News>>) -> Result<Tally> {
+    let (mut tally, began) = (Tally::default(), Instant::now());
+    while tally.wrong == 0 || config.keep_going {
+        match news.recv_timeout((stage.until + HANG).saturating_duration_since(Instant::now())) {
+            Err(RecvTimeoutError::Disconnected) => break,
+            Err(RecvTimeoutError::Timeout) => {
+                bail!("a call hangs; see {}", stage.lab.directory().logs().display())
+            }
+            Ok(Err(error)) => return Err(error),
+            Ok(Ok(News::Fault)) => tally.faults += 1,
+            Ok(Ok(News::Round { calls, had_failures, is_undecided, counterexample })) => {
+                tally.rounds += 1;
+                tally.calls += calls;
+                tally.with_failures += u64::from(had_failures);
+                tally.undecided += u64::from(is_undecided);
+                tally.wrong += u64::from(counterexample.is_some());
+                counterexample
+                    .inspect(|text| println!("After {:.1} s: {text}", began.elapsed().as_secs_f64()));
+            }
+        }
+    }
+    Ok(tally)
+}
+
+impl Stage {
+    fn set(config: &Config, lab: &Arc<Lab>, seed: u64) -> Result<Self> {
+        let plan = lab.plan();
+        let address = |host| plan.address(Kind::Mount.node(host)).ip();
+        let frail_address = address(config.mounts + config.libraries);
+        let servers = [Kind::Storage, Kind::Meta].map(|kind| plan.nodes(kind)).concat();
+        let servers = servers.into_iter().map(|node| plan.address(node).ip());
+        let nodes = servers.chain((0..=config.mounts + config.libraries).map(address));
+        let brittle = if config.faults.contains(&Fault::Reset) { nodes.collect() } else { HashSet::new() };
+        let relay = Relay::start(lab, seed, brittle)?;
+        lab.up()?;
+
+        let library = |name: String, source_ip, is_frail| {
+            let config = catena_client::Config::new(lab.credentials(Role::Client), plan.managers());
+            let client = Client::connect(catena_client::Config { source_ip: Some(source_ip), ..config })?;
+            anyhow::Ok(Host { name, access: Access::Library(client), is_frail })
+        };
+        let mount = |(root, index)| Host {
+            name: format!("mount-{index}"),
+            access: Access::Mount(root),
+            is_frail: false,
+        };
+        let mut sturdy = Vec::from_iter(lab.mounts().into_iter().zip(0..).map(mount));
+        for index in 0..config.libraries {
+            sturdy.push(library(format!("library-{index}"), address(config.mounts + index), false)?);
+        }
+        let frail =
+            config.faults.contains(&Fault::Lapse).then(|| library("frail".into(), frail_address, true));
+        let (next_seed, until) =
+            (AtomicU64::new(seed << 32), Instant::now() + Duration::from_secs(config.seconds));
+        Ok(Self {
+            lab: lab.clone(),
+            relay,
+            sturdy,
+            frail: frail.transpose()?,
+            frail_address,
+            next_seed,
+            until,
+        })
+    }
+
+    fn play(&self, is_frail: bool) -> Result<News> {
+        let (seed, frail) = (self.next_seed.fetch_add(1, Relaxed), self.frail.as_ref().filter(|_| is_frail));
+        let (geometry, calls) =
+            round::play(seed, &self.sturdy, frail).with_context(|| format!("in round {seed}"))?;
+        let verdict = check(geometry, &calls);
+        let mut counterexample = None;
+        if let Verdict::Wrong(culprits) = &verdict {
+            let text = counterexample
+                .insert(format!("no order explains the calls marked * in round {seed}, {geometry:?}\n"));
+            for (index, call) in calls.iter().enumerate() {
+                writeln!(text, "{} {call}", if culprits.contains(&index) { '*' } else { ' ' })?;
+            }
+        }
+        let had_failures = calls.iter().any(|call| call.errno() == Some(libc::EIO));
+        Ok(News::Round {
+            calls: calls.len(),
+            had_failures,
+            is_undecided: verdict == Verdict::Undecided,
+            counterexample,
+        })
+    }
+}
