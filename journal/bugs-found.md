@@ -61,3 +61,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Known, and at first only documented: **stale reads from a drive that had lost its last second**, while it was the only holder up | Nothing outside the drive knew how far it had come | [A tally in the machine's memory](rolled-back-drives.md#while-it-is-alone); without one, no serving alone | `LoneSurvivorTrusted` in the simulator; `a_lone_survivor_serves_after_a_restart_but_after_a_reboot_only_at_the_operators_word` |
 | Simulator, once servers rebooted: **a snapshot and a stale drive outvoted the true one** | A witness of one outage still counted as a second opinion after the next | A take-over from two members drops the older witnesses | Seed 563 found it |
 | The same: a chain withheld reads for ever | It waited for a witness that was up, but shared a member's failure domain and so could not join | Such a witness is not waited for | Seed 4694 found it |
+| Random writes to nearly full drives: **a writer read zeros, or the end of the file, where it had just written** | A failed write-back took the file back to its last commit, and only writes and syncs said so | Reads through a descriptor that could write then give `EIO` | `full_drives_are_reported_lose_nothing_synced_and_can_be_emptied` |

@@ -66,7 +66,11 @@ impl OpenFile {
         Ok(state)
     }
 
+    /// A writer that reads its file back must not take what was there before its lost writes for them.
     pub fn check_reads(&self, state: &State) -> Result<()> {
+        if self.options.write && state.faults.has_failed_since(&self.faults_at_open) {
+            return Err(Error::io("writes to this file were lost; open it again to read what is left"));
+        }
         state.faults.check_reads_since(&self.faults_at_open)
     }
 

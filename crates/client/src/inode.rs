@@ -151,9 +151,13 @@ impl Faults {
         self.fail(meta::Error::Revoked.into());
     }
 
+    pub fn has_failed_since(&self, earlier: &Self) -> bool {
+        self.failures != earlier.failures
+    }
+
     pub fn check_writes_since(&self, earlier: &Self) -> Result<()> {
         match &self.latest {
-            Some(failure) if self.failures != earlier.failures => failure.report(),
+            Some(failure) if self.has_failed_since(earlier) => failure.report(),
             _ => Ok(()),
         }
     }

@@ -279,6 +279,7 @@ fn full_drives_are_reported_lose_nothing_synced_and_can_be_emptied() {
     let written = (1..400).try_for_each(|index| client.write(file.handle, (index * CHUNK) as u64, &bytes));
     assert_eq!(errno(written.and_then(|()| client.fsync(file.handle))), Some(libc::ENOSPC));
     assert_eq!(errno(client.write(file.handle, 0, b"sticky")), Some(libc::ENOSPC));
+    assert_eq!(file.try_read(CHUNK, CHUNK).err(), Some(libc::EIO));
     assert_eq!(errno(client.flush(file.handle, 0)), Some(libc::ENOSPC));
 
     let survivor = File::open(&cluster.client(), "large");
