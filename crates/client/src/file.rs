@@ -15,8 +15,9 @@ use rustix::io::Errno;
 use crate::client::Core;
 use crate::directory::Page;
 use crate::inode::{Faults, Guard, Inode, State};
+use crate::locks::Departure;
 use crate::read_ahead::Stream;
-use crate::{Attributes, Client, Creator, Error, Result, locks};
+use crate::{Attributes, Client, Creator, Error, Result};
 
 /// An open file or directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -179,15 +180,17 @@ impl Client {
     pub fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let outcome = if file.options.write { self.core.close(&file, false) } else { Ok(()) };
-        locks::drop_posix_locks(&file.inode, lock_owner);
+        Departure::of_process(&file.inode, lock_owner).finish(&file.inode);
         outcome
     }
 
     /// For the last close. The handle is gone whatever the outcome.
     pub fn release(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.remove(handle)?;
+        // The caller's `close` has returned, and its next lock must not meet these.
+        let departure = Departure::of_open_file(&file.inode, handle);
         let outcome = if file.options.write { self.core.close(&file, true) } else { Ok(()) };
-        locks::drop_locks_of(&file.inode, handle);
+        departure.finish(&file.inode);
         file.inode.state.lock().note_closed(file.options);
         outcome
     }

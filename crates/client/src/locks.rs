@@ -1,5 +1,10 @@
 //! `flock` and `fcntl` locks. Meta decides; this client remembers only enough to drop its locks when
 //! their files are closed, and to notice when it has lost one.
+//!
+//! A kernel names an open file's locks by that file's address, tells of its close late, and meanwhile gives the
+//! address to the next. So one name may cover a closed file's ranges and an open one's. Each range belongs to the
+//! handle that was last granted it, and a close drops all under the name but what other handles hold. A grant
+//! counts only if no such drop was on its way between question and answer.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -44,6 +49,8 @@ impl From<meta::Lock> for Lock {
 
 type Holder = (LockFamily, u64);
 
+type Ranges = Vec<RangeInclusive<u64>>;
+
 #[derive(Default)]
 pub(crate) struct HeldLocks {
     /// Everyone who may hold a lock on one inode.
@@ -52,37 +59,47 @@ pub(crate) struct HeldLocks {
     leaving: Vec<Holder>,
 }
 
+#[derive(Default)]
 struct Holding {
-    /// The handle through which the holder last asked.
-    handle: Handle,
-    /// What it certainly holds, in disjoint ranges.
-    ranges: Vec<RangeInclusive<u64>>,
+    /// What it certainly holds through each handle that it has asked through.
+    handles: HashMap<Handle, Ranges>,
+    /// How often some of those handles have gone.
+    closes: u64,
 }
 
 impl Holding {
     fn subtract(&mut self, lock: &Lock) {
-        let pieces = self.ranges.iter().flat_map(|range| {
-            let before = lock.start.checked_sub(1).map(|last| *range.start()..=last.min(*range.end()));
-            let after = lock.end.checked_add(1).map(|first| first.max(*range.start())..=*range.end());
-            before.into_iter().chain(after).filter(|piece| !piece.is_empty())
-        });
-        self.ranges = pieces.collect();
+        for ranges in self.handles.values_mut() {
+            *ranges = without(std::mem::take(ranges), &(lock.start..=lock.end));
+        }
     }
+}
+
+fn without(ranges: Ranges, cut: &RangeInclusive<u64>) -> Ranges {
+    let pieces = ranges.into_iter().flat_map(|range| {
+        let before = cut.start().checked_sub(1).map(|last| *range.start()..=last.min(*range.end()));
+        let after = cut.end().checked_add(1).map(|first| first.max(*range.start())..=*range.end());
+        before.into_iter().chain(after).filter(|piece| !piece.is_empty())
+    });
+    pieces.collect()
 }
 
 impl HeldLocks {
     pub fn holds_any(&self) -> bool {
-        self.holders.values().any(|holding| !holding.ranges.is_empty())
+        self.holders.values().flat_map(|holding| holding.handles.values()).any(|ranges| !ranges.is_empty())
     }
 
     pub fn clear_held(&mut self) {
-        self.holders.values_mut().for_each(|holding| holding.ranges.clear());
+        self.holders.values_mut().flat_map(|holding| holding.handles.values_mut()).for_each(Vec::clear);
+    }
+
+    fn holding(&mut self, lock: &Lock) -> &mut Holding {
+        self.holders.entry((lock.family, lock.owner)).or_default()
     }
 
     fn before_asking(&mut self, handle: Handle, lock: &Lock) {
-        let holding =
-            self.holders.entry((lock.family, lock.owner)).or_insert(Holding { handle, ranges: Vec::new() });
-        holding.handle = handle;
+        let holding = self.holding(lock);
+        holding.handles.entry(handle).or_default();
         // Converting an `flock` lock may drop it first.
         if lock.kind == LockKind::Unlock || lock.family == LockFamily::Flock {
             holding.subtract(lock);
@@ -90,10 +107,22 @@ impl HeldLocks {
     }
 
     fn granted(&mut self, handle: Handle, lock: &Lock) {
-        let holding =
-            self.holders.entry((lock.family, lock.owner)).or_insert(Holding { handle, ranges: Vec::new() });
+        let holding = self.holding(lock);
         holding.subtract(lock);
-        holding.ranges.push(lock.start..=lock.end);
+        holding.handles.entry(handle).or_default().push(lock.start..=lock.end);
+    }
+
+    fn depart(&mut self, is_meant: impl Fn(Holder, Handle) -> bool) -> Departure {
+        let mut unlocks = Vec::new();
+        self.holders.retain(|&holder, Holding { handles, closes }| {
+            if handles.extract_if(|&handle, _| is_meant(holder, handle)).count() > 0 {
+                *closes += 1;
+                unlocks.push((holder, handles.values().flatten().fold(vec![0..=u64::MAX], without)));
+            }
+            !handles.is_empty()
+        });
+        self.leaving.extend(unlocks.iter().map(|(holder, _)| holder));
+        Departure(unlocks)
     }
 }
 
@@ -101,15 +130,8 @@ impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
     pub fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
         let inode = &self.core.handles.get(handle)?.inode;
-        let mut state = inode.state.lock();
-        // A kernel tells of a close late, and reuses the holder's name: the old holder's unlock must not overtake this.
-        let awaited = [&state.locks.leaving[..], &[(lock.family, lock.owner)]].concat();
-        inode.wait_while(&mut state, |state| {
-            awaited.iter().any(|holder| state.locks.leaving.contains(holder))
-        })?;
-        state.locks.before_asking(handle, &lock);
-        drop(state);
         loop {
+            let closes = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
             match inode.session.call(Operation::Lock { inode: inode.id, lock: lock.into(), wait }) {
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => interrupt::check()?,
@@ -120,7 +142,7 @@ impl Client {
                     // by now, and the join that followed claimed nothing. Asking again settles it.
                     interrupt::shielded(|| inode.session.wait_until_valid())?;
                     let mut state = inode.state.lock();
-                    if inode.session.floor() == floor {
+                    if inode.session.floor() == floor && state.locks.holding(&lock).closes == closes {
                         state.locks.granted(handle, &lock);
                         return Ok(());
                     }
@@ -139,31 +161,45 @@ impl Client {
     }
 }
 
-/// Closing any descriptor of a file drops all of the process's POSIX locks on it.
-pub(crate) fn drop_posix_locks(inode: &Inode, owner: u64) {
-    drop_locks(inode, |holder, _| holder == (LockFamily::Posix, owner));
-}
-
-/// The last close drops `flock` locks, and POSIX locks that belong to the open file and not to a process.
-pub(crate) fn drop_locks_of(inode: &Inode, handle: Handle) {
-    drop_locks(inode, |_, holding| holding.handle == handle);
-}
-
-fn drop_locks(inode: &Inode, is_meant: impl Fn(Holder, &Holding) -> bool) {
+/// Waits for the unlocks that are on their way, which could undo this lock or stand in its way. Returns the
+/// holder's count of closes.
+fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
     let mut state = inode.state.lock();
-    let meant = state.locks.holders.extract_if(|&holder, holding| is_meant(holder, holding));
-    let holders = Vec::from_iter(meant.map(|(holder, _)| holder));
-    state.locks.leaving.extend(&holders);
-    drop(state);
-    for holder @ (family, owner) in holders {
-        let lock = Lock { family, kind: LockKind::Unlock, owner, pid: 0, start: 0, end: u64::MAX }.into();
-        // It fails only if the lock is gone already, with the file or with the session.
-        let _ = interrupt::shielded(|| {
-            inode.session.call(Operation::Lock { inode: inode.id, lock, wait: false })
-        });
-        let leaving = &mut inode.state.lock().locks.leaving;
-        leaving.iter().position(|left| *left == holder).map(|position| leaving.swap_remove(position));
-        inode.changed.notify_all();
+    let awaited = [&state.locks.leaving[..], &[(lock.family, lock.owner)]].concat();
+    inode
+        .wait_while(&mut state, |state| awaited.iter().any(|holder| state.locks.leaving.contains(holder)))?;
+    state.locks.before_asking(handle, lock);
+    Ok(state.locks.holding(lock).closes)
+}
+
+/// The unlocks that a close owes to meta. New locks on the file wait until it is finished.
+#[must_use]
+pub(crate) struct Departure(Vec<(Holder, Ranges)>);
+
+impl Departure {
+    /// Closing any descriptor of a file drops all of the process's POSIX locks on it.
+    pub fn of_process(inode: &Inode, owner: u64) -> Self {
+        inode.state.lock().locks.depart(|holder, _| holder == (LockFamily::Posix, owner))
+    }
+
+    /// The last close drops `flock` locks, and POSIX locks that belong to the open file and not to a process.
+    pub fn of_open_file(inode: &Inode, closed: Handle) -> Self {
+        inode.state.lock().locks.depart(|_, handle| handle == closed)
+    }
+
+    pub fn finish(self, inode: &Inode) {
+        for (holder @ (family, owner), ranges) in self.0 {
+            for (start, end) in ranges.into_iter().map(RangeInclusive::into_inner) {
+                let lock = Lock { family, kind: LockKind::Unlock, owner, pid: 0, start, end }.into();
+                // It fails only if the lock is gone already, with the file or with the session.
+                let _ = interrupt::shielded(|| {
+                    inode.session.call(Operation::Lock { inode: inode.id, lock, wait: false })
+                });
+            }
+            let leaving = &mut inode.state.lock().locks.leaving;
+            leaving.iter().position(|left| *left == holder).map(|position| leaving.swap_remove(position));
+            inode.changed.notify_all();
+        }
     }
 }
 

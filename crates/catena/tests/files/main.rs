@@ -7,6 +7,7 @@ mod faults;
 mod fsck;
 mod layouts;
 mod leases;
+mod locks;
 mod mistakes;
 mod model;
 mod monitoring;
