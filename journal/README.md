@@ -46,6 +46,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups, and where we are still behind |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
+| [Unmarked appends](unmarked-appends.md) | Finding `RWF_APPEND` in a caller's ring, refusing when that fails, and the one case that FUSE leaves open |
 | [Moved directories](moved-directories.md) | A rename that gave `ESTALE` with no fault at all |
 
 ## Reading

@@ -54,7 +54,11 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Capped links: healthy servers were parted as cut off | A few lost packets in a row look like a second of silence | A complaint waits while parcels to several servers need resending | `losses_towards_several_servers_delay_a_complaint_but_do_not_silence_it` |
 | The same: a checkpoint sent much of its data two or three times | With no finished write to compare with, each was hedged after 750 ms | A burst is compared with itself, and nothing is hedged on suspicion while links are full | `a_burst_that_is_slow_all_over_is_not_hedged`, `a_lone_write_is_hedged_unless_links_are_full` |
 | 120 servers: a dead rack stalled calls for 7.5 s | A stuck call heard of its chain only with all the others, behind every other client | It asks for its own chain | `a_stuck_read_hears_of_its_chain_ahead_of_the_table` |
-| The last independent check: **two hosts held one `flock`**, in 74 of 10,551 rounds of close, reopen and lock, with no fault | The kernel tells of a close late, and names the new holder as it did the old. The old one's unlock overtook the new lock | A lock waits for the unlocks that are on their way | Only the `locks` workload of chaos. A loop on a busy machine gave 30 in 28,055 before and 0 in 24,692 after; three short tests that we wrote passed on the old code too, and were not kept |
+| The last independent check: **two hosts held one `flock`**, in 74 of 10,551 rounds of close, reopen and lock, with no fault | The kernel tells of a close late, and names the new holder as it did the old. The old one's unlock overtook the new lock | A lock waits for the unlocks that are on their way | `a_close_does_not_undo_the_lock_that_follows_it`. Three tests through a mount passed on the old code; this one freezes meta between a close's two unlocks |
+| Review: an open file description's ranges outlived its close | The next open file had its name, and had locked before the close was told. The client knew only the name's latest handle | Each range belongs to a handle, and a close drops all but what other handles hold | `a_late_close_drops_its_own_ranges_and_no_others` |
+| Known limit: **`RWF_APPEND` through `io_submit` or io_uring overwrote another host's appends** | Only `pwritev2`'s flags were looked up | [The caller's control blocks and rings are read](unmarked-appends.md) | `so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_place`, `a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything` |
+| Known limit: another host's `chmod` did not bind on a file that was mapped and being written | A mapped file was never shown as a new node | [It is, to those whose rights changed](remembered-size.md#the-mode-too) | `a_chmod_binds_another_host_that_maps_the_file_too_and_its_owner_keeps_one_set_of_pages` |
+| Known limit: `EIO` from a hidden process's `ftruncate` | Its announcement was put down to another's `open(O_TRUNC)` | It waits for that one's | `a_hidden_truncate_waits_for_the_announcement_of_a_racing_open` |
 | A test that failed once in six: a healed network went unnoticed for seconds | The handshake that was to replace a silent connection could itself be swallowed by the cut, and was waited out | A second, impatient handshake is tried beside it | `a_handshake_that_the_cut_swallowed_does_not_hide_its_healing` |
 | Chaos, once: **a read with an old length and new bytes** | An overwrite reached the last chunk before two appends that had already returned | [It waits for them, and later ones wait for their chain](ordered-appends.md#an-overwrite-that-overtook-an-append) | `an_overwrite_of_the_last_chunk_waits_for_the_appends_that_have_returned`, and the test after it |
 | Chaos, once: **a read with an old length and new bytes** | [Not known](chaos.md#an-hour-and-one-read-that-we-cannot-explain) | **None yet** | `every_promise_holds_under_random_faults`, rarely |

@@ -58,6 +58,9 @@ same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`. The diffe
 `security.capability`, and before its own it does not. So the mount counts those questions for each thread. Our first count let the clean-up through, because
 `fallocate` asks too; so does `open(O_TRUNC)`, afterwards. And after `fallocate` the kernel may stop asking, which is the case that remains.
 
+Hidden callers share one count, so a truncate's announcement could be put down to another's `open(O_TRUNC)`, and the truncate refused.
+The `open` announces before it takes the file's lock, so its own cannot be stuck behind the truncate: the truncate now waits for it.
+
 `pwritev2(RWF_APPEND)` arrives as a plain write at the stale size.
 
 | | Verdict |
@@ -69,6 +72,8 @@ same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`. The diffe
 
 So writing a new file, in any order after sizing it, costs nothing more. Writes to shared files and a first pass over an old file pay for the look:
 4 KiB overwrites took 48 to 83 µs with it and 41 to 68 without (six pairs on a quiet VM; it was the slower in four).
+
+For `io_submit` and io_uring, see [unmarked appends](unmarked-appends.md).
 
 Write-back of mapped pages is cut to the true size for the same reason, or it would undo another host's truncation.
 

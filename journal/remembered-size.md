@@ -64,4 +64,9 @@ With four processes rewriting a byte, a user opened a file that another host had
 | Check permissions ourselves, in place of the kernel | It would also save a request for each directory of a path. But groups and capabilities come only from `/proc`, which is wrong under overlay file systems and io_uring |
 | Check again in `open` | Cannot undo a wrong refusal |
 | Hold writes back until an answer has been taken | We are never told that one was |
-| **Show the file as a new node**, as for [a moved directory](moved-directories.md) | Chosen: 0 in 300. Not for a mapped file, whose pages must stay one set |
+| **Show the file as a new node**, as for [a moved directory](moved-directories.md) | Chosen: 0 in 300. But a second node has a second set of pages |
+
+So at first a mapped file kept its node, and its new mode did not bind while it was being written. The kernel asks us about the name on every
+walk, and says for whom, so each user can be shown a node of its own. The mapped node goes to root, to an owner whose own bits did not change, and to everyone
+if no write has been answered for a second. Only the rest get the new one. Should writes begin between the walk and the `open`, that answers `ESTALE` and the kernel
+walks again. `access` has no such second chance, so one call of it can still meet the old mode at the very start of a burst of writes.

@@ -30,7 +30,7 @@ impl Client {
 }
 
 impl Core {
-    fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
+    pub fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
         loop {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread::spawn;
 
 use catena_client::{
-    Aim, Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode,
+    Aim, Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT, RenameMode,
 };
 use catena_lab::{Cut, Flag, Kind, Options};
 
@@ -178,7 +178,7 @@ fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leade
     let append = |number: u8| {
         let (file, aim) = (
             &files[usize::from(number % 2)],
-            Aim { offset: 0, may_append_inside: true, is_append: &|| true },
+            Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append },
         );
         file.client.write_for_kernel(file.handle, aim, &[number], &|| ()).unwrap();
     };

@@ -4,7 +4,7 @@ use std::process::{Child, Command, Stdio};
 
 use catena_chunk_client::{ChunkClient, Patience};
 use catena_client::{
-    Aim, Client, Interrupt, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId,
+    Aim, Client, Interrupt, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT, RenameMode, VolumeId,
 };
 use catena_types::{ChainId, ChunkId, Epoch, InodeId};
 use catena_wire::Role;
@@ -68,7 +68,7 @@ fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_ma
     let (chain, last) = chains.chunks_of(appender.inode).into_iter().find(|(_, it)| it.index == 1).unwrap();
     chains.0.delete(chain, last, Epoch(u64::MAX), Patience::default()).unwrap();
     let append = |bytes: &[u8]| {
-        let aim = Aim { offset: 0, may_append_inside: true, is_append: &|| true };
+        let aim = Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append };
         appender.client.write_for_kernel(appender.handle, aim, bytes, &|| ())
     };
     // These two keep the file shared.

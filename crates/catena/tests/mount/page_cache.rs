@@ -8,14 +8,14 @@ use memmap2::MmapMut;
 
 use crate::{MIB, eventually, lab, lacks, open};
 
-fn map(file: &File) -> Option<MmapMut> {
+pub fn map(file: &File) -> Option<MmapMut> {
     // SAFETY: the tests change the file under the mapping on purpose, and look only through `peek`.
     let mapped = unsafe { MmapMut::map_mut(file) };
     let old_kernel = mapped.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ENODEV));
     (!lacks(!old_kernel, "Linux 6.6")).then(|| mapped.unwrap())
 }
 
-fn peek(map: &MmapMut, offset: usize) -> u8 {
+pub fn peek(map: &MmapMut, offset: usize) -> u8 {
     // SAFETY: a reference is valid to read.
     unsafe { std::ptr::read_volatile(&map[offset]) }
 }

@@ -15,6 +15,7 @@ use catena_wire::{Authority, DAY, Expiry, Role, Scope, Volumes};
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 
+use crate::page_cache::{map, peek};
 use crate::{lab, lacks, open, shell};
 
 const NOBODY: u32 = 65534;
@@ -42,16 +43,11 @@ fn a_chmod_on_one_host_binds_users_of_another_at_once() {
     }
 }
 
-/// Each write makes the kernel ignore the attributes that are on their way to it.
-#[test]
-fn a_chmod_binds_another_host_that_keeps_writing_the_file() {
-    if lacks(rustix::process::geteuid().is_root(), "root") {
-        return;
-    }
-    let (lab, here, there) = lab();
-    chmod(lab.directory().root(), 0o755);
-    let (file, is_done) = (open(&here), AtomicBool::new(false));
-    let readable = std::thread::scope(|scope| {
+/// Whether another user can read the file after each change of its mode, while this host writes it without pause. Each
+/// write makes the kernel ignore the attributes that are on their way to it.
+fn readable_amid_writes(file: &fs::File, here: &Path, there: &Path) -> [bool; 5] {
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
         for _ in 0..4 {
             scope.spawn(|| {
                 while !is_done.load(Relaxed) {
@@ -60,13 +56,43 @@ fn a_chmod_binds_another_host_that_keeps_writing_the_file() {
             });
         }
         let readable = [0o600, 0o644, 0o600, 0o604, 0o640].map(|mode| {
-            chmod(&there, mode);
-            nobody_can(r#"cat "$1" >/dev/null"#, &here)
+            chmod(there, mode);
+            nobody_can(r#"cat "$1" >/dev/null"#, here)
         });
         is_done.store(true, Relaxed);
         readable
-    });
-    assert_eq!(readable, [false, true, false, true, false]);
+    })
+}
+
+#[test]
+fn a_chmod_binds_another_host_that_maps_the_file_too_and_its_owner_keeps_one_set_of_pages() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    fs::write(&here, [0; 8192]).unwrap();
+    let file = open(&here);
+    let Some(mut older) = map(&file) else { return };
+    older[5000] = 1;
+    for _ in 0..4 {
+        assert_eq!(readable_amid_writes(&file, &here, &there), [false, true, false, true, false]);
+    }
+    let newer = map(&open(&here)).unwrap();
+    assert_eq!(peek(&newer, 5000), 1);
+    older[5000] = 2;
+    assert_eq!(peek(&newer, 5000), 2);
+}
+
+#[test]
+fn a_chmod_binds_another_host_that_keeps_writing_the_file() {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    let (lab, here, there) = lab();
+    chmod(lab.directory().root(), 0o755);
+    let file = open(&here);
+    assert_eq!(readable_amid_writes(&file, &here, &there), [false, true, false, true, false]);
 
     let linked = here.with_file_name("linked");
     fs::hard_link(&here, &linked).unwrap();

@@ -26,8 +26,12 @@ fn settle() {
 
 /// One operation through `io_submit`. Returns its length, or a negated error number.
 fn asynchronously(operation: u16, file: &File, buffer: *mut u8, length: u64, offset: u64) -> i64 {
+    with_flags(0, operation, file, buffer, length, offset)
+}
+
+fn with_flags(flags: i32, operation: u16, file: &File, buffer: *mut u8, length: u64, offset: u64) -> i64 {
     let kind_and_file = u64::from(operation) | (file.as_raw_fd() as u64) << 32;
-    let request: [u64; 8] = [0, 0, kind_and_file, buffer as u64, length, offset, 0, 0];
+    let request: [u64; 8] = [0, (flags as u64) << 32, kind_and_file, buffer as u64, length, offset, 0, 0];
     let (mut context, mut event) = (0_u64, [0_i64; 4]);
     // SAFETY: the arrays have the layouts of `iocb` and `io_event`, and outlive the context. The kernel
     // checks `buffer`, which the callers do not touch meanwhile.
@@ -42,7 +46,7 @@ fn asynchronously(operation: u16, file: &File, buffer: *mut u8, length: u64, off
 
 /// As `asynchronously`, through a ring.
 fn through(ring: &mut IoUring, operation: squeue::Entry) -> i32 {
-    // SAFETY: no operation in these tests names memory that exists.
+    // SAFETY: the memory that these tests name is static, or does not exist.
     unsafe { ring.submission().push(&operation).unwrap() };
     ring.submit_and_wait(1).unwrap();
     ring.completion().next().unwrap().result()
@@ -80,6 +84,77 @@ fn an_append_asked_of_one_call_goes_to_the_true_end() {
     append(&near, b"6");
     near.write_all_at(b"7", 1).unwrap();
     assert!(fs::read(&there).unwrap() == [b"172334455", &long[..], b"6"].concat());
+}
+
+fn ring_write(file: &File, bytes: &'static [u8], offset: u64, flags: i32) -> squeue::Entry {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+    write.offset(offset).rw_flags(flags).build()
+}
+
+#[test]
+fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_place() {
+    let (_lab, here, there) = lab();
+    let has_rings =
+        !lacks(IoUring::new(8).is_ok() && kernel_is_at_least(6, 10), "io_uring of Linux 6.10, in part");
+    for (is_direct, by_ring) in [(false, false), (true, false), (false, has_rings), (true, has_rings)] {
+        fs::write(&here, "").unwrap();
+        let (near, far) = (if is_direct { open_direct(&here) } else { open(&here) }, open(&there));
+        let mut ring = by_ring.then(|| IoUring::new(8).unwrap());
+        let mut write = |bytes: &'static [u8], offset, flags| match &mut ring {
+            Some(ring) => i64::from(through(ring, ring_write(&near, bytes, offset, flags))),
+            None => {
+                with_flags(flags, AIO_WRITE, &near, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
+            }
+        };
+        far.write_all_at(b"theirs", 0).unwrap();
+        assert_eq!(write(b"T", 0, 0), 1);
+        assert_eq!(write(b" ours", 0, libc::RWF_APPEND), 5);
+        far.write_all_at(b" again", 11).unwrap();
+        assert_eq!(write(b"!", 0, libc::RWF_APPEND), 1);
+        let found = fs::read_to_string(&there).unwrap();
+        assert_eq!(found, "Theirs ours again!", "direct: {is_direct}, by ring: {by_ring}");
+    }
+}
+
+fn kernel_is_at_least(major: u32, minor: u32) -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let numbers = release.split(|letter: char| !letter.is_ascii_digit()).take(2);
+    numbers.map(|number| number.parse::<u32>().unwrap()).ge([major, minor])
+}
+
+/// As `through`, but both entries of the ring are written over before the operation starts.
+fn without_trace(ring: &mut IoUring, operation: squeue::Entry) -> i32 {
+    let (gate, mut opener) = std::io::pipe().unwrap();
+    let wait = opcode::PollAdd::new(types::Fd(gate.as_raw_fd()), libc::POLLIN as u32).build();
+    let nothing = opcode::Nop::new().build();
+    for batch in [[wait.flags(squeue::Flags::IO_LINK), operation.user_data(1)], [nothing.clone(), nothing]] {
+        // SAFETY: as in `through`.
+        unsafe { ring.submission().push_multiple(&batch).unwrap() };
+        ring.submit().unwrap();
+    }
+    opener.write_all(b"x").unwrap();
+    crate::eventually(|| ring.submit_and_wait(4).is_ok() && ring.completion().len() == 4);
+    let results = Vec::from_iter(ring.completion());
+    results.iter().find(|result| result.user_data() == 1).unwrap().result()
+}
+
+#[test]
+fn a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything() {
+    let ring = IoUring::new(2);
+    if lacks(ring.is_ok(), "io_uring") {
+        return;
+    }
+    let (mut ring, (_lab, here, there)) = (ring.unwrap(), lab());
+    let (near, far) = (open(&here), open(&there));
+    let mut write = |bytes, offset, flags| without_trace(&mut ring, ring_write(&near, bytes, offset, flags));
+    // Slices of one file.
+    far.write_all_at(b"33", 4).unwrap();
+    assert_eq!([write(b"11", 0, 0), write(b"22", 2, 0)], [2, 2]);
+    // The kernel's size is 4.
+    assert_eq!([write(b"44", 0, libc::RWF_APPEND), write(b"44", 0, libc::RWF_APPEND)], [-libc::EAGAIN, 2]);
+    far.write_all_at(b"55", 8).unwrap();
+    assert_eq!([write(b"6", 8, 0), write(b"6", 8, 0)], [-libc::EAGAIN, 1]);
+    assert_eq!(fs::read(&there).unwrap(), b"1122334465");
 }
 
 /// After another host's `chmod` the kernel has two nodes for the file, and a size for each.

@@ -49,12 +49,20 @@ enum Position<'caller> {
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
     Aimed(Aim<'caller>),
+    /// Only for an owner, and only while the file is no longer than what has been found to hold nothing.
+    Blank {
+        offset: u64,
+        checked_to: u64,
+    },
 }
 
 impl Position<'_> {
     fn offset(self) -> Option<u64> {
         match self {
-            Self::At(offset) | Self::Inside(offset) | Self::Aimed(Aim { offset, .. }) => Some(offset),
+            Self::At(offset)
+            | Self::Inside(offset)
+            | Self::Aimed(Aim { offset, .. })
+            | Self::Blank { offset, .. } => Some(offset),
             Self::End | Self::AnyEnd => None,
         }
     }
@@ -68,7 +76,15 @@ pub struct Aim<'caller> {
     /// The handle was opened to append, or this kernel may not have counted all of this host's writes in its size.
     pub may_append_inside: bool,
     /// Finds out, at some cost. Not called where the answer is known or makes no difference.
-    pub is_append: &'caller dyn Fn() -> bool,
+    pub meaning: &'caller dyn Fn() -> Meaning,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meaning {
+    Offset,
+    Append,
+    /// It goes to its offset if it replaces nothing but zeros there, and otherwise fails with `EAGAIN`.
+    Unknown,
 }
 
 impl Aim<'_> {
@@ -192,8 +208,15 @@ impl Core {
             file.check_writes(state)?;
             let offset = match write.position {
                 Position::Aimed(aim) if !aim.is_certain(state) => {
-                    let is_append = Guard::unlocked(state, aim.is_append);
-                    write.position = if is_append { Position::AnyEnd } else { Position::At(aim.offset) };
+                    write.position = match Guard::unlocked(state, aim.meaning) {
+                        Meaning::Offset => Position::At(aim.offset),
+                        Meaning::Append => Position::AnyEnd,
+                        Meaning::Unknown => self.check_blank(state, &mut write, aim.offset)?,
+                    };
+                    None
+                }
+                Position::Blank { offset, checked_to } if state.attributes.size > checked_to => {
+                    write.position = self.check_blank(state, &mut write, offset)?;
                     None
                 }
                 _ if state.owner.is_some() => self.attempt_as_owner(state, &mut write)?,
@@ -203,6 +226,25 @@ impl Core {
                 return Ok(offset);
             }
         }
+    }
+
+    /// Other hosts' appends can land only past the end, so that is where the write needs the file to itself.
+    fn check_blank<'caller>(
+        self: &Arc<Self>,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        offset: u64,
+    ) -> Result<Position<'caller>> {
+        let mut present = vec![0; write.bytes.len()];
+        let length = Guard::unlocked(state, || self.read(write.file, offset, &mut present))?;
+        if present[..length].iter().any(|&byte| byte != 0) {
+            return Err(Errno::AGAIN.into());
+        }
+        if length == present.len() {
+            return Ok(Position::At(offset));
+        }
+        write.want = Want::Own;
+        Ok(Position::Blank { offset, checked_to: offset + length as u64 })
     }
 
     fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
@@ -243,7 +285,7 @@ impl Core {
         }
         let Some(mut credit) = self.credit_for(state, write, &range)? else { return Ok(None) };
         write.accepted.inspect(|accepted| accepted());
-        if let Position::At(_) | Position::Aimed(_) = write.position {
+        if let Position::At(_) | Position::Aimed(_) | Position::Blank { .. } = write.position {
             state.note_reached(range.end);
         }
         for piece in write.progress.remaining(range) {

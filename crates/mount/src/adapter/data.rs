@@ -3,8 +3,9 @@
 use std::cell::Cell;
 
 use catena_client::{Aim, Handle, InodeId, OpenOptions};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 
+use super::aim::Received;
 use super::{Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::Arguments;
@@ -25,7 +26,13 @@ pub fn opened(Handle(handle): Handle) -> OpenOut {
 impl Adapter {
     /// Opens a file that the kernel has looked up, and so does not take for new.
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
-        let open = self.open(InodeId(header.node), request)?;
+        let inode = InodeId(header.node);
+        // The kernel starts over, and is shown a node that has nothing to ignore.
+        if self.files.may_have_misjudged(node, header.uid) {
+            return Err(Errno::STALE);
+        }
+        self.files.settle(node, || !self.client.is_open_for_writing(inode));
+        let open = self.open(inode, request)?;
         if request.flags & libc::O_TRUNC != 0 {
             self.note_truncating_open(header);
             self.files.note_emptied(node);
@@ -55,12 +62,17 @@ impl Adapter {
         call: &mut Call,
         memory: &'memory Memory,
     ) -> Result<Filled<'memory>> {
-        if request.transfer_flags & abi::READ_LOCKOWNER == 0 {
+        let is_for_pages = request.transfer_flags & abi::READ_LOCKOWNER == 0;
+        if is_for_pages {
             self.files.note_pages(node);
         }
         let fill =
             |buffer: &mut [u8]| self.client.read(Handle(request.handle), request.offset, buffer).errno();
-        memory.read(request.size as usize, call, fill)
+        let filled = memory.read(request.size as usize, call, fill)?;
+        if is_for_pages && filled.buffer.len() < request.size as usize {
+            self.files.note_end_of_pages(node, request.offset + filled.buffer.len() as u64);
+        }
+        Ok(filled)
     }
 
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
@@ -74,28 +86,36 @@ impl Adapter {
     ) -> Result<Option<WriteOut>> {
         let unsent = Cell::new(Some(WriteOut { size: request.size, _pad: 0 }));
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
+        let is_of_pages = request.transfer_flags & abi::WRITE_CACHE != 0;
         let answer = || {
-            let end = request.offset + u64::from(request.size);
-            unsent.take().inspect(|_| self.files.note_write(node, end))
+            let written = unsent.take()?;
+            if !is_of_pages {
+                self.files.note_write(node, request.offset + u64::from(request.size));
+            }
+            Some(written)
         };
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
-        if request.transfer_flags & abi::WRITE_CACHE != 0 {
+        if is_of_pages {
             // A mapping never extends its file, but the kernel may not know that another host has shortened it.
             self.client.write_inside(handle, request.offset, bytes).errno()?;
         } else {
             let aim = Aim {
                 offset: request.offset,
                 may_append_inside: request.flags & libc::O_APPEND != 0 || self.files.has_had_twin(node),
-                is_append: &|| self.is_append(header, request, bytes),
+                meaning: &|| self.meaning(Received { node, header, request, bytes }),
             };
             let accepted = || {
                 if request.flags & libc::O_DSYNC == 0 && bytes.len() >= LEAST_EARLY_REPLY_BYTES {
                     answer().into_iter().for_each(reply);
                 }
             };
-            self.client.write_for_kernel(handle, aim, bytes, &accepted).errno()?;
+            let outcome = self.client.write_for_kernel(handle, aim, bytes, &accepted).errno();
+            if outcome == Err(Errno::AGAIN) {
+                self.prepare_for_retry(node, header)?;
+            }
+            outcome?;
         }
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         if request.flags & libc::O_DSYNC != 0 {
@@ -104,13 +124,25 @@ impl Adapter {
         Ok(answer())
     }
 
-    pub(super) fn fallocate(&self, header: InHeader, request: FallocateIn) -> Result<()> {
+    /// After a write of unknown meaning was refused. With the true size in the kernel, an append will come at another
+    /// offset, so whatever comes at the same one is meant for it.
+    fn prepare_for_retry(&self, node: u64, header: InHeader) -> Result<()> {
+        self.files.report(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
+        self.files.settle(node, || true);
+        Ok(())
+    }
+
+    pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {
         let handle = Handle(request.handle);
         self.note_announcements_may_stop(InodeId(header.node), header.pid);
         if header.uid != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
-        self.client.fallocate(handle, request.offset, request.length, request.mode).errno()
+        self.client.fallocate(handle, request.offset, request.length, request.mode).errno()?;
+        if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            self.files.note_write(node, request.offset.saturating_add(request.length));
+        }
+        Ok(())
     }
 
     /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.
@@ -151,6 +183,9 @@ impl Adapter {
                 Err(errno) if copied == 0 => return Err(errno),
                 _ => break,
             }
+        }
+        if copied > 0 {
+            self.files.note_write(request.target_node, request.target_offset + copied);
         }
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }

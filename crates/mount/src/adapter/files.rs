@@ -8,48 +8,40 @@
 //!   When an answer to `GETATTR` leaves, the kernel must remember at least that size, or one that the file has had
 //!   since the request came. The table keeps a lower bound, and [`Files::report`] raises the size by force if need be.
 //! - **Access.** A file whose owner or mode another host has changed is shown to the kernel as a new node, which has
-//!   nothing to ignore. Descriptors keep the old one. A file with pages is left as it is, or it would have two sets.
+//!   nothing to ignore. Descriptors keep the old one. But a second node has a second set of pages. So one that has
+//!   pages is still shown to those whose rights did not change, and to all while no write makes the kernel ignore us.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use catena_client::{Attributes, InodeId};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
+use super::access::Access;
 use super::nodes::Nodes;
+use super::sizes::Sizes;
 use crate::fuse::{Device, caller};
+
+/// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
+const LONGEST_WAKING: Duration = Duration::from_secs(1);
 
 pub struct Files {
     device: Arc<Device>,
-    table: Mutex<Table>,
+    nodes: Arc<Nodes>,
+    /// By node. Locked before `nodes`.
+    table: Mutex<HashMap<u64, Remembered>>,
     imposed: Condvar,
-}
-
-#[derive(Default)]
-struct Table {
-    /// By node.
-    files: HashMap<u64, Remembered>,
-    /// The nodes that a file has besides its own number, the newest last.
-    aliases: HashMap<InodeId, Vec<u64>>,
-}
-
-/// Set-ID bits are left out: the mount grants nothing by them, and clears them without telling the kernel.
-type Access = (u32, u32, u16);
-
-fn access(attributes: &Attributes) -> Option<Access> {
-    Some((attributes.uid, attributes.gid, attributes.permissions & 0o777))
 }
 
 #[derive(Clone, Copy, Default)]
 struct Remembered {
-    lookups: u64,
     /// The kernel's size is no less than this, once it has acted on the answers that have left.
     least: u64,
     /// The kernel's size, unless it ignored an answer.
     latest: u64,
+    sizes: Sizes,
     /// Counts the times that `least` fell.
     falls: u64,
     impositions_begun: u64,
@@ -57,24 +49,36 @@ struct Remembered {
     /// The thread behind the last imposition, until it is known to have acted on its answer.
     imposer: Option<u32>,
     imposed_at: Option<Instant>,
-    /// Nothing once another host has changed it, for the kernel may then have either.
-    access: Option<Access>,
+    access: Access,
+    written_at: Option<Instant>,
     has_pages: bool,
     /// The file has had another node too, whose writes do not raise this one's size.
     has_had_twin: bool,
 }
 
 impl Remembered {
+    fn new(attributes: &Attributes) -> Self {
+        let (least, access) = (attributes.size, Access::certain(attributes));
+        Self { least, sizes: Sizes::only(least), access, ..Self::default() }
+    }
+
     /// Attributes that raced an imposition may differ for no other reason.
     fn check_access(&mut self, attributes: &Attributes, asked: Instant) {
         let raced = self.impositions_begun > self.impositions_answered || self.imposed_at >= Some(asked);
-        if !raced && self.access != access(attributes) {
-            self.access = None;
+        if !raced {
+            self.access.hear(attributes);
         }
+    }
+
+    /// Whether the kernel will judge `user` by the latest attributes, if it is shown this node.
+    fn suits(&self, user: u32) -> bool {
+        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > LONGEST_WAKING);
+        self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
     }
 
     fn tell(&mut self, size: u64) {
         self.latest = size;
+        self.sizes.hear(size);
         if size < self.least {
             self.least = size;
             self.falls += 1;
@@ -83,30 +87,45 @@ impl Remembered {
 }
 
 impl Files {
-    pub fn new(device: Arc<Device>) -> Self {
-        Self { device, table: Mutex::default(), imposed: Condvar::new() }
+    pub fn new(device: Arc<Device>, nodes: Arc<Nodes>) -> Self {
+        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new() }
     }
 
-    /// The node to put in an answer that names a file, whose attributes were fetched after `asked`.
-    pub fn show(&self, attributes: &Attributes, asked: Instant, nodes: &Nodes) -> u64 {
-        let Table { files, aliases } = &mut *self.table.lock();
-        let inode = attributes.inode;
-        let mut node = aliases.get(&inode).and_then(|all| all.last().copied()).unwrap_or(inode.0);
-        if let Some(file) = files.get_mut(&node) {
+    /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
+    pub fn show(&self, attributes: &Attributes, asked: Instant, user: u32) -> u64 {
+        let (files, inode) = (&mut *self.table.lock(), attributes.inode);
+        let known = self.nodes.all(inode);
+        let mut chosen = None;
+        for &node in &known {
+            let Some(file) = files.get_mut(&node) else { continue };
             file.check_access(attributes, asked);
-            if file.access.is_none() && !file.has_pages {
-                file.has_had_twin = true;
-                node = nodes.new_alias(inode);
-                aliases.entry(inode).or_default().push(node);
+            chosen = chosen.or(file.suits(user).then_some(node));
+        }
+        let node = self.nodes.show_file(inode, chosen);
+        files.entry(node).or_insert_with(|| Remembered::new(attributes)).tell(attributes.size);
+        if chosen.is_none() && !known.is_empty() {
+            for twin in known.iter().chain([&node]) {
+                files.entry(*twin).and_modify(|file| file.has_had_twin = true);
             }
         }
-        let first =
-            Remembered { least: attributes.size, access: access(attributes), ..Remembered::default() };
-        let file = files.entry(node).or_insert(first);
-        file.lookups += 1;
-        file.has_had_twin |= node != inode.0;
-        file.tell(attributes.size);
         node
+    }
+
+    /// Whether writes have begun since `user` was shown this mapped node, and may have kept its new mode from the kernel.
+    pub fn may_have_misjudged(&self, node: u64, user: u32) -> bool {
+        self.get(node).is_some_and(|file| file.has_pages && !file.suits(user))
+    }
+
+    pub fn sizes(&self, node: u64) -> Sizes {
+        self.get(node).unwrap_or_default().sizes
+    }
+
+    /// Call where the kernel `is_unable` to have aimed a write that has not been served.
+    pub fn settle(&self, node: u64, is_unable: impl FnOnce() -> bool) {
+        let Some(Remembered { least, .. }) = self.get(node) else { return };
+        if is_unable() {
+            self.change(node, |file| file.sizes.settle(least.min(file.least)));
+        }
     }
 
     pub fn has_had_twin(&self, node: u64) -> bool {
@@ -116,7 +135,8 @@ impl Files {
     pub fn note_imposed(&self, node: u64, attributes: &Attributes) {
         self.change(node, |file| {
             file.tell(attributes.size);
-            file.access = access(attributes);
+            file.sizes.settle(attributes.size);
+            file.access = Access::certain(attributes);
         });
     }
 
@@ -126,7 +146,20 @@ impl Files {
 
     /// `end` is where the kernel believes that the write ends.
     pub fn note_write(&self, node: u64, end: u64) {
-        self.change(node, |file| (file.least, file.latest) = (file.least.max(end), file.latest.max(end)));
+        self.change(node, |file| {
+            (file.least, file.latest) = (file.least.max(end), file.latest.max(end));
+            file.sizes.settle(end);
+            file.written_at = Some(Instant::now());
+        });
+    }
+
+    /// The kernel takes a short answer to a read of pages for the end of the file.
+    pub fn note_end_of_pages(&self, node: u64, end: u64) {
+        self.change(node, |file| {
+            if end < file.latest.max(file.least) {
+                file.tell(end);
+            }
+        });
     }
 
     /// Must precede the read that fills the pages.
@@ -134,25 +167,16 @@ impl Files {
         self.change(node, |file| file.has_pages = true);
     }
 
-    pub fn forget(&self, node: u64, lookups: u64, nodes: &Nodes) {
-        let Table { files, aliases } = &mut *self.table.lock();
-        let Some(file) = files.get_mut(&node) else { return };
-        file.lookups = file.lookups.saturating_sub(lookups);
-        if file.lookups > 0 {
-            return;
-        }
-        files.remove(&node);
-        if let Entry::Occupied(mut all) = aliases.entry(nodes.retire(node)) {
-            all.get_mut().retain(|&alias| alias != node);
-            if all.get().is_empty() {
-                all.remove();
-            }
+    /// For a node of any kind.
+    pub fn forget(&self, node: u64, lookups: u64) {
+        let mut files = self.table.lock();
+        if self.nodes.forget(node, lookups) {
+            files.remove(&node);
         }
     }
 
     pub fn drop_pages(&self, inode: InodeId) {
-        let aliases = self.table.lock().aliases.get(&inode).cloned().unwrap_or_default();
-        aliases.into_iter().chain([inode.0]).for_each(|node| self.drop_nodes_pages(node));
+        self.nodes.all(inode).into_iter().for_each(|node| self.drop_nodes_pages(node));
     }
 
     /// Leaves a node without pages alone, for this also makes the kernel ignore the answers on their way to it.
@@ -209,18 +233,18 @@ impl Files {
     /// A call that is imposing a size now may have chosen it long ago. Later ones cannot, so they are not waited for.
     fn after_imposition(&self, node: u64) -> Option<Remembered> {
         let mut table = self.table.lock();
-        let begun = table.files.get(&node)?.impositions_begun;
+        let begun = table.get(&node)?.impositions_begun;
         self.imposed.wait_while(&mut table, |table| {
-            table.files.get(&node).is_some_and(|it| it.impositions_answered < begun)
+            table.get(&node).is_some_and(|it| it.impositions_answered < begun)
         });
-        table.files.get(&node).copied()
+        table.get(&node).copied()
     }
 
     fn get(&self, node: u64) -> Option<Remembered> {
-        self.table.lock().files.get(&node).copied()
+        self.table.lock().get(&node).copied()
     }
 
     fn change(&self, node: u64, change: impl FnOnce(&mut Remembered)) {
-        self.table.lock().files.get_mut(&node).map(change);
+        self.table.lock().get_mut(&node).map(change);
     }
 }

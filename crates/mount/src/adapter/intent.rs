@@ -1,17 +1,14 @@
-//! What a caller asked for, where its request does not say.
+//! Whether a truncate is a caller's or the kernel's own.
 //!
-//! The kernel acts twice on the size that it last saw, which another host may have changed since:
-//!
-//! - It turns `pwritev2(RWF_APPEND)` into a write at that size, with no mark on it. Nor does it mark
-//!   `RWF_NOAPPEND`. Only the caller's system call tells.
-//! - After an asynchronous write has failed it truncates to that size, in the very words of `ftruncate`, and
-//!   if the address was bad no request has come before. But a real truncate is announced: the kernel first
-//!   asks whether the file has capabilities to lose.
+//! After an asynchronous write has failed, the kernel truncates the file to the size that it last saw, which another
+//! host may have changed since. It does so in the very words of `ftruncate`, and if the address was bad no request has
+//! come before. But a real truncate is announced: the kernel first asks whether the file has capabilities to lose.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use catena_client::InodeId;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::Adapter;
 use crate::fuse::abi::{InHeader, SetattrIn, TransferIn, set};
@@ -19,17 +16,37 @@ use crate::fuse::caller::{self, SystemCall};
 
 /// Programs that list attributes ask the same question, and never truncate.
 const MOST_ANNOUNCERS: usize = 4096;
+/// How long after a truncating `open` its announcement may still be on its way.
+const LATEST_ANNOUNCEMENT: Duration = Duration::from_secs(2);
+/// The number that the kernel gives to every thread outside the mount's process namespace.
+const HIDDEN: u32 = 0;
 
-/// Only for files that are open for writing.
 #[derive(Default)]
-pub struct Intents(Mutex<HashMap<InodeId, Signs>>);
+pub struct Intents {
+    /// Only for files that are open for writing.
+    table: Mutex<HashMap<InodeId, Signs>>,
+    announced: Condvar,
+}
+
+impl Intents {
+    /// A hidden thread's announcement may have been put down to another's truncating `open`, whose own is then to come.
+    fn await_hidden_announcement(&self, inode: InodeId) {
+        let mut table = self.table.lock();
+        let Some(opened) = table.get(&inode).and_then(|signs| signs.hidden_open) else { return };
+        let is_missing =
+            |table: &mut HashMap<_, Signs>| table.get(&inode).is_some_and(|signs| !signs.has(HIDDEN));
+        self.announced.wait_while_until(&mut table, is_missing, opened + LATEST_ANNOUNCEMENT);
+    }
+}
 
 #[derive(Default)]
 struct Signs {
-    /// For each thread, its announcements less its changes. Threads that we cannot see are all 0.
+    /// For each thread, its announcements less its changes.
     announced: HashMap<u32, i64>,
     /// A truncate may come unannounced.
     is_unreliable: bool,
+    /// When a hidden thread last opened it with `O_TRUNC`.
+    hidden_open: Option<Instant>,
     /// Where the next request would begin, if the last flagged call was cut into several.
     continues_at: Option<u64>,
 }
@@ -44,8 +61,20 @@ impl Signs {
         }
     }
 
+    fn has(&self, thread: u32) -> bool {
+        self.announced.get(&thread).is_some_and(|&count| count > 0)
+    }
+
+    /// The kernel announces the truncate of an `open` after that has done it.
+    fn note_truncating_open(&mut self, thread: u32) {
+        self.count(thread, -1);
+        if thread == HIDDEN {
+            self.hidden_open = Some(Instant::now());
+        }
+    }
+
     fn take_announcement(&mut self, thread: u32) -> bool {
-        let is_announced = self.announced.get(&thread).is_some_and(|&count| count > 0);
+        let is_announced = self.has(thread);
         self.count(thread, -i64::from(is_announced));
         is_announced
     }
@@ -61,19 +90,21 @@ fn is_clean_up(thread: u32, is_announced: bool, is_unreliable: bool) -> bool {
     match caller::system_call(thread) {
         _ if caller::works_for_ring(thread) => !is_announced,
         Some(SystemCall::IoUringEnter) => !is_announced,
-        Some(call) => call == SystemCall::IoSubmit,
-        None => !is_announced && !is_unreliable,
+        Some(SystemCall::IoSubmit { .. }) => true,
+        Some(SystemCall::Truncate) => false,
+        // It is hidden, or has other numbers for its calls, or a ring has borrowed it.
+        _ => !is_announced && !is_unreliable,
     }
 }
 
 impl Adapter {
     fn with_signs<T>(&self, inode: InodeId, act: impl FnOnce(&mut Signs) -> T) -> Option<T> {
-        let mut table = self.intents.0.lock();
+        let mut table = self.intents.table.lock();
         self.client.is_open_for_writing(inode).then(|| act(table.entry(inode).or_default()))
     }
 
     pub(super) fn forget_signs(&self, inode: InodeId) {
-        let mut table = self.intents.0.lock();
+        let mut table = self.intents.table.lock();
         if table.contains_key(&inode) && !self.client.is_open_for_writing(inode) {
             table.remove(&inode);
         }
@@ -81,6 +112,7 @@ impl Adapter {
 
     pub(super) fn note_announcement(&self, header: InHeader) {
         self.with_signs(InodeId(header.node), |signs| signs.count(header.pid, 1));
+        self.intents.announced.notify_all();
     }
 
     /// After `fallocate` or a copy into it, the kernel remembers for a while that the file has no capabilities.
@@ -91,9 +123,8 @@ impl Adapter {
         });
     }
 
-    /// The kernel announces the truncate of an `open` after that has done it.
     pub(super) fn note_truncating_open(&self, header: InHeader) {
-        self.with_signs(InodeId(header.node), |signs| signs.count(header.pid, -1));
+        self.with_signs(InodeId(header.node), |signs| signs.note_truncating_open(header.pid));
     }
 
     /// Whether a change of attributes is the kernel's own, after a failed write.
@@ -102,29 +133,25 @@ impl Adapter {
         if !is_announced_change(request.valid) {
             return false;
         }
+        let may_be_clean_up = has(set::SIZE) && has(set::HANDLE);
+        if may_be_clean_up && header.pid == HIDDEN {
+            self.intents.await_hidden_announcement(InodeId(header.node));
+        }
         let take = |signs: &mut Signs| (signs.take_announcement(header.pid), signs.is_unreliable);
         let (is_announced, is_unreliable) = self.with_signs(InodeId(header.node), take).unwrap_or_default();
-        has(set::SIZE) && has(set::HANDLE) && is_clean_up(header.pid, is_announced, is_unreliable)
+        may_be_clean_up && is_clean_up(header.pid, is_announced, is_unreliable)
     }
 
-    /// Whether a write belongs at the end of the file, wherever its offset points.
-    pub(super) fn is_append(&self, header: InHeader, request: TransferIn, bytes: &[u8]) -> bool {
-        let by_default = request.flags & libc::O_APPEND != 0;
-        let contrary = if by_default { libc::RWF_NOAPPEND } else { libc::RWF_APPEND };
-        let Some(SystemCall::Pwritev2(call)) = caller::system_call(header.pid) else { return by_default };
-        // The request may be an asynchronous one, from before its thread began this call.
-        if call.flags & contrary == 0 || caller::works_for_ring(header.pid) || !call.is_to(header.node) {
-            return by_default;
-        }
-        let begins_call = call.begins_like(bytes);
-        let belongs_to_call = self.with_signs(InodeId(header.node), |signs| {
-            let belongs = begins_call || signs.continues_at == Some(request.offset);
+    /// Whether a write is part of a flagged call: it `begins` one, or goes on where the last part ended.
+    pub(super) fn belongs_to_call(&self, inode: InodeId, request: TransferIn, begins: bool) -> bool {
+        let belongs = self.with_signs(inode, |signs| {
+            let belongs = begins || signs.continues_at == Some(request.offset);
             if belongs {
                 signs.continues_at = request.offset.checked_add(request.size.into());
             }
             belongs
         });
-        by_default != (belongs_to_call == Some(true))
+        belongs == Some(true)
     }
 }
 
@@ -140,6 +167,23 @@ mod tests {
         let taken = [8, 7, 7, 0, 0, 0].map(|thread| signs.take_announcement(thread));
         assert_eq!(taken, [false, true, false, true, true, false]);
         assert!(signs.announced.is_empty());
+    }
+
+    #[test]
+    fn a_hidden_truncate_waits_for_the_announcement_of_a_racing_open() {
+        let (intents, inode) = (Intents::default(), InodeId(7));
+        let announce = || intents.table.lock().get_mut(&inode).unwrap().count(HIDDEN, 1);
+        intents.table.lock().entry(inode).or_default().note_truncating_open(HIDDEN);
+        announce();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(20));
+                announce();
+                intents.announced.notify_all();
+            });
+            intents.await_hidden_announcement(inode);
+            assert!(intents.table.lock().get_mut(&inode).unwrap().take_announcement(HIDDEN));
+        });
     }
 
     #[test]

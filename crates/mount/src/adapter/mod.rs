@@ -4,6 +4,8 @@
 //! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
 //! comes here whatever size the kernel believes the file to have.
 
+mod access;
+mod aim;
 mod attributes;
 mod data;
 mod files;
@@ -12,6 +14,7 @@ mod locks;
 mod names;
 mod nodes;
 mod privileges;
+mod sizes;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -33,7 +36,7 @@ use crate::memory::{Filled, Memory};
 
 pub struct Adapter {
     client: Client,
-    nodes: Nodes,
+    nodes: Arc<Nodes>,
     files: Arc<Files>,
     intents: Intents,
     unprivileged: Unprivileged,
@@ -56,12 +59,13 @@ impl Answer<'_> {
 
 impl Adapter {
     pub fn new(client: Client, device: Arc<Device>) -> Self {
-        let files = Arc::new(Files::new(device));
+        let nodes = Arc::new(Nodes::default());
+        let files = Arc::new(Files::new(device, nodes.clone()));
         let notified = files.clone();
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         Self {
             client,
-            nodes: Nodes::default(),
+            nodes,
             files,
             intents: Intents::default(),
             unprivileged: Unprivileged::default(),
@@ -95,7 +99,7 @@ impl Adapter {
             opcode::COPY_FILE_RANGE => {
                 Answer::Small(encode(self.copy(header, arguments.take()?, call, memory)?))
             }
-            opcode::LOOKUP => Answer::Small(self.lookup(node, arguments.name()?)?),
+            opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
                 let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
@@ -103,23 +107,18 @@ impl Adapter {
             }
             opcode::RENAME2 => Answer::Small(self.rename(node, arguments.take()?, arguments)?),
             opcode::FORGET => {
-                self.forget(node, arguments.take()?);
+                self.files.forget(node, arguments.take()?);
                 return Ok(None);
             }
             opcode::BATCH_FORGET => {
                 arguments.take::<BatchForgetIn>()?;
                 while let Ok(ForgetOne { node, lookups }) = arguments.take() {
-                    self.forget(node, lookups);
+                    self.files.forget(node, lookups);
                 }
                 return Ok(None);
             }
             _ => Answer::Small(self.answer_small(node, request)?),
         }))
-    }
-
-    fn forget(&self, node: u64, lookups: u64) {
-        self.nodes.forget(node, lookups);
-        self.files.forget(node, lookups, &self.nodes);
     }
 
     /// For requests whose answer is always a few bytes.
@@ -149,7 +148,7 @@ impl Adapter {
 
             opcode::CREATE => self.create(header, arguments.take()?, arguments.name()?),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
-            opcode::FALLOCATE => self.fallocate(header, arguments.take()?).map(encode),
+            opcode::FALLOCATE => self.fallocate(node, header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {

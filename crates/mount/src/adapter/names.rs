@@ -26,13 +26,13 @@ impl Adapter {
     pub(super) fn mknod(&self, header: InHeader, request: MknodIn, name: &[u8]) -> Result<Vec<u8>> {
         let (kind, creator) =
             (Kind::of_mode(request.mode).ok_or(Errno::INVAL)?, creator(header, request.mode));
-        self.entry(header.node, || {
+        self.entry(header, header.node, || {
             self.client.mknod(InodeId(header.node), name, kind, request.device, creator)
         })
     }
 
-    pub(super) fn lookup(&self, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(parent, || self.client.lookup(self.nodes.inode(parent), name))
+    pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
+        self.entry(header, parent, || self.client.lookup(self.nodes.inode(parent), name))
     }
 
     pub(super) fn mkdir(
@@ -42,36 +42,39 @@ impl Adapter {
         request: MkdirIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        self.entry(parent, || {
+        self.entry(header, parent, || {
             self.client.mkdir(self.nodes.inode(parent), name, creator(header, request.mode))
         })
     }
 
     pub(super) fn link(&self, header: InHeader, node: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header.node, || self.client.link(self.nodes.inode(node), InodeId(header.node), name))
+        self.entry(header, header.node, || {
+            self.client.link(self.nodes.inode(node), InodeId(header.node), name)
+        })
     }
 
     /// An answer that names what `find` gives. Only a directory's `parent` matters.
     fn entry(
         &self,
+        header: InHeader,
         parent: u64,
         find: impl FnOnce() -> catena_client::Result<Attributes>,
     ) -> Result<Vec<u8>> {
         let asked = Instant::now();
-        find().errno().map(|found| self.show(parent, found, asked))
+        find().errno().map(|found| self.show(header, parent, found, asked))
     }
 
-    fn show(&self, parent: u64, attributes: Attributes, asked: Instant) -> Vec<u8> {
+    fn show(&self, header: InHeader, parent: u64, attributes: Attributes, asked: Instant) -> Vec<u8> {
         let node = match attributes.kind {
             Kind::Directory => self.nodes.show(attributes.inode, parent),
-            Kind::File => self.files.show(&attributes, asked, &self.nodes),
+            Kind::File => self.files.show(&attributes, asked, header.uid),
             _ => attributes.inode.0,
         };
         entry_as(node, attributes)
     }
 
     pub(super) fn symlink(&self, header: InHeader, name: &[u8], target: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header.node, || {
+        self.entry(header, header.node, || {
             self.client.symlink(InodeId(header.node), name, target, creator(header, 0o777))
         })
     }
@@ -98,7 +101,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        Ok([self.show(header.node, attributes, asked), encode(open)].concat())
+        Ok([self.show(header, header.node, attributes, asked), encode(open)].concat())
     }
 
     fn open_existing(

@@ -5,7 +5,7 @@
 //! then fails the call with `ESTALE`, and always does inside a `rename`, which holds those locks itself.
 //! So a directory that another host has moved is shown to the kernel as a new node, with the same inode
 //! number. The old node goes on working for whoever still has it, until the kernel forgets it.
-//! `files` does the same to a regular file, for a reason of its own.
+//! `files` does the same to a regular file, for a reason of its own. Both kinds have their lookups counted here.
 
 use std::collections::HashMap;
 
@@ -22,23 +22,34 @@ pub struct Nodes(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// Every node of each directory that the kernel knows, the one that moved last at the end.
-    directories: HashMap<InodeId, Vec<Known>>,
+    /// Every node that the kernel knows of each directory or regular file, the one made or moved last at the end.
+    known: HashMap<InodeId, Vec<Known>>,
     aliases: HashMap<u64, InodeId>,
     aliases_made: u64,
 }
 
 impl Table {
-    fn new_alias(&mut self, inode: InodeId) -> u64 {
-        self.aliases_made += 1;
-        self.aliases.insert(ALIAS_BIT | self.aliases_made, inode);
-        ALIAS_BIT | self.aliases_made
+    /// Counts a lookup of the last node that is `wanted`, or else of a new one.
+    fn show(&mut self, inode: InodeId, parent: u64, wanted: impl Fn(&Known) -> bool) -> u64 {
+        let nodes = self.known.entry(inode).or_insert_with(|| Vec::with_capacity(1));
+        if let Some(known) = nodes.iter_mut().rfind(|known| wanted(known)) {
+            known.lookups += 1;
+            return known.node;
+        }
+        let mut node = inode.0;
+        if nodes.iter().any(|known| known.node == node) {
+            self.aliases_made += 1;
+            node = ALIAS_BIT | self.aliases_made;
+            self.aliases.insert(node, inode);
+        }
+        nodes.push(Known { node, parent, lookups: 1 });
+        node
     }
 }
 
 struct Known {
     node: u64,
-    /// A node too, so that everything below a moved directory is new to the kernel as well.
+    /// Of a directory. A node too, so that everything below a moved directory is new to the kernel as well.
     parent: u64,
     lookups: u64,
 }
@@ -51,31 +62,22 @@ impl Nodes {
 
     /// The node to put in a reply that shows `directory` in `parent`.
     pub fn show(&self, directory: InodeId, parent: u64) -> u64 {
-        let mut table = self.0.lock();
-        let nodes = table.directories.entry(directory).or_default();
-        if let Some(known) = nodes.iter_mut().rfind(|known| known.parent == parent) {
-            known.lookups += 1;
-            return known.node;
-        }
-        let is_taken = nodes.iter().any(|known| known.node == directory.0);
-        let node = if is_taken { table.new_alias(directory) } else { directory.0 };
-        table.directories.entry(directory).or_default().push(Known { node, parent, lookups: 1 });
-        node
+        self.0.lock().show(directory, parent, |known| known.parent == parent)
     }
 
-    /// For a regular file, whose lookups `files` counts.
-    pub fn new_alias(&self, file: InodeId) -> u64 {
-        self.0.lock().new_alias(file)
+    /// The node to put in a reply that shows a regular file: the one chosen, or else a new one.
+    pub fn show_file(&self, file: InodeId, chosen: Option<u64>) -> u64 {
+        self.0.lock().show(file, 0, |known| Some(known.node) == chosen)
     }
 
-    /// Takes back a regular file's node, and returns the file.
-    pub fn retire(&self, node: u64) -> InodeId {
-        self.0.lock().aliases.remove(&node).unwrap_or(InodeId(node))
+    /// The oldest first.
+    pub fn all(&self, inode: InodeId) -> Vec<u64> {
+        self.0.lock().known.get(&inode).into_iter().flatten().map(|known| known.node).collect()
     }
 
     /// After a rename of its own, the kernel moves its record by itself.
     pub fn note_move(&self, directory: InodeId, from: u64, to: u64) {
-        if let Some(nodes) = self.0.lock().directories.get_mut(&directory)
+        if let Some(nodes) = self.0.lock().known.get_mut(&directory)
             && let Some(position) = nodes.iter().rposition(|known| known.parent == from)
         {
             let known = nodes.remove(position);
@@ -83,19 +85,22 @@ impl Nodes {
         }
     }
 
-    pub fn forget(&self, node: u64, lookups: u64) {
-        let directory = self.inode(node);
-        let Table { directories, aliases, .. } = &mut *self.0.lock();
-        let Some(nodes) = directories.get_mut(&directory) else { return };
-        let Some(position) = nodes.iter().position(|known| known.node == node) else { return };
+    /// Returns whether the kernel no longer has the node.
+    pub fn forget(&self, node: u64, lookups: u64) -> bool {
+        let inode = self.inode(node);
+        let Table { known, aliases, .. } = &mut *self.0.lock();
+        let Some(nodes) = known.get_mut(&inode) else { return true };
+        let Some(position) = nodes.iter().position(|known| known.node == node) else { return true };
         nodes[position].lookups = nodes[position].lookups.saturating_sub(lookups);
-        if nodes[position].lookups == 0 {
+        let is_gone = nodes[position].lookups == 0;
+        if is_gone {
             nodes.remove(position);
             aliases.remove(&node);
         }
         if nodes.is_empty() {
-            directories.remove(&directory);
+            known.remove(&inode);
         }
+        is_gone
     }
 }
 
@@ -125,6 +130,6 @@ mod tests {
         assert_eq!(nodes.inode(alias), DIRECTORY);
         nodes.forget(alias, 1);
         let table = nodes.0.lock();
-        assert!(table.directories.is_empty() && table.aliases.is_empty());
+        assert!(table.known.is_empty() && table.aliases.is_empty());
     }
 }

@@ -2,15 +2,13 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use zerocopy::IntoBytes;
+use super::asked::{AskedWrite, Source};
 
 /// In processor time. It takes microseconds, but a running thread's count can lag by a tick of 10 ms.
 const LONGEST_WAY_TO_SLEEP: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL: Duration = Duration::from_micros(20);
-const COMPARED_BYTES: usize = 256;
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
 pub fn is_dying(thread: u32) -> bool {
@@ -23,9 +21,14 @@ pub fn is_dying(thread: u32) -> bool {
 
 /// The kernel's workers for io_uring make no system calls, so what they show for one means nothing.
 pub fn works_for_ring(thread: u32) -> bool {
+    state_and_flags(thread).is_some_and(|(_, flags)| flags & libc::PF_IO_WORKER as u32 != 0)
+}
+
+fn state_and_flags(thread: u32) -> Option<(char, u32)> {
     let stat = read(thread, "stat");
-    let flags = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6));
-    flags.and_then(|flags| flags.parse::<i32>().ok()).is_some_and(|flags| flags & libc::PF_IO_WORKER != 0)
+    // They follow the thread's name, which may hold anything.
+    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
+    Some((fields.next()?.parse().ok()?, fields.nth(5)?.parse().ok()?))
 }
 
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
@@ -34,8 +37,7 @@ pub fn await_progress(thread: u32) {
     const AMPLE: Duration = Duration::from_micros(500);
     let Some(first) = run_time(thread) else { return };
     for _ in 0..2000 {
-        let is_runnable =
-            read(thread, "stat").rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('R'));
+        let is_runnable = state_and_flags(thread).is_some_and(|(state, _)| state == 'R');
         if !is_runnable || run_time(thread).is_none_or(|time| time > first + AMPLE) {
             return;
         }
@@ -46,19 +48,15 @@ pub fn await_progress(thread: u32) {
 /// What a thread is waiting in.
 #[derive(Debug, PartialEq, Eq)]
 pub enum SystemCall {
-    Pwritev2(Pwritev2),
-    IoSubmit,
+    /// Of the `write` family. Its offset is left out.
+    Write(AskedWrite),
+    IoSubmit {
+        list_address: u64,
+        count: u64,
+    },
     IoUringEnter,
+    Truncate,
     Other,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub struct Pwritev2 {
-    thread: u32,
-    descriptor: u32,
-    vector_address: u64,
-    vector_length: u64,
-    pub flags: i32,
 }
 
 /// Returns `None` for a thread that this process may not inspect.
@@ -71,7 +69,7 @@ pub fn system_call(thread: u32) -> Option<SystemCall> {
     loop {
         let line = read(thread, "syscall");
         if !line.starts_with("running") {
-            return parse_call(thread, &line);
+            return parse_call(&line);
         }
         let run_time = run_time(thread)?;
         match first_run_time {
@@ -84,16 +82,30 @@ pub fn system_call(thread: u32) -> Option<SystemCall> {
     }
 }
 
-fn parse_call(thread: u32, line: &str) -> Option<SystemCall> {
+fn parse_call(line: &str) -> Option<SystemCall> {
     let mut words = line.split_whitespace();
     let number = words.next()?.parse().ok()?;
     let arguments = words.filter_map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    let write = |descriptor: u64, source, flags: u64| {
+        SystemCall::Write(AskedWrite {
+            descriptor: Some(descriptor as u32),
+            offset: None,
+            flags: flags as i32,
+            source,
+        })
+    };
     Some(match (number, &*Vec::from_iter(arguments)) {
-        (libc::SYS_pwritev2, &[descriptor, vector_address, vector_length, _, _, flags, ..]) => {
-            let (descriptor, flags) = (descriptor as u32, flags as i32);
-            SystemCall::Pwritev2(Pwritev2 { thread, descriptor, vector_address, vector_length, flags })
+        (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, ..]) => {
+            write(descriptor, Source::Buffer { address, length }, 0)
         }
-        (libc::SYS_io_submit, _) => SystemCall::IoSubmit,
+        (libc::SYS_writev | libc::SYS_pwritev, &[descriptor, address, count, ..]) => {
+            write(descriptor, Source::Vector { address, count }, 0)
+        }
+        (libc::SYS_pwritev2, &[descriptor, address, count, _, _, flags, ..]) => {
+            write(descriptor, Source::Vector { address, count }, flags)
+        }
+        (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
+        (libc::SYS_ftruncate, _) => SystemCall::Truncate,
         (libc::SYS_io_uring_enter, _) => SystemCall::IoUringEnter,
         _ => SystemCall::Other,
     })
@@ -106,29 +118,11 @@ fn run_time(thread: u32) -> Option<Duration> {
     (!counts.starts_with("0 0 0")).then_some(Duration::from_nanos(nanoseconds))
 }
 
-impl Pwritev2 {
-    /// Before Linux 5.14 it does not show, and any file passes.
-    pub fn is_to(&self, inode: u64) -> bool {
-        let about = read(self.thread, &format!("fdinfo/{}", self.descriptor));
-        let shown = about.lines().find_map(|line| line.strip_prefix("ino:"));
-        shown.is_none_or(|number| number.trim().parse() == Ok(inode))
-    }
-
-    /// Whether its first bytes are those of `bytes`. If its memory is closed to this process, any pass.
-    pub fn begins_like(&self, bytes: &[u8]) -> bool {
-        self.first_bytes()
-            .ok()
-            .is_none_or(|first| first.iter().zip(bytes).all(|(ours, theirs)| ours == theirs))
-    }
-
-    fn first_bytes(&self) -> std::io::Result<Vec<u8>> {
-        let memory = File::open(format!("/proc/{}/mem", self.thread))?;
-        let mut vector = vec![[0_usize; 2]; self.vector_length.min(libc::UIO_MAXIOV as u64) as usize];
-        memory.read_exact_at(vector.as_mut_bytes(), self.vector_address)?;
-        let [address, length] = vector.into_iter().find(|&[_, length]| length > 0).unwrap_or_default();
-        let mut bytes = vec![0; length.min(COMPARED_BYTES)];
-        memory.read_exact_at(&mut bytes, address as u64).map(|()| bytes)
-    }
+/// Before Linux 5.14 it does not show, and any file passes.
+pub fn is_open_on(thread: u32, descriptor: u32, inode: u64) -> bool {
+    let about = read(thread, &format!("fdinfo/{descriptor}"));
+    let shown = about.lines().find_map(|line| line.strip_prefix("ino:"));
+    shown.is_none_or(|number| number.trim().parse() == Ok(inode))
 }
 
 /// For the short files, which one `read` gives whole.

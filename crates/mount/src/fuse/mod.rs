@@ -1,6 +1,7 @@
 //! The kernel's side: the protocol's structures, the device, and mounting. Nothing here knows of Catena.
 
 pub mod abi;
+pub mod asked;
 pub mod caller;
 mod device;
 mod mount_point;

@@ -1,0 +1,48 @@
+//! Who may use a file, as the kernel believes. It checks permissions by its own copy of the owner and the mode.
+
+use catena_client::Attributes;
+
+#[derive(Clone, Copy, Default)]
+pub struct Access {
+    uid: u32,
+    gid: u32,
+    /// Set-ID bits are left out: the mount grants nothing by them, and clears them without telling the kernel.
+    permissions: u16,
+    /// Whose rights another host has changed. The kernel may have the old ones or the new.
+    doubt: Doubt,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    #[default]
+    Nobody,
+    AllButTheOwner,
+    Everybody,
+}
+
+impl Access {
+    /// From an answer that the kernel cannot ignore.
+    pub fn certain(attributes: &Attributes) -> Self {
+        let Attributes { uid, gid, permissions, .. } = *attributes;
+        Self { uid, gid, permissions: permissions & 0o777, doubt: Doubt::Nobody }
+    }
+
+    /// From one that it may.
+    pub fn hear(&mut self, attributes: &Attributes) {
+        let new = Self::certain(attributes);
+        let doubt = match self.permissions ^ new.permissions {
+            changed if changed & 0o700 != 0 || self.uid != new.uid => Doubt::Everybody,
+            changed if changed != 0 || self.gid != new.gid => Doubt::AllButTheOwner,
+            _ => Doubt::Nobody,
+        };
+        *self = Self { doubt: doubt.max(self.doubt), ..new };
+    }
+
+    pub fn is_certain(&self) -> bool {
+        self.doubt == Doubt::Nobody
+    }
+
+    pub fn is_certain_for(&self, user: u32) -> bool {
+        self.is_certain() || user == 0 || (self.doubt == Doubt::AllButTheOwner && user == self.uid)
+    }
+}

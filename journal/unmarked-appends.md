@@ -1,0 +1,43 @@
+# Unmarked appends
+
+**Problem.** `RWF_APPEND` is a flag of one call. In the kernel (read in 6.12's source, run on 6.18) `generic_write_checks` turns it into an offset, the size
+that the kernel last saw, and `fuse_write_flags` passes on the descriptor's flags and the two sync flags, but not this one. So it arrives as the very request that
+`pwrite` at that offset would send, and both are in use: one appends to a shared log, the other writes its slice of a shared file. For `pwritev2`
+[we read the flag from `/proc`](fuse-adapter.md#the-kernels-stale-size). Through `io_submit` or io_uring it overwrote other hosts' records without a word:
+`Theirs ours again!` came out as `T ours!`, four zeros, and ` again`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make the kernel aim again, by answering `EAGAIN` or a short count | io_uring retries only what it first tried on the caller's thread, which takes `O_DIRECT`. `io_submit` never does |
+| Hold the kernel's size at an absurd value, so that appends stand out | `stat` would stay right, as it returns our answer. But `lseek` to the end, mappings and the position after an append all use the kernel's size |
+| Refuse every asynchronous write at a stale size | Breaks hosts that write slices of one file with libaio, on their first write |
+| Refuse only where the bytes had been appended | If every host appends this way, none is known to have |
+| **Read the caller's request; refuse only if it is gone and the write would destroy something** | Chosen |
+
+It rests on two lines of `fuse_direct_IO`. A write that grows the file is never asynchronous, and an append always grows it as far as the kernel knows. So the
+caller is still inside `io_submit`, with its control blocks in place. A ring's entries are mapped in the caller, and `/proc/PID/mem` can read them. An entry that has the
+flag, the request's length and all its bytes makes it an append, unless another without the flag explains it too.
+
+An entry is free for reuse once submitted, so a program with more requests in flight than entries leaves no trace. Then the offset decides. If the kernel cannot have had
+that size, it is no append. Otherwise the write goes ahead if it replaces only zeros, owning the file if it passes the end, so that no append can slip in. If not, it fails with
+`EAGAIN`, and the mount raises the kernel's size, so that a second try is no longer ambiguous.
+
+Four threads on two mounts, 320 records each, all with `RWF_APPEND` (one run, a loop around the tests' helpers):
+
+| | Acknowledged | `EAGAIN` | Lost |
+|---|---|---|---|
+| `io_submit`, with and without `O_DIRECT` | 1,280 | 0 | 0 |
+| io_uring, 1 or 32 in flight on rings of 8 or 32, with and without | 1,280 | 0 | 0 |
+| 8 in flight on a ring of 4, `O_DIRECT` | 1,280 | 0 | 0 |
+| The same, buffered | 1,250 | 30 | 0 |
+
+## What stays open
+
+A caller in another process namespace arrives as process 0, and one that the mount may not trace shows nothing. Its flagged write and its plain `pwrite` are then the same
+in every byte that reaches us, and in every lock that the kernel takes. Refusing both would fail plain writes from every container whenever two hosts
+extend a file, which is promised to work. So that append can still overwrite. A 32-bit caller has other numbers and layouts, which we do not read.
+The cure is one line in `fuse_write_flags`.
+
+`RWF_NOAPPEND` inside the file is truly asynchronous, so its caller may be gone. It is appended, which destroys nothing.
