@@ -3,7 +3,7 @@
 use std::io::{Error, Result};
 
 use catena_client::{
-    Aim, AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Lock, LockFamily, LockKind,
+    Aim, AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Lock, LockFamily, LockKind, Meaning,
     OpenOptions, ROOT, RenameMode, XattrMode,
 };
 use rustix::fs::FallocateFlags;
@@ -121,7 +121,7 @@ impl File for Descriptor {
         if asks_where {
             return self.client().append(self.handle, bytes).map(Some).map_err(errno);
         }
-        let aim = Aim { offset: 0, may_append_inside: true, is_append: &|| true };
+        let aim = Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append };
         self.client().write_for_kernel(self.handle, aim, bytes, &|| ()).map(|()| None).map_err(errno)
     }
 
