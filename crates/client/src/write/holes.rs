@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use super::range_of;
 use crate::client::Core;
 use crate::file::OpenFile;
-use crate::inode::{Guard, Inode};
+use crate::inode::{Guard, Inode, State};
 use crate::piece::{Piece, indexes, piece_of};
 use crate::{Client, Handle, Result, interrupt};
 
@@ -84,10 +84,16 @@ impl Core {
         // every unsynced write, whoever made it, so a signal is heeded only between patches.
         layout.places().try_for_each(|chunk| {
             interrupt::check()?;
-            Guard::unlocked(state, || interrupt::shielded(|| clear(chunk)))
-                .inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
+            note_clearing(state);
+            let outcome = Guard::unlocked(state, || interrupt::shielded(|| clear(chunk)));
+            note_clearing(state);
+            outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
         })
     }
+}
+
+fn note_clearing(state: &mut State) {
+    state.owner.iter_mut().for_each(|owner| owner.clearings += 1);
 }
 
 fn zeros(piece: Piece, reaches_end: bool) -> (Patch, Payload) {

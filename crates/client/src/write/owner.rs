@@ -40,6 +40,8 @@ pub(crate) struct Owner {
     is_committing: bool,
     pub(super) is_draining: bool,
     pub has_failed: bool,
+    /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
+    pub(super) clearings: u64,
 }
 
 /// What an owner's sends share without the inode's lock.
@@ -69,6 +71,7 @@ impl Owner {
             is_committing: false,
             is_draining: false,
             has_failed: false,
+            clearings: 0,
         }
     }
 
@@ -158,9 +161,15 @@ impl Core {
         into: &mut [u8],
     ) -> Result<()> {
         let Some(epoch) = state.mode.epoch() else { return Ok(()) };
-        pieces(range.clone()).try_for_each(|piece| {
-            self.read_owned_piece(inode, state, epoch, piece, &mut into[piece.in_buffer(range.start)])
-        })
+        let clearings = |state: &mut State| state.owner_at(epoch).map(|owner| owner.clearings);
+        for piece in pieces(range.clone()) {
+            // Buffered bytes must not be laid over a chunk from the other side of a clearing.
+            let mut before = None;
+            while std::mem::replace(&mut before, clearings(state)) != before {
+                self.read_owned_piece(inode, state, epoch, piece, &mut into[piece.in_buffer(range.start)])?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads nothing once the ownership has ended, which the caller sees from the tenure.
