@@ -11,6 +11,7 @@
 //!   takes such a file's backlog to be incomplete until every live session has joined.
 //! - Nor is one acknowledged early while the file ends in a chunk that may be overwritten. An overwrite goes
 //!   straight to the chain and would get there first, and a reader takes what a chunk holds for one moment's state.
+//! - For the same reason, the size of such a file is not told while an earlier write may be in that chunk unpublished.
 //! - A record that others have gone on without is never written, nor are its writer's later ones. The mark says
 //!   from which serial on one may be.
 
@@ -140,6 +141,21 @@ impl Volume {
             self.change(Change::Overwritable { inode, below });
         }
         self.await_appends(inode, Serial(u64::MAX))
+    }
+
+    /// Succeeds once the size covers all that was in the file's last chunk by `serial`, as far as anyone could tell.
+    /// A reader that has seen a write there, but not the overwrite after it, has put that write in the past.
+    pub(super) fn await_end(&mut self, inode: InodeId, serial: Serial) -> Attempt {
+        self.await_appends(inode, serial)?;
+        if !self.is_end_overwritable(inode) {
+            return Ok(());
+        }
+        let first = self.backlogs.get(&inode).and_then(|backlog| backlog.records.front());
+        if first.is_some_and(|first| first.serial <= serial) {
+            return Err(Halt::Wait(inode));
+        }
+        let rest_of_chunk = self.tree.inodes[&inode].record.size..self.tree.overwritable[&inode];
+        self.await_reservations(inode, rest_of_chunk).map_err(|_| self.bar(inode))
     }
 
     fn is_end_overwritable(&self, inode: InodeId) -> bool {

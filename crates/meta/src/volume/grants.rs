@@ -59,7 +59,7 @@ impl Volume {
         let client = asker.client;
         self.inode(inode)?;
         if matches!(want, Want::Status | Want::Read) {
-            self.await_appends(inode, asker.arrived)?;
+            self.await_end(inode, asker.arrived)?;
         }
         let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
         let mode = match want {

@@ -189,3 +189,24 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
     }
     order(&mut rig, C, inode, 2);
 }
+
+#[test]
+fn no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    let [.., mode] = [A, B, A, B].map(|client| mode(&rig.node(client, acquire(inode, Want::Write))));
+    let reserve = |bytes| Operation::Reserve { inode, epoch: mode.epoch().unwrap(), bytes };
+    rig.call(A, reserve(2..5)).unwrap();
+
+    rig.send(B, Operation::Order { inode, bytes: vec![1].into(), oldest: None });
+    let look = rig.send(C, acquire(inode, Want::Status));
+    assert_eq!(rig.wait(look, TICK), None);
+    write_all(&mut rig);
+    assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 11);
+
+    rig.call(B, reserve(20..30)).unwrap();
+    let (look, later) = (rig.send(C, acquire(inode, Want::Status)), rig.send(A, reserve(40..50)));
+    assert_eq!([look, later].map(|ticket| rig.wait(ticket, TICK)), [None, None]);
+    rig.call(B, Operation::Wrote { inode, reserved: Some(20..30) }).unwrap();
+    assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 30);
+}
