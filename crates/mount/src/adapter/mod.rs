@@ -14,6 +14,7 @@ mod locks;
 mod names;
 mod nodes;
 mod privileges;
+mod renames;
 mod sizes;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use self::files::Files;
 use self::intent::Intents;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
+use self::renames::Lookups;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, Request};
@@ -39,6 +41,7 @@ pub struct Adapter {
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     intents: Intents,
+    lookups: Lookups,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
 }
@@ -68,6 +71,7 @@ impl Adapter {
             nodes,
             files,
             intents: Intents::default(),
+            lookups: Lookups::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
         }

@@ -32,7 +32,12 @@ impl Adapter {
     }
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header, parent, || self.client.lookup(self.nodes.inode(parent), name))
+        let asked = Instant::now();
+        let found = self.client.lookup(self.nodes.inode(parent), name).errno()?;
+        if self.lookups.meets_itself(header.pid, parent, name, found.inode) {
+            return Ok(entry_as(self.nodes.stand_in(found.inode), found));
+        }
+        Ok(self.show(header, parent, found, asked))
     }
 
     pub(super) fn mkdir(

@@ -36,14 +36,16 @@ impl Table {
             known.lookups += 1;
             return known.node;
         }
-        let mut node = inode.0;
-        if nodes.iter().any(|known| known.node == node) {
-            self.aliases_made += 1;
-            node = ALIAS_BIT | self.aliases_made;
-            self.aliases.insert(node, inode);
-        }
-        nodes.push(Known { node, parent, lookups: 1 });
+        let node =
+            if nodes.iter().any(|known| known.node == inode.0) { self.new_alias(inode) } else { inode.0 };
+        self.known.entry(inode).or_default().push(Known { node, parent, lookups: 1 });
         node
+    }
+
+    fn new_alias(&mut self, inode: InodeId) -> u64 {
+        self.aliases_made += 1;
+        self.aliases.insert(ALIAS_BIT | self.aliases_made, inode);
+        ALIAS_BIT | self.aliases_made
     }
 }
 
@@ -70,6 +72,11 @@ impl Nodes {
         self.0.lock().show(file, 0, |known| Some(known.node) == chosen)
     }
 
+    /// A node that is shown only once, so that its lookups need no counting.
+    pub fn stand_in(&self, inode: InodeId) -> u64 {
+        self.0.lock().new_alias(inode)
+    }
+
     /// The oldest first.
     pub fn all(&self, inode: InodeId) -> Vec<u64> {
         self.0.lock().known.get(&inode).into_iter().flatten().map(|known| known.node).collect()
@@ -89,8 +96,12 @@ impl Nodes {
     pub fn forget(&self, node: u64, lookups: u64) -> bool {
         let inode = self.inode(node);
         let Table { known, aliases, .. } = &mut *self.0.lock();
-        let Some(nodes) = known.get_mut(&inode) else { return true };
-        let Some(position) = nodes.iter().position(|known| known.node == node) else { return true };
+        let found = |nodes: &Vec<Known>| nodes.iter().position(|known| known.node == node);
+        let Some((position, nodes)) = known.get_mut(&inode).and_then(|nodes| Some((found(nodes)?, nodes)))
+        else {
+            aliases.remove(&node);
+            return true;
+        };
         nodes[position].lookups = nodes[position].lookups.saturating_sub(lookups);
         let is_gone = nodes[position].lookups == 0;
         if is_gone {

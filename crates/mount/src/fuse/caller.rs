@@ -56,6 +56,7 @@ pub enum SystemCall {
     },
     IoUringEnter,
     Truncate,
+    Rename,
     Other,
 }
 
@@ -107,6 +108,12 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
         (libc::SYS_ftruncate, _) => SystemCall::Truncate,
         (libc::SYS_io_uring_enter, _) => SystemCall::IoUringEnter,
+        (libc::SYS_renameat2, _) => SystemCall::Rename,
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_rename | libc::SYS_renameat, _) => SystemCall::Rename,
+        // `renameat`, which the libc crate does not name there.
+        #[cfg(target_arch = "aarch64")]
+        (38, _) => SystemCall::Rename,
         _ => SystemCall::Other,
     })
 }
