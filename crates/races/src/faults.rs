@@ -40,7 +40,13 @@ impl Injector<'_> {
         sleep(self.milliseconds(1000, 4000));
         match fault {
             Fault::Reset => Ok(()),
-            Fault::Meta => self.fail(self.lab.leader(Kind::Meta)?),
+            Fault::Meta => {
+                // A new leader gives every session a whole lease, so it must sometimes live to see one end.
+                if self.random.random_bool(0.2) {
+                    sleep(Duration::from_secs(15));
+                }
+                self.fail(self.lab.leader(Kind::Meta)?)
+            }
             Fault::Storage => {
                 let server = *plan.nodes(Kind::Storage).choose(&mut self.random).expect("a lab has servers");
                 self.fail(server)?;
@@ -49,7 +55,7 @@ impl Injector<'_> {
             Fault::Lapse => {
                 let nodes = if self.random.random() { plan.nodes(Kind::Meta) } else { plan.all_nodes() };
                 let others = Vec::from_iter(nodes.into_iter().map(|node| plan.address(node).ip()));
-                let length = self.milliseconds(10_000, 12_500);
+                let length = self.milliseconds(10_500, 14_000);
                 self.relay.silence(self.frail, &others, length);
                 Ok(())
             }
