@@ -213,9 +213,10 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
 /// What must be equal for two releases to work together, and for one to take over another's data.
 fn versions() -> String {
     format!(
-        "{}\nprotocol {}, drive format {}, manager format {}, meta format {}",
+        "{}\nprotocol {} with messages {}, drive format {}, manager format {}, meta format {}",
         env!("CARGO_PKG_VERSION"),
         catena_wire::PROTOCOL_VERSION,
+        catena_wire::MESSAGES,
         catena_storage::DRIVE_FORMAT,
         catena_manager::FORMAT,
         catena_meta::FORMAT

@@ -17,6 +17,7 @@ mod inspect;
 mod lineage;
 mod meter;
 mod metrics;
+mod parcel;
 mod peers;
 mod probe;
 mod repair;

@@ -17,9 +17,9 @@ use catena_wire::storage::Request;
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::budget::{self, COPY_HOP};
+use crate::parcel::{Parcel, Receipt};
 use crate::repair::Salvage;
 use crate::server::Server;
 use crate::slot::Slot;
@@ -52,22 +52,6 @@ impl Handler<ChainService> for Server {
             slot.target.clone().post(slot, envelope);
         }
     }
-}
-
-/// Follows [`Request::Peer`] on a lane, and is followed by the bytes.
-#[derive(Serialize, Deserialize)]
-struct Parcel {
-    envelope: Envelope,
-    hop: u8,
-    is_background: bool,
-    offset: u32,
-    length: u32,
-    checksums: Vec<u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Receipt {
-    Received,
 }
 
 /// The protocol repeats itself when an answer is slow. Bytes that are still on their way are not sent again.

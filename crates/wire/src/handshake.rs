@@ -1,6 +1,6 @@
 //! The opening of every connection.
 //!
-//! 1. In the clear, each side names its protocol version and cluster. Nothing rests on this: it is there
+//! 1. In the clear, each side names its protocol version, its cluster and its messages. No trust rests on this: it is there
 //!    so that a mistake gets a better explanation than a failed signature.
 //! 2. Mutual TLS. The listener must hold the cluster's server credentials.
 //! 3. Inside TLS, the dialer states its [`Purpose`], and the listener gives its [`Verdict`].
@@ -24,8 +24,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::error::malformed;
 use crate::{Claims, Endpoint, Error, Peer, RENEW};
 
-/// Raised by any change to a message that older nodes would misread. Nodes talk only if theirs are equal.
+/// Raised by any change to the framing, or to what a message means. Nodes talk only if theirs are equal.
 pub const PROTOCOL_VERSION: u16 = 4;
+/// Changes by itself with the declaration of any message: see `build.rs`. These must be equal too.
+pub const MESSAGES: &str = env!("CATENA_MESSAGES");
 const MAGIC: &[u8; 6] = b"CATENA";
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -141,7 +143,7 @@ pub(crate) async fn accept(
 }
 
 pub(crate) fn greeting(cluster: ClusterId) -> Vec<u8> {
-    [&MAGIC[..], &PROTOCOL_VERSION.to_be_bytes(), &cluster.0.to_be_bytes()].concat()
+    [&MAGIC[..], &PROTOCOL_VERSION.to_be_bytes(), &cluster.0.to_be_bytes(), MESSAGES.as_bytes()].concat()
 }
 
 pub(crate) async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> io::Result<()> {
@@ -159,6 +161,14 @@ pub(crate) async fn expect_greeting(socket: &mut TcpStream, ours: ClusterId) -> 
     if theirs != ours {
         return Err(malformed(format!(
             "it belongs to cluster {theirs}, but these credentials are for cluster {ours}; check the address and the credentials"
+        )));
+    }
+    let mut messages = [0; MESSAGES.len()];
+    socket.read_exact(&mut messages).await?;
+    if messages != MESSAGES.as_bytes() {
+        return Err(malformed(format!(
+            "it was built with messages {} and this build has {MESSAGES}; install the same release on both",
+            messages.escape_ascii()
         )));
     }
     Ok(())

@@ -37,7 +37,7 @@ pub use credentials::{
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
 pub use fork::close_inherited_sockets;
-pub use handshake::PROTOCOL_VERSION;
+pub use handshake::{MESSAGES, PROTOCOL_VERSION};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
 pub use listener::{Listener, Server};
 pub use priority::{Bulk, be_urgent, be_usual, make_connections_urgent};
