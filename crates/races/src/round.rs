@@ -13,12 +13,17 @@ use rustix::fs::FallocateFlags;
 use crate::Random;
 use crate::history::{Answer, Call, Geometry, NAMES, Opening, Request};
 use crate::host::{File, Folder, Host, Status};
-use crate::script::{Script, Setting};
+use crate::script::{Kind, Script, Setting};
 
 /// `frail` takes part if there is one. The calls are in the order in which they began.
-pub fn play(seed: u64, sturdy: &[Host], frail: Option<&Host>) -> Result<(Geometry, Vec<Call>)> {
+pub fn play(
+    seed: u64,
+    only: &[Kind],
+    sturdy: &[Host],
+    frail: Option<&Host>,
+) -> Result<(Geometry, Vec<Call>)> {
     let mut random = Random::seed_from_u64(seed);
-    let (setting, name) = (Setting::draw(&mut random), seed.to_string());
+    let (setting, name) = (Setting::draw(only, &mut random), seed.to_string());
     let began = Instant::now();
     let seat = |host, thread, new| Seat::take(host, thread, &name, new, setting.geometry, began);
 

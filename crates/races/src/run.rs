@@ -20,7 +20,7 @@ use crate::check::{Verdict, check};
 use crate::faults::{Fault, Injector};
 use crate::host::{Access, Host};
 use crate::relay::Relay;
-use crate::{Random, round};
+use crate::{Random, round, script};
 
 /// A round that takes longer than this has hung.
 const HANG: Duration = Duration::from_secs(120);
@@ -39,6 +39,9 @@ pub struct Config {
     /// What else goes wrong, besides the delays
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Make only these, to chase one bug [default: a few at random in each round]
+    #[arg(long, value_name = "CALL,...", value_delimiter = ',')]
+    calls: Vec<script::Kind>,
     /// Rounds at a time
     #[arg(long, value_name = "N", default_value_t = 24, value_parser = value_parser!(u16).range(1..=512))]
     lanes: u16,
@@ -60,6 +63,7 @@ struct Stage {
     sturdy: Vec<Host>,
     frail: Option<Host>,
     frail_address: IpAddr,
+    only: Vec<script::Kind>,
     next_seed: AtomicU64,
     until: Instant,
 }
@@ -185,6 +189,7 @@ impl Stage {
             lab: lab.clone(),
             relay,
             sturdy,
+            only: config.calls.clone(),
             frail: frail.transpose()?,
             frail_address,
             next_seed,
@@ -195,7 +200,7 @@ impl Stage {
     fn play(&self, is_frail: bool) -> Result<News> {
         let (seed, frail) = (self.next_seed.fetch_add(1, Relaxed), self.frail.as_ref().filter(|_| is_frail));
         let (geometry, calls) =
-            round::play(seed, &self.sturdy, frail).with_context(|| format!("in round {seed}"))?;
+            round::play(seed, &self.only, &self.sturdy, frail).with_context(|| format!("in round {seed}"))?;
         let verdict = check(geometry, &calls);
         let mut counterexample = None;
         if let Verdict::Wrong(culprits) = &verdict {

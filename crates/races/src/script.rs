@@ -14,8 +14,8 @@ use rand::{RngExt, SeedableRng};
 use crate::Random;
 use crate::history::{CHUNK_BYTES, Cell, Geometry, NAMES, Opening, Request};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
     Overwrite,
     Extend,
     Append,
@@ -86,7 +86,8 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn draw(random: &mut Random) -> Self {
+    /// If there are kinds to keep to `only`, it has them all.
+    pub fn draw(only: &[Kind], random: &mut Random) -> Self {
         let most = if random.random_bool(0.2) { CHANGES.len() } else { 3 };
         let mut kinds = [some(CHANGES, 2..most + 1, random), some(LOOKS, 1..3, random)].concat();
         let cell_bytes = CELL_BYTES.choose_weighted(random, |it| it.1).expect("there are sizes").0;
@@ -95,6 +96,13 @@ impl Setting {
             0..2 => kinds.extend(some(NAMINGS, 2..NAMINGS.len(), random)),
             2..5 => origin = CHUNK_BYTES - cell_bytes * random.random_range(1..10),
             _ => {}
+        }
+        if !only.is_empty() {
+            kinds = only.to_vec();
+        }
+        // A file that is created during the round begins at offset zero.
+        if kinds.contains(&Kind::Create) {
+            origin = 0;
         }
         kinds.shuffle(random);
         Self {
