@@ -9,6 +9,7 @@ mod check;
 mod faults;
 mod history;
 mod host;
+mod naps;
 mod relay;
 mod round;
 mod run;

@@ -24,7 +24,7 @@ use crate::Random;
 const SPELL: Duration = Duration::from_millis(300);
 /// The chance that a message is held back, and for how long at most. A bug that needs one slow link needs the
 /// others to be quick, so most are.
-const WEATHERS: [(f64, Duration); 8] = [
+const WEATHERS: [(f64, Duration); 10] = [
     (0.0, Duration::ZERO),
     (0.0, Duration::ZERO),
     (0.0, Duration::ZERO),
@@ -32,7 +32,9 @@ const WEATHERS: [(f64, Duration); 8] = [
     (1.0, Duration::from_millis(1)),
     (0.5, Duration::from_millis(4)),
     (0.3, Duration::from_millis(15)),
-    (0.03, Duration::from_millis(80)),
+    (0.3, Duration::from_millis(50)),
+    (0.1, Duration::from_millis(50)),
+    (0.03, Duration::from_millis(150)),
 ];
 /// The chance that a message's sender loses the connection. The message still arrives, perhaps after its retry.
 const RESET_CHANCE: f64 = 0.0005;

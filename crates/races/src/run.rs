@@ -20,7 +20,7 @@ use crate::check::{Verdict, check};
 use crate::faults::{Fault, Injector};
 use crate::host::{Access, Host};
 use crate::relay::Relay;
-use crate::{Random, round, script};
+use crate::{Random, naps, round, script};
 
 /// A round that takes longer than this has hung.
 const HANG: Duration = Duration::from_secs(120);
@@ -98,6 +98,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
 fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
     let seed = u64::from(config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
     let stage = Arc::new(Stage::set(config, lab, seed)?);
+    naps::begin().context("cannot start the profiling timer")?;
     eprintln!("Racing for {} s with seed {seed}", config.seconds);
     let (reporter, news) = sync_channel(64);
     // Lanes that have the frail host stand still most of the time, so they come on top.
