@@ -22,19 +22,22 @@ use crate::Random;
 
 /// How long one direction between two nodes keeps its weather.
 const SPELL: Duration = Duration::from_millis(300);
+/// How long the whole network keeps to the first few weathers. Storms find more in each call, but allow few calls.
+const SEASON: Duration = Duration::from_secs(2);
+const MILDEST_SEASON: usize = 5;
 /// The chance that a message is held back, and for how long at most. A bug that needs one slow link needs the
-/// others to be quick, so most are.
+/// others to be quick, so many are.
 const WEATHERS: [(f64, Duration); 10] = [
-    (0.0, Duration::ZERO),
     (0.0, Duration::ZERO),
     (0.0, Duration::ZERO),
     (0.0, Duration::ZERO),
     (1.0, Duration::from_millis(1)),
     (0.5, Duration::from_millis(4)),
     (0.3, Duration::from_millis(15)),
-    (0.3, Duration::from_millis(50)),
-    (0.1, Duration::from_millis(50)),
-    (0.03, Duration::from_millis(150)),
+    (0.0, Duration::ZERO),
+    (0.03, Duration::from_millis(100)),
+    (0.0, Duration::ZERO),
+    (0.2, Duration::from_millis(50)),
 ];
 /// The chance that a message's sender loses the connection. The message still arrives, perhaps after its retry.
 const RESET_CHANCE: f64 = 0.0005;
@@ -98,8 +101,7 @@ impl Relay {
         let mut buffer = vec![0; 256 << 10];
         let _ = to.set_nodelay(true);
         while let Ok(length @ 1..) = from.read(&mut buffer) {
-            let spell = self.began.elapsed().as_nanos() / SPELL.as_nanos();
-            let (chance, longest) = WEATHERS[self.draw((link, spell)) as usize % WEATHERS.len()];
+            let (chance, longest) = self.weather(link);
             if is_brittle && random.random_bool(RESET_CHANCE) {
                 let _ = from.shutdown(Shutdown::Both);
                 sleep(LATEST_AFTER_RESET.mul_f64(random.random()));
@@ -113,6 +115,13 @@ impl Relay {
             }
         }
         let _ = to.shutdown(Shutdown::Write);
+    }
+
+    fn weather(&self, link: (IpAddr, IpAddr)) -> (f64, Duration) {
+        let [season, spell] =
+            [SEASON, SPELL].map(|length| self.began.elapsed().as_nanos() / length.as_nanos());
+        let possible = MILDEST_SEASON + self.draw(season) as usize % (WEATHERS.len() - MILDEST_SEASON + 1);
+        WEATHERS[self.draw((link, spell)) as usize % possible]
     }
 
     fn draw(&self, subject: impl std::hash::Hash) -> u64 {

@@ -23,7 +23,7 @@ pub fn play(
     frail: Option<&Host>,
 ) -> Result<(Geometry, Vec<Call>)> {
     let mut random = Random::seed_from_u64(seed);
-    let (setting, name) = (Setting::draw(only, &mut random), seed.to_string());
+    let (setting, name) = (Setting::draw(only, frail.is_some(), &mut random), seed.to_string());
     let began = Instant::now();
     let seat = |host, thread, new| Seat::take(host, thread, &name, new, setting.geometry, began);
 

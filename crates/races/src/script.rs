@@ -87,7 +87,7 @@ pub struct Setting {
 
 impl Setting {
     /// If there are kinds to keep to `only`, it has them all.
-    pub fn draw(only: &[Kind], random: &mut Random) -> Self {
+    pub fn draw(only: &[Kind], has_frail_host: bool, random: &mut Random) -> Self {
         let most = if random.random_bool(0.2) { CHANGES.len() } else { 3 };
         let mut kinds = [some(CHANGES, 2..most + 1, random), some(LOOKS, 1..3, random)].concat();
         let cell_bytes = CELL_BYTES.choose_weighted(random, |it| it.1).expect("there are sizes").0;
@@ -105,11 +105,13 @@ impl Setting {
             origin = 0;
         }
         kinds.shuffle(random);
+        // To be caught using a lease that has run out, a host must still be making calls by then.
+        let rests = if has_frail_host { [0, 10, 300, 1000] } else { [0, 1, 4, 10] };
         Self {
             geometry: Geometry { origin, cell_bytes },
             kinds,
             calls: random.random_range(4..if cell_bytes > 5000 { 8 } else { 40 }),
-            rest: Duration::from_micros(*[0, 1000, 4000, 10_000].choose(random).expect("there are rests")),
+            rest: Duration::from_millis(*rests.choose(random).expect("there are rests")),
             has_lulls: random.random_bool(0.01),
             end: AtomicUsize::new(0),
             last_cell: AtomicU32::new(0),
