@@ -19,6 +19,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [The chain protocol](chain-protocol.md) | Nine places where it departs from the CRAQ paper, and why each is safe |
 | [Resync](resync.md) | Copying only the missed bytes, from every survivor, without slowing readers |
 | [The manager's leases](manager-leases.md) | Taking a server out of its chains safely, in under three seconds |
+| [One machine, four roles](one-machine.md) | A new manager that waited out leases which had all but ended, and how it can know without a shared clock |
 | [Rolled-back drives](rolled-back-drives.md) | A snapshot that passes for the real drive, why the survivors of an outage pool what they have, and when one may serve alone |
 | [Placement and repair](placement-and-repair.md) | Keeping 30,000 chains whole on a fraction of a core |
 | [Leader election](leader-election.md) | A failover that fits inside a storage lease, which etcd's own leases cannot give |

@@ -67,3 +67,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The same: a chain withheld reads for ever | It waited for a witness that was up, but shared a member's failure domain and so could not join | Such a witness is not waited for | Seed 4694 found it |
 | Random writes to nearly full drives: **a writer read zeros, or the end of the file, where it had just written** | A failed write-back took the file back to its last commit, and only writes and syncs said so | Reads through a descriptor that could write then give `EIO` | `full_drives_are_reported_lose_nothing_synced_and_can_be_emptied` |
 | A request from another build with the same protocol number hung | The server closed a connection that it could not read, and the caller took that for an outage. Someone had to remember to raise the number | Nodes compare a fingerprint that the build takes of every message's declaration. An answer of "unreadable" would have missed lanes, one-way messages and requests that decode wrongly | `mistakes_are_explained` |
+| Separate machines: losing the one with the managers' leader stalled calls for 4 s | The next leader began the wait for old leases only once it was elected | [It dates them by the pulse](one-machine.md) | The `Machine` fault of the simulator, and `machine-*` in chaos |

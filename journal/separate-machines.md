@@ -52,7 +52,7 @@ The last two rows gave the cause away. The kernel names these holders by the add
 file's unlock overtook the new lock. With the fix, 138,629 more rounds, with 64 processes or a starved mount, gave none. Chaos on one machine had never caught it, and did not at
 `a6dc991` either: `--python PYTHON --seconds 240 --seed 9001` and `--overlap 1 --seconds 120 --seed 9101` passed, with stalls judged (1,610,512 calls, 55 faults). The first passed again at `432c58e` (1,096,336 calls, 41 faults).
 
-**Two waits in a row; not fixed.** A lab hits one process, and a machine takes several with it. Each of the four times that the one machine hit held the managers' leader,
+**Two waits in a row; [since fixed](one-machine.md).** A lab hits one process, and a machine takes several with it. Each of the four times that the one machine hit held the managers' leader,
 the longest call took 3.8 to 4.0 s, where 3 are promised. The logs show why: the next leader is elected, and only then begins the 2.1 s of silence after which the storage
 server on the same machine counts as dead. Other faults of one machine cost 2.6 s at most. The power plan passed at `432c58e` only because its cuts of one machine missed the leader;
 the third plan was not run again.

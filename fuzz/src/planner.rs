@@ -104,7 +104,7 @@ impl Rig {
     fn take(&mut self, source: &mut Source, step: Step) {
         let (planner, now) = (&mut self.planner, self.now);
         match step {
-            Step::Anything(heartbeat) => drop(planner.heartbeat(&heartbeat, now)),
+            Step::Anything(heartbeat) => drop(planner.heartbeat(&heartbeat, now, now)),
             Step::Report(server, report) => {
                 let target = &mut self.servers[usize::from(server) % SERVERS].targets[0];
                 *target = TargetReport { id: target.id, slot: 0, lineage: None, ..report };
@@ -135,7 +135,7 @@ impl Rig {
     fn beat(&mut self, source: &mut Source, heard: u8) {
         self.now = self.now + Duration::from_millis(300);
         for (_, server) in self.servers.iter_mut().enumerate().filter(|(bit, _)| heard >> bit & 1 == 1) {
-            match self.planner.heartbeat(server, self.now) {
+            match self.planner.heartbeat(server, self.now, self.now) {
                 Response::Incumbent(incarnation) => server.replaces = Some(incarnation),
                 Response::Grant(grant) => {
                     server.applied = Some(grant.id);

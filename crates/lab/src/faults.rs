@@ -55,6 +55,14 @@ impl Lab {
         self.change_cuts(|cuts| cuts.extend((!cuts.contains(&cut)).then_some(cut)))
     }
 
+    /// Cuts several nodes off from all other nodes at one moment, as if they shared a machine.
+    pub fn cut_together(&self, nodes: &[Node]) -> Result<()> {
+        let others = self.plan().all_nodes().into_iter().filter(|other| !nodes.contains(other));
+        let links = others.flat_map(|other| nodes.iter().map(move |&node| Cut::between(node, other)));
+        let _lock = self.directory.lock()?;
+        self.change_cuts(|cuts| cuts.extend(links))
+    }
+
     /// Ends every cut that names the node, or only those between it and `from`.
     pub fn heal(&self, node: Node, from: Option<Node>) -> Result<()> {
         let named = Cut { node, from, one_way: false };

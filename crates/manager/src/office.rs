@@ -2,6 +2,7 @@
 //!
 //! The planner's lock is never held across a commit, so a slow store delays changes but no lease.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,12 +10,15 @@ use anyhow::{Context, bail};
 use catena_monitor::Histogram;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::Moment;
+use catena_types::heartbeat::Heartbeat;
+use catena_wire::manager::Response;
 use parking_lot::Mutex;
 use tracing::{debug, info, warn};
 
-use crate::planner::{Change, Key, Planner, Record, Settings, first_misfit};
+use crate::planner::{Change, Key, Planner, Record, Settings, Vigil, first_misfit};
 
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
+const VIGIL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Raised by any change to the records that another release would misread.
 pub const FORMAT: u8 = 1;
@@ -26,6 +30,7 @@ pub struct Office {
     pub address: SocketAddr,
     pub commits: Histogram,
     term: Mutex<Option<Term>>,
+    vigil: Mutex<Vigil>,
 }
 
 struct Term {
@@ -35,31 +40,36 @@ struct Term {
 
 impl Office {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, commits: Histogram::default(), term: Mutex::new(None) }
+        Self { address, commits: Histogram::default(), term: Mutex::new(None), vigil: Mutex::default() }
     }
 
-    /// Runs `act` if this process provably leads now. A lease granted by it is timed from before now, and
-    /// any successor's term begins after now, so it does not matter how long the answer takes to leave.
+    /// Runs `act` if this process provably leads now.
     pub fn while_leading<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
         let mut term = self.term.lock();
         let now = Moment::now();
         term.as_mut().filter(|term| term.leader.is_valid(now)).map(|term| act(&mut term.planner, now))
     }
 
+    /// A server times its lease from before now, so it does not matter how long the answer takes to leave.
+    pub fn answer(&self, heartbeat: &Heartbeat) -> Option<Response> {
+        let mut term = self.term.lock();
+        let now = Moment::now();
+        let Some(Term { leader, planner }) = &mut *term else {
+            self.vigil.lock().hear(&heartbeat.server, now);
+            return None;
+        };
+        Some(planner.heartbeat(heartbeat, now, leader.anchor(now)?))
+    }
+
     pub async fn hold_one_term(&self, role: &Role, settings: &Settings) -> anyhow::Result<()> {
-        // A manager that could not govern must not take the office from one that can.
-        check_format(role).await?;
-        let leader = role.campaign(&self.address.to_string()).await;
-        let elected_at = Moment::now();
-        let mut records = load(role).await?;
-        if !records.iter().any(|record| record.key() == Key::Founding) {
-            let founding = Record::Founding(rand::random());
-            let change = Change { key: founding.key(), record: Some(founding.clone()) };
-            let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(()) };
-            records.push(founding);
-        }
+        let elected = tokio::select! {
+            elected = self.campaign(role) => elected?,
+            never = self.keep_vigil() => match never {},
+        };
+        let Some((leader, records)) = elected else { return Ok(()) };
         info!(term = leader.term(), records = records.len(), "this manager leads");
-        let planner = Planner::new(settings.clone(), leader.term(), records, elected_at);
+        let planner = Planner::new(settings.clone(), leader.term(), records, Moment::now());
+        let planner = planner.inherit(leader.inherited_anchor(), &std::mem::take(&mut self.vigil.lock()));
         *self.term.lock() = Some(Term { leader: leader.clone(), planner });
 
         let outcome = self.govern(&leader).await;
@@ -69,6 +79,28 @@ impl Office {
         }
         warn!(term = leader.term(), "this manager no longer leads, and stands by");
         Ok(())
+    }
+
+    /// Nothing, if the term ended before it could begin.
+    async fn campaign(&self, role: &Role) -> anyhow::Result<Option<(Leader, Vec<Record>)>> {
+        // A manager that could not govern must not take the office from one that can.
+        check_format(role).await?;
+        let leader = role.campaign(&self.address.to_string()).await;
+        let mut records = load(role).await?;
+        if !records.iter().any(|record| record.key() == Key::Founding) {
+            let founding = Record::Founding(rand::random());
+            let change = Change { key: founding.key(), record: Some(founding.clone()) };
+            let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(None) };
+            records.push(founding);
+        }
+        Ok(Some((leader, records)))
+    }
+
+    async fn keep_vigil(&self) -> Infallible {
+        loop {
+            self.vigil.lock().listen(Moment::now());
+            tokio::time::sleep(VIGIL_INTERVAL).await;
+        }
     }
 
     /// Returns only why the store is not fit to govern from.

@@ -48,7 +48,7 @@ impl Handler<Manager> for Service {
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.hot_files.heard(&heartbeat, Moment::now());
-                self.office.while_leading(|planner, now| planner.heartbeat(&heartbeat, now))
+                self.office.answer(&heartbeat)
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
             (Request::Admin(order), Role::Admin) => {

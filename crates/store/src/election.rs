@@ -8,10 +8,15 @@
 //! which is before the pulse changed. A standby counts [`SILENCE`] from when it *saw* that pulse, which is
 //! after. The claim fails if there has been a later renewal, and renewals fail after the claim. So it is
 //! enough that no clock runs more than a seventh faster than another.
+//!
+//! A leader may hand out leases that outlast its term. It times them from its [anchor](Tenure::anchor), the moment at which it
+//! asked for its last renewal. Each pulse carries the leader's clock, and replaces only an earlier one. So a standby
+//! can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last pulse seconds late.
 
 use std::time::Duration;
 
 use catena_types::Moment;
+use catena_types::sabotage::Bug;
 
 /// How often a leader renews, and a standby looks.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,6 +34,18 @@ const LONGEST_COUNTED_GAP: Duration = Duration::from_millis(150);
 /// A leader that has heard nothing from the store for this long stops renewing, and only asks whether it
 /// still leads. Renewals that arrive but go unanswered would keep the standby out and make nobody valid.
 const DEAFNESS: Duration = Duration::from_millis(350);
+
+/// What a renewal writes. One term's stamps are all from one clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Stamp {
+    pub term: u64,
+    pub asked: Moment,
+}
+
+/// The longest that a span of another's clock can take on ours.
+fn stretched(span: Duration) -> Duration {
+    span.saturating_add(span / 7)
+}
 
 /// A leader's right to act.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,6 +72,14 @@ impl Tenure {
     pub fn is_valid(self, now: Moment) -> bool {
         now < self.valid_until
     }
+
+    /// The moment from which a lease that is granted `now` must be timed. It is seldom over an interval ago.
+    pub fn anchor(self, now: Moment) -> Moment {
+        if Bug::LeaseOutrunsRenewals.is_on() {
+            return now;
+        }
+        Moment(self.valid_until.0.saturating_sub(VALIDITY))
+    }
 }
 
 /// A standby's view of the pulse.
@@ -62,17 +87,37 @@ impl Tenure {
 pub struct Watch {
     last_look: Option<(u64, Moment)>,
     silence: Duration,
+    /// The last pulse's stamp, and a moment on this clock by which it had been asked for.
+    dated: Option<(Stamp, Moment)>,
 }
 
 impl Watch {
-    /// Takes the pulse's revision from an answer that arrived at `now`. Returns whether the standby may
+    /// Takes the pulse's revision and stamp from an answer that arrived at `now`. Returns whether the standby may
     /// claim the next term, on condition that the revision is still the same.
-    pub fn saw(&mut self, pulse: u64, now: Moment) -> bool {
+    pub fn saw(&mut self, pulse: u64, stamp: Option<Stamp>, now: Moment) -> bool {
+        self.dated = stamp.map(|stamp| (stamp, self.date(stamp, now)));
         self.silence = match self.last_look.replace((pulse, now)) {
             Some((last, then)) if last == pulse => self.silence + (now - then).min(LONGEST_COUNTED_GAP),
             _ => Duration::ZERO,
         };
         self.silence >= SILENCE
+    }
+
+    /// A stamp was asked for before it was seen, and as long after an earlier one as the two say.
+    fn date(&self, stamp: Stamp, now: Moment) -> Moment {
+        match (self.dated, self.last_look) {
+            (Some((earlier, by)), _) if earlier == stamp => by,
+            (Some((earlier, by)), Some((_, looked))) if earlier.term == stamp.term && earlier < stamp => {
+                // Never before the last look, so that a clock that once stood still leaves no lasting error.
+                (by + stretched(stamp.asked - earlier.asked).min(now - by)).max(looked)
+            }
+            _ => now,
+        }
+    }
+
+    /// No earlier leader's anchor was later than this. A claim on the last pulse that was seen has succeeded by `now`.
+    pub fn last_anchor(&self, now: Moment) -> Moment {
+        self.dated.map_or(now, |(_, by)| by)
     }
 }
 
@@ -88,7 +133,7 @@ mod tests {
     fn a_standby_claims_only_after_the_leader_has_lapsed() {
         let (mut tenure, mut watch) = (Tenure::default(), Watch::default());
         tenure.renewed(at(0));
-        let claim_ms = (0..).step_by(100).find(|&ms| watch.saw(7, at(ms))).unwrap();
+        let claim_ms = (0..).step_by(100).find(|&ms| watch.saw(7, None, at(ms))).unwrap();
         assert_eq!(claim_ms, 800);
         assert!(tenure.is_valid(at(699)) && !tenure.is_valid(at(700)));
     }
@@ -96,13 +141,13 @@ mod tests {
     #[test]
     fn a_renewal_starts_the_wait_again() {
         let mut watch = Watch::default();
-        assert!((0..100).all(|look| !watch.saw(look / 8, at(look * 100))));
+        assert!((0..100).all(|look| !watch.saw(look / 8, None, at(look * 100))));
     }
 
     #[test]
     fn an_outage_of_the_store_is_not_held_against_the_leader() {
         let mut watch = Watch::default();
-        assert!([0, 100, 60_000, 60_100, 60_200, 60_300].iter().all(|&ms| !watch.saw(7, at(ms))));
+        assert!([0, 100, 60_000, 60_100, 60_200, 60_300].iter().all(|&ms| !watch.saw(7, None, at(ms))));
     }
 
     #[test]
@@ -112,6 +157,22 @@ mod tests {
         assert!(tenure.may_renew(at(1300)) && !tenure.may_renew(at(1400)));
         tenure.heard(at(60_000));
         assert!(tenure.may_renew(at(60_100)) && !tenure.is_valid(at(60_100)));
+    }
+
+    #[test]
+    fn a_pulse_that_is_seen_late_is_dated_by_the_leaders_clock() {
+        let (mut tenure, mut watch) = (Tenure::default(), Watch::default());
+        let stamp = |term, ms| Some(Stamp { term, asked: at(ms) });
+        watch.saw(1, stamp(1, 50_000), at(10));
+        watch.saw(2, stamp(1, 50_070), at(900));
+        tenure.renewed(at(50_070));
+        assert_eq!([50_100, 50_600].map(|ms| tenure.anchor(at(ms))), [at(50_070); 2]);
+        assert_eq!(watch.last_anchor(at(1700)), at(90));
+
+        watch.saw(3, stamp(2, 50_080), at(1800));
+        assert_eq!(watch.last_anchor(at(2600)), at(1800));
+        watch.saw(4, None, at(1900));
+        assert_eq!(watch.last_anchor(at(2700)), at(2700));
     }
 
     #[test]

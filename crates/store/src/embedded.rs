@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use catena_types::Moment;
 use parking_lot::Mutex;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use tokio::sync::{OwnedMutexGuard, watch};
@@ -135,6 +136,7 @@ impl Role {
                 let committer = Committer { role: self.clone(), office: Some(office) };
                 return Leader::new(
                     term,
+                    Moment::now(),
                     watch::Sender::new(Standing::Unopposed),
                     Backend::Embedded(committer),
                 );

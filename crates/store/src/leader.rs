@@ -40,14 +40,26 @@ pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
 #[derive(Clone)]
 pub struct Leader {
     term: u64,
+    inherited_anchor: Moment,
     standing: watch::Receiver<Standing>,
     verdict: watch::Sender<Standing>,
     committer: Arc<Mutex<Committer>>,
 }
 
 impl Leader {
-    pub(crate) fn new(term: u64, verdict: watch::Sender<Standing>, committer: Committer) -> Self {
-        Self { term, standing: verdict.subscribe(), verdict, committer: Arc::new(Mutex::new(committer)) }
+    pub(crate) fn new(
+        term: u64,
+        inherited_anchor: Moment,
+        verdict: watch::Sender<Standing>,
+        committer: Committer,
+    ) -> Self {
+        Self {
+            term,
+            inherited_anchor,
+            standing: verdict.subscribe(),
+            verdict,
+            committer: Arc::new(Mutex::new(committer)),
+        }
     }
 
     /// Above that of every earlier leader of the role. The first is 1.
@@ -59,6 +71,20 @@ impl Leader {
     /// out first, then read the clock, then ask this.
     pub fn is_valid(&self, now: Moment) -> bool {
         self.standing.borrow().is_valid(now)
+    }
+
+    /// If it is valid, the moment from which a lease that it grants `now` must be timed.
+    pub fn anchor(&self, now: Moment) -> Option<Moment> {
+        match *self.standing.borrow() {
+            standing if !standing.is_valid(now) => None,
+            Standing::Elected(tenure) => Some(tenure.anchor(now)),
+            _ => Some(now),
+        }
+    }
+
+    /// No earlier leader timed a lease from later than this.
+    pub fn inherited_anchor(&self) -> Moment {
+        self.inherited_anchor
     }
 
     pub fn is_deposed(&self) -> bool {

@@ -52,6 +52,8 @@ bugs! {
     EvictionWithinLease,
     /// A new manager does not wait out the leases that its predecessor granted.
     InheritedLeasesIgnored,
+    /// A manager times its leases from the present, however late its renewals are.
+    LeaseOutrunsRenewals,
     /// The manager takes every clock to run at its own rate.
     NoDriftAllowance,
     /// A restarted server keeps its place in its chains.

@@ -30,11 +30,7 @@ impl Menu {
         let actions = if actions.is_empty() { Action::value_variants() } else { actions };
         let mut choices = Vec::new();
         for &(kind, count) in counts.iter().filter(|(kind, _)| kinds.is_empty() || kinds.contains(kind)) {
-            let enough = match kind {
-                Kind::Manager | Kind::Meta => count >= 2,
-                Kind::Storage | Kind::Etcd => count >= 3,
-                Kind::Mount => count > SPARED_MOUNTS,
-            };
+            let enough = has_spare(kind, count);
             let fitting =
                 actions.iter().filter(|action| enough && most_at_once > 0 && applies(**action, kind));
             choices.extend(fitting.map(|action| (*action, kind)));
@@ -89,7 +85,15 @@ impl Menu {
         };
         let delay = Duration::from_millis(if first { 0 } else { random.random_range(0..3_000) });
         let length = Duration::from_millis(random.random_range(length_ms));
-        Some(Fault { action, node, neighbour, delay, length, seed: random.random() })
+        let roommates = if action.hits_machine() { self.roommates(random) } else { Vec::new() };
+        Some(Fault { action, node, neighbour, roommates, delay, length, seed: random.random() })
+    }
+
+    /// As the guide to installing arranges them, at its worst: etcd's member is its leader two times in three.
+    fn roommates(&self, random: &mut Random) -> Vec<Node> {
+        let nodes =
+            [Kind::Manager.node(0), Kind::Meta.node(0), Kind::Etcd.node(random.random_range(0..3) / 2)];
+        nodes.into_iter().filter(|node| has_spare(node.kind, self.count(node.kind))).collect()
     }
 
     fn neighbour(&self, node: Node, random: &mut Random) -> Option<Node> {
@@ -112,11 +116,20 @@ impl Menu {
     }
 }
 
+fn has_spare(kind: Kind, count: u16) -> bool {
+    match kind {
+        Kind::Manager | Kind::Meta => count >= 2,
+        Kind::Storage | Kind::Etcd => count >= 3,
+        Kind::Mount => count > SPARED_MOUNTS,
+    }
+}
+
 fn applies(action: Action, kind: Kind) -> bool {
     match action {
         Action::Kill | Action::Pause | Action::Cut | Action::Mute | Action::Split => true,
         Action::Wipe => matches!(kind, Kind::Storage | Kind::Etcd),
         Action::Rewind | Action::Flip | Action::Slow | Action::Rollback => kind == Kind::Storage,
+        Action::MachineKill | Action::MachinePause | Action::MachineCut => kind == Kind::Storage,
         Action::Chase => matches!(kind, Kind::Manager | Kind::Meta),
         Action::Outage => kind == Kind::Meta,
     }

@@ -77,6 +77,8 @@ impl<'a> Injector<'a> {
         for fault in &mut faults {
             fault.node = self.resolve(fault.node)?;
             fault.neighbour = fault.neighbour.map(|neighbour| self.resolve(neighbour)).transpose()?;
+            fault.roommates =
+                fault.roommates.iter().map(|&node| self.resolve(node)).collect::<Result<_>>()?;
         }
         match &faults[..] {
             [only] => self.timeline.begin(only.kind(), 1, only.stall_limit()),
@@ -109,7 +111,8 @@ impl<'a> Injector<'a> {
     fn inflict(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node, mut random) = (self.lab, fault.node, Random::seed_from_u64(fault.seed));
         let neighbour = fault.neighbour.map(|neighbour| format!(" from {neighbour}")).unwrap_or_default();
-        self.note(format!("{} {node}{neighbour} for {:.1?}", fault.action.name(), fault.length));
+        let roommates: String = fault.roommates.iter().map(|roommate| format!(" {roommate}")).collect();
+        self.note(format!("{} {node}{roommates}{neighbour} for {:.1?}", fault.action.name(), fault.length));
         if node.kind == Kind::Mount {
             self.timeline.begin_hit(node.index, fault.action == Action::Kill);
             self.hit_twin(fault)?;
@@ -126,7 +129,9 @@ impl<'a> Injector<'a> {
             }
             Action::Flip => self.flip(node, &mut random),
             Action::Chase => self.chase(node.kind, &mut random),
-            Action::Outage => self.kill_together(&self.victims(fault)),
+            Action::Outage | Action::MachineKill => self.kill_together(&self.victims(fault)),
+            Action::MachinePause => lab.fail_together(&self.victims(fault), true),
+            Action::MachineCut => lab.cut_together(&self.victims(fault)),
             Action::Slow => {
                 let mibps = [0, 2, 10, 30].choose(&mut random).copied();
                 lab.slow(node, random.random_range(0..lab.plan().drives), mibps)
@@ -137,13 +142,23 @@ impl<'a> Injector<'a> {
     fn relieve(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node) = (self.lab, fault.node);
         match fault.action {
-            Action::Kill | Action::Wipe | Action::Chase | Action::Outage | Action::Rollback => {
+            Action::Kill
+            | Action::Wipe
+            | Action::Chase
+            | Action::Outage
+            | Action::Rollback
+            | Action::MachineKill => {
                 for victim in self.victims(fault) {
                     lab.resume(victim)?;
                     self.start(victim);
                 }
             }
-            Action::Pause => lab.resume(node)?,
+            Action::Pause | Action::MachinePause => {
+                self.victims(fault).into_iter().try_for_each(|victim| lab.resume(victim))?
+            }
+            Action::MachineCut => {
+                self.victims(fault).into_iter().try_for_each(|victim| lab.heal(victim, None))?
+            }
             Action::Cut | Action::Mute | Action::Split => lab.heal(node, fault.neighbour)?,
             Action::Rewind => {}
             // Damage that nobody has come across yet would add up with that of later episodes.
@@ -157,13 +172,13 @@ impl<'a> Injector<'a> {
         if node.kind == Kind::Mount { self.relieve_twin(fault) } else { Ok(()) }
     }
 
-    /// The nodes that a fault may kill.
+    /// The nodes that a fault may hit.
     fn victims(&self, fault: &Fault) -> Vec<Node> {
         let plan = self.lab.plan();
         match fault.action {
             Action::Chase | Action::Rollback => plan.nodes(fault.node.kind),
             Action::Outage => plan.all_nodes().into_iter().filter(|node| node.kind != Kind::Mount).collect(),
-            _ => vec![fault.node],
+            _ => [&[fault.node][..], &fault.roommates].concat(),
         }
     }
 

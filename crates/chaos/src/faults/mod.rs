@@ -46,6 +46,12 @@ pub enum Action {
     Outage,
     /// Kill every storage server, and start one first, with an old copy of its disks
     Rollback,
+    /// Kill a whole machine: a storage server, the leading manager and meta server, and an etcd member
+    MachineKill,
+    /// Freeze such a machine
+    MachinePause,
+    /// Cut such a machine off, while its own nodes still reach each other
+    MachineCut,
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +60,8 @@ pub struct Fault {
     /// Managers, metas and etcd members are counted from whichever leads when the episode starts.
     pub node: Node,
     pub neighbour: Option<Node>,
+    /// The other nodes on its machine, counted in the same way.
+    pub roommates: Vec<Node>,
     /// From the start of the episode.
     pub delay: Duration,
     pub length: Duration,
@@ -68,17 +76,21 @@ impl Action {
 
     /// Whether it hits servers beside its own.
     fn spreads(self) -> bool {
-        matches!(self, Self::Chase | Self::Outage | Self::Rollback)
+        matches!(self, Self::Chase | Self::Outage | Self::Rollback) || self.hits_machine()
+    }
+
+    fn hits_machine(self) -> bool {
+        matches!(self, Self::MachineKill | Self::MachinePause | Self::MachineCut)
     }
 
     fn name(self) -> String {
-        format!("{self:?}").to_lowercase()
+        clap::ValueEnum::to_possible_value(&self).map(|value| value.get_name().into()).unwrap_or_default()
     }
 }
 
 impl Fault {
     fn kind(&self) -> String {
-        if self.action == Action::Outage {
+        if self.action == Action::Outage || self.action.hits_machine() {
             return self.action.name();
         }
         let neighbour = self.neighbour.map(|neighbour| format!(" from {}", neighbour.kind.name()));
@@ -89,7 +101,7 @@ impl Fault {
     fn stall_limit(&self) -> Option<Time> {
         match (self.action, self.node.kind) {
             (Action::Slow | Action::Flip, _) => None,
-            (action, _) if action.spreads() => None,
+            (action, _) if action.spreads() && !action.hits_machine() => None,
             // A client that still renews its lease is not dead, but cannot write back what others wait for.
             (_, Kind::Mount) if self.neighbour.is_some_and(|other| other.kind == Kind::Storage) => None,
             (_, Kind::Mount) => Some(CLIENT_LEASE + FAILOVER),

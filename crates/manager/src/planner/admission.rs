@@ -19,9 +19,9 @@ use super::fleet::{Report, Server};
 use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
 use super::{Batch, Planner};
 
-const MAX_CLAIMS: usize = 4096;
+pub(super) const MAX_CLAIMS: usize = 4096;
 const MAX_TARGETS_PER_SERVER: usize = 256;
-const MAX_NAME_BYTES: usize = 255;
+pub(super) const MAX_NAME_BYTES: usize = 255;
 
 /// The marks that one survey records. A small cluster's are at most a second old, and a large one's cost
 /// the store no more than this many writes a second.

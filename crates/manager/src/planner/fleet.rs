@@ -15,6 +15,7 @@ use tracing::{info, warn};
 use super::laggards::Pace;
 use super::leases::{Withheld, with_drift};
 use super::record::{ChainRecord, Intent, Key, Seat, ServerId, ServerRecord, TargetRecord};
+use super::vigil::Vigil;
 
 /// What the repair of even an empty chain counts as, so that those spread out too.
 const LEAST_REPAIR_BYTES: u64 = 256 << 10;
@@ -148,6 +149,16 @@ impl Fleet {
             listened: Duration::ZERO,
             doubt_until: Duration::ZERO,
             rates_measured_at: now,
+        }
+    }
+
+    pub fn inherit(&mut self, anchor: Moment, vigil: &Vigil) {
+        // Room on this clock for the silence that came before the term.
+        self.listened += self.lease;
+        for server in self.servers.values_mut() {
+            let silence = vigil.silence(&server.record.name, anchor, self.now);
+            server.heard_listened = self.listened - silence.min(self.lease);
+            server.lease_until = server.lease_until.min(anchor + with_drift(self.lease));
         }
     }
 

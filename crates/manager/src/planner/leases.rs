@@ -2,6 +2,7 @@
 //!
 //! A server times its lease from when it asked, which is before the manager answers. So by the manager's
 //! clock the lease is over one lease after the answer, plus what the two clocks may drift apart.
+//! A grant is cut by the age of the manager's own last renewal, so that a successor can tell when all leases end.
 //!
 //! To take one replica out, the manager withholds it from every later grant. The replica's lease is over
 //! once the server says that it applied such a grant, or once the last grant that covered it has run out.
@@ -36,7 +37,7 @@ pub(super) struct Withheld {
 }
 
 impl Planner {
-    pub(super) fn renew(&mut self, id: ServerId, heartbeat: &Heartbeat) -> Response {
+    pub(super) fn renew(&mut self, id: ServerId, heartbeat: &Heartbeat, anchor: Moment) -> Response {
         if self.in_flight.as_ref().is_some_and(|batch| batch.displaced.contains(&id)) {
             return Response::NotYet;
         }
@@ -52,7 +53,9 @@ impl Planner {
         if !self.is_reseated(id) {
             return Response::NotYet;
         }
-        Response::Grant(self.grant(id, heartbeat, hears_us).into())
+        let mut grant = self.grant(id, heartbeat, hears_us);
+        grant.lease = grant.lease.min(anchor + self.settings.lease - self.now);
+        Response::Grant(grant.into())
     }
 
     pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {

@@ -35,6 +35,7 @@ mod status;
 mod table;
 #[cfg(test)]
 mod tests;
+mod vigil;
 mod witnesses;
 
 use std::cmp::Reverse;
@@ -54,6 +55,7 @@ use self::record::{Intent, ServerId};
 pub use self::recount::Recount;
 use self::status::Outlook;
 use self::table::Table;
+pub use self::vigil::Vigil;
 
 /// No step adds to a batch beyond this, but for one server's admission. It bounds a commit's size, and the
 /// time for which planning keeps heartbeats waiting.
@@ -197,8 +199,17 @@ impl Planner {
         planner
     }
 
-    /// Answers with `Grant`, `Incumbent`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived.
-    pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment) -> Response {
+    /// Shortens the waits that a new planner begins with, by what its process learnt as a standby. No earlier leader
+    /// timed a lease from later than `anchor`.
+    pub fn inherit(mut self, anchor: Moment, vigil: &Vigil) -> Self {
+        self.fleet.inherit(anchor, vigil);
+        self.update_advice();
+        self
+    }
+
+    /// Answers with `Grant`, `Incumbent`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived, and the
+    /// lease ends no later than a whole one that began at `anchor`.
+    pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment, anchor: Moment) -> Response {
         self.advance(now);
         if let Err(reason) = self.check_lineage(heartbeat) {
             return Response::Refused(reason);
@@ -207,7 +218,7 @@ impl Planner {
             return Response::NotLeader;
         }
         match self.identify(heartbeat) {
-            Ok(server) => self.renew(server, heartbeat),
+            Ok(server) => self.renew(server, heartbeat, anchor),
             Err(answer) => answer,
         }
     }

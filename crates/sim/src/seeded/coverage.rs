@@ -73,6 +73,7 @@ paths! {
     PowerLoss "power losses of the whole cluster",
     UnsyncedLost "unsynced writes and commit marks lost",
     OrphanRecovered "staged versions found after a restart",
+    MachineLost "machines lost with a server and the leading manager",
     Pause "pauses",
     Partition "partitions and slow links",
     DriveFailed "drives failed",

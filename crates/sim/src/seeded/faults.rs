@@ -11,6 +11,7 @@ use super::server::{Bay, name_of};
 use super::world::{Happening, MANAGERS, Node};
 
 const OPERATOR_DELAY: Duration = Duration::from_secs(10);
+const STORE_ELECTION: Duration = Duration::from_millis(1000);
 const RECENTLY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +21,9 @@ pub enum Fault {
     /// Every server at once, and perhaps the managers. Each comes back in its own time.
     PowerLoss,
     Pause,
+    /// A server and the leading manager share a machine, which dies, freezes or is cut off. Perhaps the store's own
+    /// leader was on it too.
+    Machine,
     /// The nodes fall into two sides.
     Split,
     /// One server or manager loses everyone.
@@ -47,6 +51,7 @@ impl Fault {
         Self::ManagerCrash,
         Self::PowerLoss,
         Self::Pause,
+        Self::Machine,
         Self::Split,
         Self::Isolate,
         Self::Estrange,
@@ -91,6 +96,7 @@ impl Cluster {
             Fault::ManagerCrash => self.crash(Node::Manager(server % MANAGERS), span),
             Fault::PowerLoss => self.lose_power(),
             Fault::Pause => self.pause(span),
+            Fault::Machine => self.lose_machine(server, span),
             Fault::Split | Fault::Isolate | Fault::Estrange | Fault::Sever => {
                 self.partition(fault, server, span)
             }
@@ -203,6 +209,28 @@ impl Cluster {
         world.machine(node).paused_until = until;
     }
 
+    fn lose_machine(&mut self, server: usize, span: Duration) {
+        let leader = self.managers.iter_mut().position(|manager| manager.leading(&self.world).is_some());
+        let (machine, until) =
+            ([Node::Server(server), Node::Manager(leader.unwrap_or(0))], self.world.now + span);
+        self.world.coverage.hit(Path::MachineLost);
+        match self.world.dice.below(3) {
+            0 => machine.into_iter().for_each(|node| self.crash(node, span)),
+            1 => machine.into_iter().for_each(|node| self.world.machine(node).paused_until = until),
+            _ => {
+                for other in self.world.nodes().into_iter().filter(|node| !machine.contains(node)) {
+                    for (from, to) in machine.into_iter().flat_map(|node| [(node, other), (other, node)]) {
+                        self.world.link(from, to).cut_until = until;
+                    }
+                }
+            }
+        }
+        if self.world.dice.percent(50) {
+            let elected = self.world.now + self.world.dice.up_to(STORE_ELECTION);
+            self.world.machine(Node::Store).paused_until = elected;
+        }
+    }
+
     fn partition(&mut self, fault: Fault, server: usize, span: Duration) {
         let world = &mut self.world;
         let nodes = world.nodes();
@@ -288,6 +316,12 @@ impl Cluster {
         let is_unrecognisable = (self.recorded_mark(copy.id)..target.drive.mark).contains(&copy.mark);
         if self.world.is_stormy && is_unrecognisable && !revives && self.may_roll_back(copy.id) {
             self.lose_power();
+            // Long enough for the copy to be left alone with its chains.
+            let late = self.world.now + self.world.dice.pick(&[Duration::ZERO, Duration::from_secs(8)]);
+            for other in (0..self.servers.len()).filter(|&other| other != server) {
+                self.world.link(Node::Server(other), Node::Manager(0)).cut_until = late;
+                self.world.link(Node::Server(other), Node::Manager(1)).cut_until = late;
+            }
             (0..MANAGERS).for_each(|manager| self.crash(Node::Manager(manager), Duration::ZERO));
             copy.is_full = false;
             self.servers[server].bays[bay].target.drive = copy;

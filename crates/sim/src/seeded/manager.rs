@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_manager::planner::{Change, Key, Planner, Record, first_misfit};
-use catena_store::election::{RENEWAL_INTERVAL, Tenure, Watch};
+use catena_manager::planner::{Change, Key, Planner, Record, Vigil, first_misfit};
+use catena_store::election::{RENEWAL_INTERVAL, Stamp, Tenure, Watch};
 use catena_types::Moment;
 use catena_wire::manager::Response;
 
@@ -16,8 +16,10 @@ const PLAN_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug)]
 pub enum StoreRequest {
     Look,
+    /// The answer brings the watch back, as a real campaign does not look again while it claims.
     Claim {
         pulse: u64,
+        watch: Watch,
     },
     /// Without a moment it only asks whether the term is current.
     Renew {
@@ -33,8 +35,8 @@ pub enum StoreRequest {
 
 #[derive(Clone, Debug)]
 pub enum StoreAnswer {
-    Pulse(u64),
-    Elected { term: u64, records: Vec<Record> },
+    Pulse(u64, Option<Stamp>),
+    Elected { term: u64, records: Vec<Record>, watch: Watch },
     Renewed { term: u64, asked: Option<Moment> },
     Committed { term: u64, serial: u64 },
     Deposed { term: u64 },
@@ -46,6 +48,7 @@ pub struct Store {
     pub records: BTreeMap<Key, Record>,
     term: u64,
     pulse: u64,
+    stamp: Option<Stamp>,
     serial: u64,
 }
 
@@ -58,14 +61,21 @@ impl Store {
     ) -> (StoreAnswer, Vec<(Key, Option<Record>)>) {
         let mut replaced = Vec::new();
         let answer = match request {
-            StoreRequest::Claim { pulse } if pulse == self.pulse => {
+            StoreRequest::Claim { pulse, watch } if pulse == self.pulse => {
                 world.coverage.add(Path::Failover, self.term > 0);
-                (self.term, self.pulse, self.serial) = (self.term + 1, pulse + 1, 0);
-                StoreAnswer::Elected { term: self.term, records: self.records.values().cloned().collect() }
+                (self.term, self.pulse, self.stamp, self.serial) = (self.term + 1, pulse + 1, None, 0);
+                StoreAnswer::Elected {
+                    term: self.term,
+                    records: self.records.values().cloned().collect(),
+                    watch,
+                }
             }
-            StoreRequest::Look | StoreRequest::Claim { .. } => StoreAnswer::Pulse(self.pulse),
+            StoreRequest::Look | StoreRequest::Claim { .. } => StoreAnswer::Pulse(self.pulse, self.stamp),
             StoreRequest::Renew { term, asked } if term == self.term => {
-                self.pulse += u64::from(asked.is_some());
+                let stamp = asked.map(|asked| Stamp { term, asked });
+                if stamp > self.stamp {
+                    (self.pulse, self.stamp) = (self.pulse + 1, stamp);
+                }
                 StoreAnswer::Renewed { term, asked }
             }
             StoreRequest::Commit { term, serial, changes } if term == self.term => {
@@ -106,6 +116,7 @@ struct Office {
 pub struct Manager {
     node: Node,
     watch: Watch,
+    vigil: Vigil,
     office: Option<Office>,
     last_term: u64,
     store_due: Moment,
@@ -116,6 +127,7 @@ impl Manager {
         Self {
             node: Node::Manager(index),
             watch: Watch::default(),
+            vigil: Vigil::default(),
             office: None,
             last_term: 0,
             store_due: Moment::ZERO,
@@ -134,6 +146,7 @@ impl Manager {
     pub fn tick(&mut self, world: &mut World) {
         world.set_timer(self.node, PLAN_INTERVAL, Timer::Tick);
         let now = world.clock(self.node);
+        self.vigil.listen(now);
         if now >= self.store_due {
             self.store_due = now + (RENEWAL_INTERVAL - PLAN_INTERVAL / 2);
             let renewal = self.office.as_ref().map(|office| StoreRequest::Renew {
@@ -149,7 +162,11 @@ impl Manager {
     pub fn on_packet(&mut self, world: &mut World, from: Node, packet: Packet) {
         match packet {
             Packet::Heartbeat(number, heartbeat) => {
-                let response = self.leading(world).map(|(planner, now)| planner.heartbeat(&heartbeat, now));
+                let now = world.clock(self.node);
+                self.vigil.hear(&heartbeat.server, now);
+                let office = self.office.as_mut().filter(|office| office.tenure.is_valid(now));
+                let response =
+                    office.map(|office| office.planner.heartbeat(&heartbeat, now, office.tenure.anchor(now)));
                 world.coverage.add(Path::ValidityLapsed, response.is_none() && self.office.is_some());
                 world.send(
                     self.node,
@@ -173,16 +190,17 @@ impl Manager {
     fn take_answer(&mut self, world: &mut World, answer: StoreAnswer) {
         let now = world.clock(self.node);
         match (answer, &mut self.office) {
-            (StoreAnswer::Pulse(pulse), None) => {
-                let is_silent = self.watch.saw(pulse, now);
+            (StoreAnswer::Pulse(pulse, stamp), None) => {
+                let is_silent = self.watch.saw(pulse, stamp, now);
                 if is_silent || pulse == 0 {
-                    self.ask(world, StoreRequest::Claim { pulse });
+                    self.ask(world, StoreRequest::Claim { pulse, watch: self.watch });
                 }
             }
-            (StoreAnswer::Elected { term, records }, _) if term > self.last_term => {
+            (StoreAnswer::Elected { term, records, watch }, _) if term > self.last_term => {
                 let mut tenure = Tenure::default();
                 tenure.heard(now);
-                let planner = Planner::new(world.scenario.settings.clone(), term, records, now);
+                let planner = Planner::new(world.scenario.settings.clone(), term, records, now)
+                    .inherit(watch.last_anchor(now), &self.vigil);
                 self.office = Some(Office { term, tenure, planner, serial: 0, uncommitted: None });
                 (self.last_term, self.store_due) = (term, Moment::ZERO);
             }

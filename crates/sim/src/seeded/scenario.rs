@@ -90,6 +90,7 @@ impl Scenario {
                 Crash,
                 ManagerCrash,
                 Pause,
+                Machine,
                 Isolate,
                 Estrange,
                 Sever,

@@ -74,11 +74,13 @@ enum Request {
     Put(Put),
     #[prost(message, tag = 3)]
     Delete(Delete),
+    #[prost(message, boxed, tag = 4)]
+    Transaction(Box<Transaction>),
 }
 
 #[derive(Clone, Message)]
 pub struct Operation {
-    #[prost(oneof = "Request", tags = "1, 2, 3")]
+    #[prost(oneof = "Request", tags = "1, 2, 3, 4")]
     request: Option<Request>,
 }
 
@@ -91,14 +93,21 @@ impl Operation {
         Self { request: Some(Request::Put(Put { key: key.to_vec(), value: value.to_vec() })) }
     }
 
+    pub fn only_if(condition: Condition, operation: Self) -> Self {
+        let nested = Transaction { condition, then: vec![operation], otherwise: Vec::new() };
+        Self { request: Some(Request::Transaction(nested.into())) }
+    }
+
     pub fn delete(key: &[u8]) -> Self {
         Self { request: Some(Request::Delete(Delete { key: key.to_vec() })) }
     }
 }
 
-/// A test for equality, which is the comparison that etcd makes when none is named.
 #[derive(Clone, Message)]
 pub struct Condition {
+    /// Zero is equality.
+    #[prost(int32, tag = 1)]
+    comparison: i32,
     #[prost(int32, tag = 2)]
     target: i32,
     #[prost(bytes, tag = 3)]
@@ -112,11 +121,15 @@ pub struct Condition {
 impl Condition {
     /// A key that does not exist has revision zero.
     pub fn revision_is(key: &[u8], revision: i64) -> Self {
-        Self { target: 2, key: key.to_vec(), mod_revision: Some(revision), value: None }
+        Self { comparison: 0, target: 2, key: key.to_vec(), mod_revision: Some(revision), value: None }
     }
 
     pub fn value_is(key: &[u8], value: &[u8]) -> Self {
-        Self { target: 3, key: key.to_vec(), mod_revision: None, value: Some(value.to_vec()) }
+        Self { comparison: 0, target: 3, key: key.to_vec(), mod_revision: None, value: Some(value.to_vec()) }
+    }
+
+    pub fn value_is_below(key: &[u8], value: &[u8]) -> Self {
+        Self { comparison: 2, ..Self::value_is(key, value) }
     }
 }
 

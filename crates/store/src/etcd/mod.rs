@@ -5,7 +5,7 @@
 //! | Key | Holds | Written by |
 //! |---|---|---|
 //! | `office/holder` | the term, a random number, and the leader's address | a claim |
-//! | `office/pulse` | nothing; its revision is what counts | a claim, each renewal |
+//! | `office/pulse` | the [`Stamp`] of the latest renewal; nothing before the first | a claim, each renewal |
 //! | `serial` | the holder, and how many batches it has committed | a claim, each batch |
 //! | `data/...` | the role's own keys | batches |
 //!
@@ -30,7 +30,7 @@ use self::messages::{
     Condition, Operation, Range, RangeAnswer, StatusAnswer, Transaction, TransactionAnswer,
 };
 pub use self::scan::Scan;
-use crate::election::{RENEWAL_INTERVAL, Tenure, Watch};
+use crate::election::{RENEWAL_INTERVAL, Stamp, Tenure, Watch};
 use crate::leader::Standing;
 use crate::{Backend, Batch, Deposed, Leader, key_after};
 
@@ -82,6 +82,17 @@ impl Holder {
     }
 }
 
+/// In the order of the stamps themselves.
+fn encode_stamp(stamp: Stamp) -> Vec<u8> {
+    [stamp.term, stamp.asked.0.as_nanos() as u64].map(u64::to_be_bytes).concat()
+}
+
+fn decode_stamp(bytes: &[u8]) -> Option<Stamp> {
+    let (term, asked) = bytes.split_first_chunk()?;
+    let asked = Duration::from_nanos(u64::from_be_bytes(asked.try_into().ok()?));
+    Some(Stamp { term: u64::from_be_bytes(*term), asked: Moment(asked) })
+}
+
 pub struct Role {
     cluster: Arc<Cluster>,
     lane: Lane,
@@ -114,14 +125,14 @@ impl Role {
     pub async fn campaign(self: &Arc<Self>, address: &str, least_term: u64) -> Leader {
         let mut watch = Watch::default();
         loop {
-            let (rival, pulse) = self.look().await;
-            let silent = watch.saw(pulse as u64, Moment::now());
+            let (rival, pulse, stamp) = self.look().await;
+            let silent = watch.saw(pulse as u64, stamp, Moment::now());
             *self.rival_address.lock() = rival.address();
             if silent || rival.address().is_none() {
                 let holder = Holder::new(least_term.max(rival.term() + 1), address);
                 if self.claim(&holder, pulse).await {
                     *self.rival_address.lock() = None;
-                    let leader = self.take_office(holder);
+                    let leader = self.take_office(holder, watch.last_anchor(Moment::now()));
                     if leader.valid().await.is_ok() {
                         return leader;
                     }
@@ -136,13 +147,18 @@ impl Role {
         attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)
     }
 
-    /// Reads the holder and the revision of its pulse.
-    async fn look(&self) -> (Holder, i64) {
+    /// Reads the holder, and the revision and stamp of its pulse.
+    async fn look(&self) -> (Holder, i64, Option<Stamp>) {
         let office = Range { end: key_after(&self.pulse_key), ..Range::of(&self.holder_key) };
         let answer = self.read_newest(&office, RENEWAL_INTERVAL).await;
         let find = |key: &[u8]| answer.entries.iter().find(|entry| entry.key == key);
         let holder = find(&self.holder_key).map(|entry| Holder(entry.value.clone())).unwrap_or_default();
-        (holder, find(&self.pulse_key).map_or(0, |entry| entry.mod_revision))
+        let pulse = find(&self.pulse_key);
+        (
+            holder,
+            pulse.map_or(0, |entry| entry.mod_revision),
+            pulse.and_then(|entry| decode_stamp(&entry.value)),
+        )
     }
 
     async fn claim(&self, holder: &Holder, pulse: i64) -> bool {
@@ -164,18 +180,30 @@ impl Role {
     }
 
     /// Validity comes from renewals alone: the claim that succeeded may have been an earlier attempt.
-    fn take_office(self: &Arc<Self>, holder: Holder) -> Leader {
+    fn take_office(self: &Arc<Self>, holder: Holder, inherited_anchor: Moment) -> Leader {
         let standing = watch::Sender::new(Standing::Elected(Tenure::default()));
-        let renewal = Transaction {
-            condition: Condition::value_is(&self.holder_key, &holder.0),
-            then: vec![Operation::put(&self.pulse_key, &[])],
-            otherwise: Vec::new(),
-        };
-        let term = holder.term();
-        let committer = Committer { role: self.clone(), holder, batches: 0 };
-        let leader = Leader::new(term, standing.clone(), Backend::Etcd(committer));
-        renewal::start(Lane::new(&self.cluster), renewal, standing);
+        let committer = Committer { role: self.clone(), holder: holder.clone(), batches: 0 };
+        let leader = Leader::new(holder.term(), inherited_anchor, standing.clone(), Backend::Etcd(committer));
+        let role = self.clone();
+        renewal::start(Lane::new(&self.cluster), move |asked| role.renewal(&holder, asked), standing);
         leader
+    }
+
+    /// Without a moment, it only asks whether the term is current. Renewals may overtake each other on their way
+    /// through different members, and the pulse must keep the latest stamp.
+    fn renewal(&self, holder: &Holder, asked: Option<Moment>) -> Transaction {
+        let beat = |asked| {
+            let stamp = encode_stamp(Stamp { term: holder.term(), asked });
+            Operation::only_if(
+                Condition::value_is_below(&self.pulse_key, &stamp),
+                Operation::put(&self.pulse_key, &stamp),
+            )
+        };
+        Transaction {
+            condition: Condition::value_is(&self.holder_key, &holder.0),
+            then: asked.map(beat).into_iter().collect(),
+            otherwise: Vec::new(),
+        }
     }
 
     fn data_key(&self, key: &[u8]) -> Vec<u8> {

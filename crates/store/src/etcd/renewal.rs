@@ -21,7 +21,11 @@ use crate::leader::Standing;
 const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 
 /// Renews until the leader is deposed or dropped.
-pub fn start(lane: Lane, renewal: Transaction, standing: watch::Sender<Standing>) {
+pub fn start(
+    lane: Lane,
+    renewal: impl Fn(Option<Moment>) -> Transaction + Send + 'static,
+    standing: watch::Sender<Standing>,
+) {
     let run = move || {
         catena_wire::be_urgent();
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
@@ -33,20 +37,23 @@ pub fn start(lane: Lane, renewal: Transaction, standing: watch::Sender<Standing>
     std::thread::Builder::new().name("renewal".into()).spawn(run).expect("the system is out of threads");
 }
 
-async fn renew(lane: &Lane, renewal: &Transaction, standing: &watch::Sender<Standing>) {
+async fn renew(
+    lane: &Lane,
+    renewal: &impl Fn(Option<Moment>) -> Transaction,
+    standing: &watch::Sender<Standing>,
+) {
     let mut ticks = interval(RENEWAL_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut attempts = JoinSet::new();
     let mut unanswered = 0;
     let mut compactor = Compactor::default();
-    let inquiry = Transaction { then: Vec::new(), ..renewal.clone() };
     let mut tenure = Tenure::default();
     tenure.heard(Moment::now());
     while !standing.is_closed() && *standing.borrow() != Standing::Deposed {
         tokio::select! {
             _ = ticks.tick() => {
                 let renews_at = Some(Moment::now()).filter(|&now| tenure.may_renew(now));
-                let request = if renews_at.is_some() { renewal } else { &inquiry }.clone();
+                let request = renewal(renews_at);
                 let member = lane.preferred() + unanswered;
                 let attempt = lane.clone().attempt(member, messages::TRANSACTION, request, RENEWAL_INTERVAL);
                 attempts.spawn(async move { (renews_at, attempt.await) });

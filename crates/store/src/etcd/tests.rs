@@ -114,13 +114,25 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
     let standby = etcd.store().role("manager");
     let successor = timed("failover", standby.campaign("standby")).await;
     assert_eq!(successor.term(), 2);
-    let woken = role.take_office(holder.clone());
+    let woken = role.take_office(holder.clone(), Moment::now());
     assert_eq!(woken.valid().await, Err(Deposed));
     assert_eq!(Committer { role, holder, batches: 0 }.commit(&put("key", "late")).await, Err(Deposed));
     assert_eq!(standby.get(b"key").await, None);
 
     drop(successor);
     assert_eq!(timed("failover from a dropped leader", standby.campaign("standby")).await.term(), 3);
+}
+
+#[tokio::test]
+async fn a_renewal_that_was_overtaken_leaves_the_later_stamp() {
+    let etcd = Etcd::start(1);
+    let (role, holder) = (etcd.raw_role("manager"), Holder::new(1, ""));
+    assert!(timed("claim", role.claim(&holder, 0)).await);
+    let at = |seconds| Moment(Duration::from_secs(seconds));
+    for asked in [at(1), at(300), at(2)] {
+        assert!(role.transact(&role.renewal(&holder, Some(asked)), PATIENCE).await.succeeded);
+    }
+    assert_eq!(role.look().await.2, Some(Stamp { term: 1, asked: at(300) }));
 }
 
 #[tokio::test]

@@ -410,7 +410,7 @@ impl Cluster {
 
     fn beat(&mut self, index: usize) {
         let heartbeat = self.compose(index);
-        let answer = self.timed(|planner, now| planner.heartbeat(&heartbeat, now));
+        let answer = self.timed(|planner, now| planner.heartbeat(&heartbeat, now, now));
         let node = &mut self.nodes[index];
         node.next_heartbeat = self.now + HEARTBEAT_INTERVAL;
         if node.state == State::Deaf {

@@ -197,8 +197,11 @@ fn delayed_heartbeats_of_dead_processes_change_nothing() {
     let before = cluster.chains();
 
     for _ in 0..30 {
-        assert!(matches!(cluster.planner.heartbeat(&first, cluster.now), Response::Refused(_)));
-        assert!(matches!(cluster.planner.heartbeat(&never_admitted, cluster.now), Response::Incumbent(_)));
+        assert!(matches!(cluster.planner.heartbeat(&first, cluster.now, cluster.now), Response::Refused(_)));
+        assert!(matches!(
+            cluster.planner.heartbeat(&never_admitted, cluster.now, cluster.now),
+            Response::Incumbent(_)
+        ));
         cluster.run(ms(100));
     }
     assert_eq!(cluster.chains(), before);
@@ -250,7 +253,7 @@ fn one_straggling_heartbeat_does_not_make_a_wiped_server_an_impostor() {
     cluster.restart_with_empty_drives(2);
     for _ in 0..2 {
         cluster.run(ms(1300));
-        cluster.planner.heartbeat(&straggler, cluster.now);
+        cluster.planner.heartbeat(&straggler, cluster.now, cluster.now);
         straggler.applied.as_mut().unwrap().serial += 1;
         cluster.run(ms(150));
         assert_eq!(cluster.nodes[2].last_answer, Some(Response::NotYet));

@@ -1,0 +1,36 @@
+# One machine, four roles
+
+**Problem.** The guide to installing puts etcd, a manager, a meta server and a storage server on each of three machines. When the one
+with the managers' leader failed, calls stalled 3.8 to 4.0 s, where 3 are promised. No lab had shown it, since a lab hit one process at a time.
+Three waits came in a row: etcd's election, the standby's 0.8 s, and then 2.1 s in which the new leader waited out a lease that its
+predecessor might have granted at the last instant. In fact that lease had been running since the crash.
+
+| Option | |
+|---|---|
+| A shorter lease | Evicts starved servers sooner, at all times, for the sake of a rare failure |
+| Count from when the standby first saw the last pulse, plus the leader's 0.7 s of validity | Our first plan. That is 2.8 s at best. And if etcd's leader dies too, the last pulse is often first seen after etcd's election: 3.7 s |
+| Have the servers tell the new leader when their leases end | The one that matters is dead |
+| **Time leases from the leader's last renewal, and put its clock in the pulse** | Chosen |
+
+A leader now grants a lease that ends 2 s after it *asked for its last successful renewal*, which is usually under 0.1 s ago. So one that is cut off
+from etcd, along with the server beside it, adds nothing to that server's lease however long it stays valid. The standby needs that moment
+on its own clock. It saw an earlier pulse at a known time, and the two stamps say how much later the last one was; it adds a seventh for
+drift. No two clocks are ever compared, only spans. Renewals can overtake each other through different etcd members, so a pulse replaces only an earlier stamp.
+
+That makes an early eviction safe, but a new leader also wanted 1.5 s of silence that it had heard for itself. Servers that get no grant
+already knock at every standby, so the standby now notes who has knocked. A healthy server is judged by the same 2.1 s as ever.
+
+| Longest call | Before | After |
+|---|---|---|
+| Eight VMs, with the servers' two cores half to four fifths busy: power cuts, freezes and cuts of one machine | 3.8-4.0 s | 2.3-3.0 s in 15 faults; **3.3 s** in one |
+| `catena lab chaos DIR --overlap 1 --faults machine-kill,machine-pause,machine-cut`, at a load of 130 on 32 cores | | 2.41, 2.64 and 2.43 s |
+| The simulator, whose store may be away for 1 s as well; 30,000 seeds | | 2.62 s |
+
+Those runs timed leases from one interval after the renewal, which kept them at a full 2 s. The 3.3 s was a read at the end of a log that six writers were
+appending to, when all three leaders' machine went deaf. The eviction came 2.3 s after the cut. But on those machines such a read takes 0.3 s with no fault, in
+several rounds, and this one spent 0.35 s before the cut and 0.4 s after the appends had resumed. We then gave up the extra interval, which is worth 0.11 s.
+
+The simulator catches a leader that times leases from the present (`LeaseOutrunsRenewals`). A standby that ignores the stamps was caught too, but
+only at seed 2,231, so a unit test stands in for it. At first the standby counted silence only from the end of the leader's validity, and
+then the old planted bug `InheritedLeasesIgnored` went unnoticed in 10,000 seeds: patience alone happened to outlast the lease. We would rather
+have the lease be the guard that is tested.
