@@ -60,6 +60,8 @@ pub use self::vigil::Vigil;
 /// No step adds to a batch beyond this, but for one server's admission. It bounds a commit's size, and the
 /// time for which planning keeps heartbeats waiting.
 const BATCH_RECORDS: usize = 2048;
+/// A client whose call is stuck asks for its chain several times in this span.
+const AWAITED_FOR: Duration = Duration::from_millis(500);
 
 /// The chains that one sweep looks at for work that is not urgent.
 const SWEEP_CHAINS: usize = 1024;
@@ -112,6 +114,8 @@ pub struct Planner {
     /// Chains that something has happened to, or that wait for something to happen soon.
     watched: BTreeSet<ChainId>,
     watch_cursor: ChainId,
+    /// Chains that calls are stuck on, and when a client last said so.
+    awaited: BTreeMap<ChainId, Moment>,
     sweep_cursor: usize,
     mark_cursor: TargetId,
     probe_cursor: TargetId,
@@ -175,6 +179,7 @@ impl Planner {
             outlook: Outlook::default(),
             watched: BTreeSet::new(),
             watch_cursor: ChainId::default(),
+            awaited: BTreeMap::new(),
             sweep_cursor: 0,
             mark_cursor: TargetId::default(),
             probe_cursor: TargetId::default(),
@@ -237,6 +242,7 @@ impl Planner {
         self.admit_claims(&mut batch);
         self.record_orders(&mut batch);
         self.record_volumes(&mut batch);
+        self.review_awaited(&mut batch);
         self.review_watched(&mut batch);
         self.grow(&mut batch);
         if self.now >= self.next_sweep {
@@ -311,6 +317,17 @@ impl Planner {
         }
     }
 
+    /// A dead rack takes several commits, and these go in the first.
+    fn review_awaited(&mut self, batch: &mut Batch) {
+        self.awaited.retain(|_, asked_at| self.now - *asked_at < AWAITED_FOR);
+        let urgent = self.awaited.keys().filter(|id| self.watched.contains(id));
+        for id in urgent.copied().take(BATCH_RECORDS / 2).collect::<Vec<_>>() {
+            if !batch.is_full() && !batch.has(Key::Chain(id)) {
+                self.review(id, None, batch);
+            }
+        }
+    }
+
     fn review_watched(&mut self, batch: &mut Batch) {
         let in_turn = self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
         for id in in_turn.copied().take(2 * BATCH_RECORDS).collect::<Vec<_>>() {
@@ -318,7 +335,9 @@ impl Planner {
                 break;
             }
             self.watch_cursor = ChainId(id.0 + 1);
-            self.review(id, None, batch);
+            if !batch.has(Key::Chain(id)) {
+                self.review(id, None, batch);
+            }
         }
     }
 

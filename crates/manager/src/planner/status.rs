@@ -48,9 +48,11 @@ impl Planner {
         }
     }
 
-    /// Those of `ids` that exist.
-    pub fn chains(&self, ids: &[ChainId]) -> Vec<PackedChain> {
-        ids.iter().take(MAX_CHAINS_ASKED).filter_map(|&id| self.table.packed(id)).cloned().collect()
+    /// Those of `ids` that exist. Calls are stuck on them, so they are the first to be changed.
+    pub fn chains(&mut self, ids: &[ChainId]) -> Vec<PackedChain> {
+        let known = ids.iter().take(MAX_CHAINS_ASKED).filter_map(|&id| Some((id, self.table.packed(id)?)));
+        self.awaited.extend(known.clone().map(|(id, _)| (id, self.now)));
+        known.map(|(_, chain)| chain.clone()).collect()
     }
 
     /// All but the leader's address and the metas, which the planner does not know.

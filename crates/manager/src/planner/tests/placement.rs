@@ -51,6 +51,21 @@ fn chains_span_racks_and_share_out_copies_heads_tails_and_partners() {
 }
 
 #[test]
+fn a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits() {
+    let mut cluster = in_racks(6, 2, 36);
+    let is_hit = |cluster: &Cluster, id| cluster.members(id).iter().any(|&index| index < 2);
+    let before = cluster.chains();
+    let stuck: Vec<_> = before.iter().map(|chain| chain.id).step_by(20).collect();
+    cluster.set(0..2, State::Killed);
+    cluster.until(seconds(3), |cluster| {
+        cluster.planner.chains(&stuck);
+        !is_hit(cluster, stuck[0])
+    });
+    assert!(stuck.iter().all(|&id| !is_hit(&cluster, id)));
+    assert!(before.iter().any(|chain| is_hit(&cluster, chain.id)), "one commit was enough for all");
+}
+
+#[test]
 fn a_cluster_forms_once_it_has_enough_domains_and_arrivals_have_settled() {
     let mut cluster = Cluster::empty(Settings::default());
     for domain in ["a", "a", "b"] {
