@@ -1,23 +1,25 @@
 //! Asks the manager for the server's lease, ten times a second.
 //!
-//! This thread has a connection of its own, and takes no lock that is ever held across disk I/O.
+//! This thread has connections of its own, and takes no lock that is ever held across disk I/O.
 
 use std::time::Duration;
 
 use catena_types::Moment;
 use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
-use catena_wire::{Leader, runtime};
+use catena_wire::{Race, runtime};
 use parking_lot::{Condvar, Mutex};
 
 use crate::server::Server;
 
-/// After this long the standbys are asked too.
-const HEAD_START: Duration = Duration::from_millis(400);
+/// After this long a heartbeat is sent on every other connection too.
+const HEAD_START: Duration = Duration::from_millis(300);
 /// An answer this late still brings a quarter of a lease, and asking again would only join the same queue.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// The weight of the latest answer in the mean delay is one in this many.
-const DELAYS_AVERAGED: u32 = 8;
+/// The reported delay closes one part in this many of its gap to the latest. It falls slowly, because a link that
+/// drops packets makes only a few heartbeats late.
+const DELAY_RISE: u32 = 4;
+const DELAY_FALL: u32 = 24;
 const LEAST_INTERVAL: Duration = Duration::from_millis(15);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
@@ -44,12 +46,12 @@ impl Nudge {
 }
 
 pub fn run(server: &Server) -> anyhow::Result<()> {
-    let manager = Leader::<Manager>::new(&server.endpoint, &server.config.managers);
+    let mut manager = Race::<Manager>::new(&server.endpoint, &server.config.managers);
     let mut pulse = Pulse::new(server);
     let mut complaint_due = Moment::now() + FIRST_COMPLAINT;
     loop {
         let asked = Moment::now();
-        let complaint = pulse.beat(&manager, asked)?;
+        let complaint = pulse.beat(&mut manager, asked)?;
         if let Some(reason) = complaint.filter(|_| asked >= complaint_due) {
             tracing::warn!(%reason, "the manager has not renewed this server's lease");
             complaint_due = asked + COMPLAINT_INTERVAL;
@@ -84,7 +86,7 @@ impl<'a> Pulse<'a> {
     }
 
     /// Returns why there was no lease, if that is worth telling. An error ends the server.
-    fn beat(&mut self, manager: &Leader<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
+    fn beat(&mut self, manager: &mut Race<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
         let Self { server, heartbeat, holdings_due, is_recounting } = self;
         let has_served = heartbeat.applied.is_some();
         let with_chains = std::mem::take(is_recounting);
@@ -92,12 +94,16 @@ impl<'a> Pulse<'a> {
         heartbeat.targets =
             server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
         let request = Request::Heartbeat(heartbeat.clone());
-        match runtime().block_on(manager.race(&request, HEAD_START, PATIENCE)) {
+        let answer = runtime().block_on(manager.call(&request, HEAD_START, PATIENCE));
+        let sent = answer.as_ref().map_or(asked, |&(_, sent)| sent);
+        match answer.map(|(response, _)| response) {
             Ok(Response::Grant(grant)) => {
-                apply(server, &grant, asked);
+                apply(server, &grant, sent);
+                // The wait for a new leader says nothing about this server.
+                if heartbeat.applied.is_some_and(|applied| applied.term == grant.id.term) {
+                    heartbeat.delay = follow(heartbeat.delay, Moment::now() - asked);
+                }
                 heartbeat.applied = Some(grant.id);
-                heartbeat.delay =
-                    (heartbeat.delay * (DELAYS_AVERAGED - 1) + (Moment::now() - asked)) / DELAYS_AVERAGED;
                 if with_holdings {
                     *holdings_due = asked + HOLDINGS_INTERVAL;
                 }
@@ -125,6 +131,10 @@ impl<'a> Pulse<'a> {
         }
         Ok(None)
     }
+}
+
+fn follow(delay: Duration, latest: Duration) -> Duration {
+    if latest > delay { delay + (latest - delay) / DELAY_RISE } else { delay - (delay - latest) / DELAY_FALL }
 }
 
 fn apply(server: &Server, grant: &Grant, asked: Moment) {

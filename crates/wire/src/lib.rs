@@ -27,7 +27,7 @@ pub mod storage;
 mod tests;
 
 pub use control::{
-    Caller, Handler, LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, Leader, MAX_CALLS, Service,
+    Caller, Handler, LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, Leader, MAX_CALLS, Race, Service,
     control_bytes_sent,
 };
 pub use credentials::{

@@ -164,7 +164,8 @@ impl Planner {
         }
         for ((low, high), suspect) in proven {
             let [one, other] = [low, high].map(|id| &self.fleet.servers[&id].record.name);
-            tracing::warn!(one, other, "two servers cannot reach each other");
+            let delays = [low, high].map(|id| self.fleet.servers[&id].delay);
+            tracing::warn!(one, other, ?delays, "two servers cannot reach each other");
             self.cuts.open((low, high), suspect, now);
             looming.remove(&(low, high));
             self.watched

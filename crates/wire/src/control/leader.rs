@@ -4,9 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::select_ok;
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use super::{Caller, Service};
@@ -97,43 +95,6 @@ impl<S: Service> Leader<S> {
         deadline: Instant,
     ) -> Result<S::Response, Error> {
         runtime().block_on(self.call(request, attempt, deadline))
-    }
-
-    /// Like [`Self::call`], but no server is given up for being slow. The presumed leader is asked first, and the
-    /// others as well once it has failed or had its `head_start`. The first response within `limit` wins.
-    pub async fn race(
-        &self,
-        request: &S::Request,
-        head_start: Duration,
-        limit: Duration,
-    ) -> Result<S::Response, Error> {
-        let (candidates, deadline) = (self.candidates.lock().clone(), Instant::now() + limit);
-        if candidates.is_empty() {
-            return Err(self.no_leader());
-        }
-        let has_failed = SetOnce::new();
-        let run = async |place, caller: &Caller<S>| {
-            if place > 0 {
-                let _ = timeout(head_start, has_failed.wait()).await;
-            }
-            loop {
-                match self.ask(caller, request, deadline.saturating_duration_since(Instant::now())).await {
-                    Ok(response) => return Ok((caller.address(), response)),
-                    Err(error) => {
-                        let _ = has_failed.set(());
-                        if error.is_permanent() || Instant::now() + 2 * PAUSE_BETWEEN_ROUNDS >= deadline {
-                            return Err(error);
-                        }
-                    }
-                }
-                sleep(PAUSE_BETWEEN_ROUNDS).await;
-            }
-        };
-        // It gives the error that comes last, which is therefore permanent only if every server's was.
-        let runners = candidates.iter().enumerate().map(|(place, caller)| Box::pin(run(place, caller)));
-        let ((winner, response), _) = select_ok(runners).await?;
-        self.candidates.lock().sort_by_key(|caller| caller.address() != winner);
-        Ok(response)
     }
 
     /// Gives each server one turn, and sends those that fail to the back. The error is permanent only if every server's was.

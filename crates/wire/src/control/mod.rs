@@ -4,6 +4,7 @@ mod caller;
 mod dispatch;
 mod frame;
 mod leader;
+mod race;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ pub(crate) use dispatch::Dispatcher;
 pub use dispatch::{LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES};
 pub use frame::control_bytes_sent;
 pub use leader::Leader;
+pub use race::Race;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

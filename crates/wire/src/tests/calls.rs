@@ -158,16 +158,17 @@ fn a_race_hears_a_leader_that_is_late_and_a_standby_that_takes_over_meanwhile() 
     let cluster = Cluster::new();
     for winner in [0, 1] {
         let servers = [cluster.start(), cluster.start()];
-        let leader = Leader::<Echo>::new(&cluster.client, &servers.each_ref().map(|(it, _)| it.address()));
+        let mut race = Race::<Echo>::new(&cluster.client, &servers.each_ref().map(|(it, _)| it.address()));
         servers[1].1.standby.store(true, SeqCst);
-        let racing = leader.clone();
-        let race =
-            runtime().spawn(async move { racing.race(&Ask::WaitForRelease, Duration::ZERO, PATIENCE).await });
-        eventually(|| servers[0].1.waiting.load(SeqCst) > 0);
+        let call =
+            runtime().spawn(async move { race.call(&Ask::WaitForRelease, Duration::ZERO, PATIENCE).await });
+        eventually(|| servers[0].1.waiting.load(SeqCst) == 2);
+        let taken_over = catena_types::Moment::now();
         servers[1].1.standby.store(false, SeqCst);
         eventually(|| servers[1].1.waiting.load(SeqCst) > 0);
         servers[winner].1.release.send_replace(true);
-        assert_eq!(runtime().block_on(race).unwrap(), Ok(Answer::Released));
-        assert_eq!(leader.addresses()[0], servers[winner].0.address());
+        let (answer, sent) = runtime().block_on(call).unwrap().unwrap();
+        assert_eq!(answer, Answer::Released);
+        assert!(winner == 1 || sent <= taken_over, "a late answer must be timed from its own request");
     }
 }
