@@ -68,3 +68,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Random writes to nearly full drives: **a writer read zeros, or the end of the file, where it had just written** | A failed write-back took the file back to its last commit, and only writes and syncs said so | Reads through a descriptor that could write then give `EIO` | `full_drives_are_reported_lose_nothing_synced_and_can_be_emptied` |
 | A request from another build with the same protocol number hung | The server closed a connection that it could not read, and the caller took that for an outage. Someone had to remember to raise the number | Nodes compare a fingerprint that the build takes of every message's declaration. An answer of "unreadable" would have missed lanes, one-way messages and requests that decode wrongly | `mistakes_are_explained` |
 | Separate machines: losing the one with the managers' leader stalled calls for 4 s | The next leader began the wait for old leases only once it was elected | [It dates them by the pulse](one-machine.md) | The `Machine` fault of the simulator, and `machine-*` in chaos |
+| Review: three drives whose scrubbers found damage together all gave up their copies | Each looked at its own view of the chain, and counted on the other two | The manager lets one go at a time | `drives_that_find_damage_together_give_up_their_copies_one_at_a_time` |

@@ -89,10 +89,16 @@ checksum that fails. It is then just a corrupt block, and is mended like any oth
 Restarting it empty would need no change in clients. But a write that may create its chunk would then turn lost bytes into zeros, and nothing
 would remember which files were hit. So `catena abandon` closes the chain for ever: reads and writes fail, deletes and fences succeed.
 
-## Not done
+## Heads after a rolling restart
 
-- **Heads are skewed after a rolling restart:** from about 21 chains on each of six servers to 64, 41, 19, 4, 0, 0. We left that, because it costs
-  next to nothing and rotating a head means dropping to two copies with nothing wrong. Around `catena lab roll`, `catena bench checkpoint` took
-  2.72 s before and after on drives of 100 MiB/s (1 GiB, medians of three). Unthrottled on tmpfs (2 GiB, 4 mounts, nine runs each) it took 0.59-1.05 s
-  before and 0.62-1.15 s after, with medians of 0.77 and 0.79. Every member receives and writes the same bytes, and only a tail sends none on. So a
-  server that is never a tail sends half as much again, which could show on a link that reads have already filled. That was not measured.
+A returning member enters as the tail, so after `catena lab roll` six servers went from about 21 heads each to 64, 41, 19, 4, 0 and 0. Checkpoints
+on one machine took no longer for it (2.72 s before and after). But a server that is never a tail sends half as much again, on a link that reads may have filled.
+
+| Option | |
+|---|---|
+| Let the head leave, and rejoin as the tail | No new protocol. But a chain would have two copies with nothing wrong, just after `status --wait` had told an operator that the next server may go |
+| Put a returning member back in its old place | Members are in order of what they know, and a joiner has not seen what is pending upstream |
+| Move a copy through a fourth drive | Copies terabytes to change an order |
+| **Hold new writes until every member says that nothing is pending, and then reorder** | Chosen: two versions, and no copy lost |
+
+The order is the one that most lowers the squares of the drives' excess duties, so turning ends. Reordering without the wait (`TurnUnderWrites`) loses a write at seed 9.

@@ -49,7 +49,7 @@ impl Replica {
             let chunk = queued.write.chunk;
             if let Err(refusal) = self.may_write(step, self.chain.version) {
                 step.refuse(queued.ticket, refusal);
-            } else if fencing.contains(&chunk.inode) || self.must_wait(chunk) {
+            } else if self.chain.is_turning || fencing.contains(&chunk.inode) || self.must_wait(chunk) {
                 fencing.extend(chunk.is_fence().then_some(chunk.inode));
                 self.queue.push_back(queued);
             } else {

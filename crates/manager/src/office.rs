@@ -21,7 +21,7 @@ pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 const VIGIL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Raised by any change to the records that another release would misread.
-pub const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 2;
 const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
 pub const CHAINS: &str = "record/chain/";

@@ -51,6 +51,9 @@ impl Handler<Manager> for Service {
                 self.office.answer(&heartbeat)
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
+            (Request::Condemn(target), Role::Server) => {
+                self.in_turn(|planner, now| planner.allow_condemning(target, now)).await
+            }
             (Request::Admin(order), Role::Admin) => {
                 self.durably(|planner, now| planner.admin(&order, now)).await
             }
@@ -69,9 +72,13 @@ impl Handler<Manager> for Service {
                 self.in_turn(|_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
             }
             (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
-            (Request::Heartbeat(_) | Request::AnnounceMeta(_) | Request::NoteVolume(..), _) => {
-                Some(needs("server"))
-            }
+            (
+                Request::Heartbeat(_)
+                | Request::AnnounceMeta(_)
+                | Request::NoteVolume(..)
+                | Request::Condemn(_),
+                _,
+            ) => Some(needs("server")),
             (Request::Admin(_) | Request::Backup, _) => Some(needs("admin")),
         };
         answer.unwrap_or(Response::NotLeader)

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -121,6 +121,11 @@ impl Server {
     pub fn replace_damaged_drives(&self) -> ! {
         let manager = Leader::<Manager>::new(&self.endpoint, &self.config.managers);
         loop {
+            for (_, target) in self.targets().filter(|(_, it)| it.is_worn.load(Relaxed) && !it.has_failed()) {
+                if matches!(ask(&manager, &Request::Condemn(target.id)), Some(Response::Done)) {
+                    target.drive.condemn();
+                }
+            }
             let damaged: Vec<_> =
                 (0..self.bays.len()).filter(|&bay| self.bays[bay].read().is_damaged()).collect();
             std::thread::sleep(REFORMAT_AFTER);
@@ -156,8 +161,12 @@ impl Server {
     }
 }
 
-fn every_chain_is_served(manager: &Leader<Manager>) -> bool {
+fn ask(manager: &Leader<Manager>, request: &Request) -> Option<Response> {
     let limit = Duration::from_secs(2);
-    let status = manager.call_blocking(&Request::Status, limit, Instant::now() + limit);
-    matches!(status, Ok(Response::Status(status)) if status.unavailable.is_empty() && status.unproven.is_empty())
+    manager.call_blocking(request, limit, Instant::now() + limit).ok()
+}
+
+fn every_chain_is_served(manager: &Leader<Manager>) -> bool {
+    let status = ask(manager, &Request::Status);
+    matches!(status, Some(Response::Status(status)) if status.unavailable.is_empty() && status.unproven.is_empty())
 }

@@ -45,6 +45,8 @@ pub struct Target {
     pub prober: Prober,
     pub tombstones: Tombstones,
     pub witness: Witness,
+    /// Its index has sectors beyond repair. While it works from its caches it is better than nothing.
+    pub is_worn: AtomicBool,
     /// For whatever a client is waiting on.
     pub disk_workers: Workers,
     /// For copies and discards.
@@ -80,6 +82,7 @@ impl Target {
             last_tick: Instant::now().into(),
             background_turn: Mutex::default(),
             failure: OnceLock::new(),
+            is_worn: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
         });
         let (for_mail, for_upkeep) = (target.clone(), target.clone());

@@ -1,10 +1,11 @@
 //! A target's slow chores: scrubbing for corruption that nobody has read yet, and dropping old tombstones.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, Scrubbed};
-use catena_types::{Chain, ChainId, ChunkId, ChunkState, Version};
+use catena_types::{ChainId, ChunkId, ChunkState, Version};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
@@ -77,15 +78,7 @@ fn scrub_records(target: &Target) {
         began = Instant::now();
         goes_on
     }));
-    // While it works from its caches it is better than nothing. The next scrub will find the same.
-    let is_needed = |chain: &Chain| names(chain, target.id) && !can_spare_a_member(chain);
-    if is_beyond_repair && !target.slots().iter().any(|slot| is_needed(&slot.chain())) {
-        target.drive.condemn();
-    }
-}
-
-fn can_spare_a_member(chain: &Chain) -> bool {
-    chain.takes_writes() && chain.members.len() > usize::from(chain.min_copies.max(1))
+    target.is_worn.fetch_or(is_beyond_repair, Relaxed);
 }
 
 fn scrub_chain(slot: &Slot) -> Option<()> {
@@ -161,20 +154,4 @@ fn rest(target: &Target, span: Duration) -> Option<()> {
         std::thread::sleep(left.min(Duration::from_secs(1)));
     }
     None
-}
-
-#[cfg(test)]
-mod tests {
-    use catena_types::{Member, TargetId};
-
-    use super::*;
-
-    #[test]
-    fn a_drive_that_still_works_never_takes_a_chain_below_its_least_copies() {
-        let member = Member { target: TargetId(1), address: ([10, 0, 0, 1], 1).into() };
-        let can_spare = |(count, min_copies)| {
-            can_spare_a_member(&Chain { members: vec![member; count], min_copies, ..Chain::default() })
-        };
-        assert_eq!([(3, 2), (2, 2), (2, 1), (1, 1)].map(can_spare), [true, false, true, false]);
-    }
 }

@@ -33,7 +33,7 @@ pub struct Joiner {
 pub struct Chain {
     pub id: ChainId,
     pub version: ChainVersion,
-    /// Head first. Members are never reordered: they leave from anywhere, and enter only as the tail.
+    /// Head first. Members leave from anywhere, enter only as the tail, and change places only in a turn.
     pub members: Vec<Member>,
     pub joiner: Option<Joiner>,
     /// Former members that still hold everything a client has seen or been promised, so that any one
@@ -49,6 +49,8 @@ pub struct Chain {
     pub min_copies: u8,
     /// The operator has given its data up for lost. It has no members, and never will again.
     pub abandoned: bool,
+    /// The head holds new writes back, so that the next version can put the members in another order.
+    pub is_turning: bool,
 }
 
 impl Chain {

@@ -184,6 +184,8 @@ pub enum Note {
     Broken,
     /// This neighbour has owed an answer for over a second and sent nothing at all.
     Silent(TargetId),
+    /// The chain is turning, and this member has nothing pending.
+    Drained,
 }
 
 /// Orders grants, also across managers.

@@ -46,6 +46,8 @@ bugs! {
     CommitDespiteHeirs,
     /// A joiner becomes a member after its background pass, without ever taking live writes.
     EarlyPromotion,
+    /// A chain's members change places while writes are on their way.
+    TurnUnderWrites,
     /// A replica's report counts whatever chain version it names.
     LateReportBelieved,
     /// A silent member is evicted while its lease may still run.

@@ -66,6 +66,8 @@ pub enum Request {
     Era,
     /// Admins only. Answered by `Backup`.
     Backup,
+    /// May this drive, whose index is damaged but still works, give up its copies now? `Done` or `NotYet`.
+    Condemn(TargetId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,6 +27,28 @@ impl Planner {
         outcome.unwrap_or_else(Response::Refused)
     }
 
+    /// Answers `Done` if a drive that still works may give up its copies now. One goes at a time, so that drives which
+    /// find damage together do not each count on the others.
+    pub fn allow_condemning(&mut self, id: TargetId, now: Moment) -> Response {
+        self.advance(now);
+        let Some(target) = self.fleet.targets.get(&id) else { return Response::NotYet };
+        let can_spare = |chain: &ChainRecord| {
+            let others =
+                chain.members.iter().filter(|seat| seat.target != id && self.fleet.is_serving(**seat));
+            let is_needed = chain.has_member(id) || chain.has_heir(id) || chain.has_witness(id);
+            !is_needed || chain.witnesses.is_empty() && others.count() >= usize::from(chain.min_copies)
+        };
+        let is_unnoticed =
+            |&(other, at): &(TargetId, Moment)| other != id && self.now - at < self.settings.lease * 5;
+        let mut chains = target.usage.chains.iter().filter_map(|&chain| self.table.get(chain));
+        if self.condemned.as_ref().is_some_and(is_unnoticed) || !chains.all(|entry| can_spare(&entry.record))
+        {
+            return Response::NotYet;
+        }
+        self.condemned = Some((id, self.now));
+        Response::Done
+    }
+
     fn abandon(&mut self, chains: &[ChainId]) -> Result<Response, String> {
         for &id in chains {
             let chain = &self.table.get(id).ok_or_else(|| format!("there is no chain {id}"))?.record;

@@ -82,6 +82,7 @@ pub(super) struct Usage {
     pub memberships: i32,
     pub heads: i32,
     pub tails: i32,
+    pub turning: i32,
     /// What it has to read and write for the chains that have lost a member.
     pub repair_bytes: i128,
     pub inbound: Joins,
@@ -393,7 +394,11 @@ impl Fleet {
         for target in expected.filter(|&target| Some(target) != chain.outgoing).collect::<BTreeSet<_>>() {
             self.usage(target).load += sign;
         }
-        chain.members.iter().for_each(|seat| self.usage(seat.target).memberships += sign);
+        for seat in &chain.members {
+            let usage = self.usage(seat.target);
+            usage.memberships += sign;
+            usage.turning += sign * i32::from(chain.is_turning);
+        }
         if !chain.former.is_empty() {
             self.count_repair(chain, sign);
         }

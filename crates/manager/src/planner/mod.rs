@@ -35,6 +35,7 @@ mod status;
 mod table;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod vigil;
 mod witnesses;
 
@@ -77,6 +78,8 @@ pub struct Settings {
     /// Also the unit of every wait that concerns a failure.
     pub lease: Duration,
     pub chains_per_target: usize,
+    /// How long after the last server's start chains may turn, so that a rolling restart can finish first.
+    pub turn_after: Duration,
 }
 
 impl Default for Settings {
@@ -88,6 +91,7 @@ impl Default for Settings {
             rebuild_after: Duration::from_secs(600),
             lease: Duration::from_secs(2),
             chains_per_target: 32,
+            turn_after: Duration::from_secs(10),
         }
     }
 }
@@ -109,6 +113,8 @@ pub struct Planner {
     abandoning: BTreeSet<ChainId>,
     /// Chains whose lone holder the operator has vouched for.
     trusting: BTreeSet<ChainId>,
+    /// The drive that was last allowed to give up its copies, and when.
+    condemned: Option<(TargetId, Moment)>,
     cuts: Cuts,
     outlook: Outlook,
     /// Chains that something has happened to, or that wait for something to happen soon.
@@ -175,6 +181,7 @@ impl Planner {
             orders: BTreeMap::new(),
             abandoning: BTreeSet::new(),
             trusting: BTreeSet::new(),
+            condemned: None,
             cuts: Cuts::default(),
             outlook: Outlook::default(),
             watched: BTreeSet::new(),
@@ -372,8 +379,10 @@ impl Planner {
         let outcome = self.settle_members(&mut next);
         self.settle_joiner(&mut next, outcome, emptiest);
         self.settle_witnesses(&mut next);
+        self.settle_turn(&mut next, outcome, emptiest.is_some());
 
-        if outcome.waiting || !next.witnesses.is_empty() || self.lacks_urgent_joiner(&next) {
+        if outcome.waiting || next.is_turning || !next.witnesses.is_empty() || self.lacks_urgent_joiner(&next)
+        {
             self.watched.insert(id);
         } else {
             self.watched.remove(&id);

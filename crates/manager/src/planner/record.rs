@@ -164,6 +164,7 @@ pub struct ChainRecord {
     /// The member that leaves once the chain has one copy too many.
     pub outgoing: Option<TargetId>,
     pub abandoned: bool,
+    pub is_turning: bool,
 }
 
 impl ChainRecord {
@@ -178,6 +179,7 @@ impl ChainRecord {
             withholds_reads: self.withholds_reads,
             min_copies: self.min_copies,
             abandoned: self.abandoned,
+            is_turning: self.is_turning,
         }
     }
 

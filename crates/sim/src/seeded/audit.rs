@@ -268,6 +268,7 @@ fn count_change(coverage: &mut Coverage, before: &Chain, after: &Chain, is_resea
     coverage.add(Path::RestartedTookOver, is_reseated && !was_heir);
     coverage.add(Path::Heirs, before.heirs.is_empty() && !after.heirs.is_empty());
     coverage.add(Path::HeirsDropped, !before.heirs.is_empty() && after.heirs.is_empty() && !is_promotion);
+    coverage.add(Path::Turn, before.is_turning && before.head() != after.head() && after.members.len() > 2);
     coverage.add(Path::Promotion, is_promotion);
     coverage.add(Path::Move, after.members.len() > 3);
     coverage.add(Path::BackgroundJoin, begins_copying);

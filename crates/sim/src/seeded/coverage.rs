@@ -61,6 +61,7 @@ paths! {
     JoinerDropped "joiners dropped",
     Promotion "joiners promoted",
     Move "copies moved to drain or rebalance",
+    Turn "chains whose members changed places",
     Heirs "chains frozen with heirs",
     HeirsDropped "heirs dropped so that the only member could commit",
     HeirTookOver "heirs that took a chain over",

@@ -120,6 +120,7 @@ impl Scenario {
                 min_copies,
                 expect_servers: Some(servers - usize::from(has_latecomer)),
                 rebuild_after: ms(dice.pick(&[0, 1000, 4000])),
+                turn_after: ms(dice.pick(&[0, 3000, 10_000])),
                 chains_per_target: if has_latecomer || has_owner { 4 } else { dice.within(1..=2) },
                 ..Settings::default()
             },

@@ -482,6 +482,9 @@ impl Cluster {
                 let is_ahead = node.is_ahead && chain.witnesses.contains(&joiner.member.target);
                 notes.push((joiner.member.target, note(if is_ahead { Note::Ahead } else { Note::CaughtUp })));
             }
+            let seats =
+                chain.members.iter().filter(|member| chain.is_turning && node.has_drive(member.target));
+            notes.extend(seats.map(|member| (member.target, note(Note::Drained))));
             if self.cuts.is_empty() || self.now - *since < ms(500) {
                 continue;
             }

@@ -207,3 +207,43 @@ fn a_drive_that_starts_over_in_a_running_server_leaves_no_ghost() {
     assert!(shown.iter().eq(cluster.nodes[0].heartbeat.targets.iter().map(|drive| &drive.id)));
     cluster.until_whole(seconds(1));
 }
+
+#[test]
+fn drives_that_find_damage_together_give_up_their_copies_one_at_a_time() {
+    let mut cluster = Cluster::with(3, 1, Settings::default());
+    let allowed = |cluster: &mut Cluster, index: usize| {
+        let id = cluster.nodes[index].heartbeat.targets[0].id;
+        cluster.planner.allow_condemning(id, cluster.now) == Response::Done
+    };
+    assert_eq!([0, 1, 2].map(|index| allowed(&mut cluster, index)), [true, false, false]);
+    cluster.nodes[0].heartbeat.targets[0].failure = Some("condemned".into());
+    cluster.run(seconds(30));
+    assert!(!allowed(&mut cluster, 1));
+    cluster.start_drive_over(0, 0);
+    cluster.until_whole(seconds(60));
+    assert!(allowed(&mut cluster, 1));
+}
+
+#[test]
+fn heads_even_out_after_a_rolling_restart_and_no_chain_is_ever_short_for_it() {
+    let mut cluster = Cluster::of(6);
+    for index in 0..6 {
+        cluster.restart(index);
+        cluster.run(ms(300));
+        cluster.until_whole(seconds(5));
+    }
+    let spread = |cluster: &mut Cluster| {
+        let heads =
+            (0..6).flat_map(|index| cluster.drives(index)).map(|drive| drive.heads).collect::<Vec<_>>();
+        heads.iter().max().unwrap() - heads.iter().min().unwrap()
+    };
+    assert!(spread(&mut cluster) > 20);
+    cluster.until(seconds(30), |cluster| {
+        assert!(cluster.chains().iter().all(|chain| chain.members.len() == 3));
+        spread(cluster) <= 5
+    });
+    cluster.run(seconds(10));
+    let settled = cluster.chains();
+    cluster.run(seconds(20));
+    assert_eq!(cluster.chains(), settled);
+}

@@ -1,0 +1,60 @@
+//! Shares out the duties of head and tail again, after restarts have left the returning servers at the ends.
+//!
+//! Members are in order of what they know, so they may change places only when all know the same. A chain *turns* in two
+//! versions. Under the first its head holds new writes back. Once every member has said that nothing is pending, the second
+//! puts them in any order. Nobody leaves, so the chain never has fewer copies, and reads go on throughout.
+
+use catena_types::heartbeat::Note;
+use catena_types::sabotage::Bug;
+
+use super::Planner;
+use super::membership::Outcome;
+use super::record::{ChainRecord, Seat};
+
+/// A turn costs writers a moment, so it must even out more than this share of a drive's chains.
+const LEAST_GAIN_DIVISOR: usize = 16;
+
+impl Planner {
+    /// Call it last. A turn begins only if `may_begin`, and is given up as soon as the chain has other business.
+    pub(super) fn settle_turn(&self, chain: &mut ChainRecord, outcome: Outcome, may_begin: bool) {
+        let is_at_ease = !outcome.waiting
+            && *chain == self.table[chain.id].record
+            && chain.joiner.is_none()
+            && chain.members.len() == usize::from(self.settings.copies)
+            && chain.members.iter().all(|&seat| self.fleet.is_serving(seat));
+        let is_drained =
+            |&seat: &Seat| self.fleet.has_noted(seat, chain, Note::Drained) || Bug::TurnUnderWrites.is_on();
+        if !is_at_ease {
+            chain.is_turning = false;
+        } else if !chain.is_turning {
+            chain.is_turning = may_begin && self.is_calm(chain) && self.fairer_order(chain).is_some();
+        } else if chain.members.iter().all(is_drained) {
+            chain.members = self.fairer_order(chain).unwrap_or_else(|| chain.members.clone());
+            chain.is_turning = false;
+        }
+    }
+
+    /// Each drive has one chain turning at a time.
+    fn is_calm(&self, chain: &ChainRecord) -> bool {
+        let mut usages = chain.members.iter().map(|seat| &self.fleet.targets[&seat.target].usage);
+        self.now - self.last_arrival >= self.settings.turn_after
+            && usages.all(|usage| usage.turning == 0 && usage.load == usage.memberships)
+    }
+
+    /// Every turn lowers the sum of the squares of all drives' excess duties, so none undoes another.
+    fn fairer_order(&self, chain: &ChainRecord) -> Option<Vec<Seat>> {
+        let (count, copies) = (chain.members.len(), i32::from(self.settings.copies));
+        let usage = |place: usize| &self.fleet.targets[&chain.members[place].target].usage;
+        let excess = |&(head, tail): &(usize, usize)| {
+            let duties =
+                usage(head).heads - i32::from(head == 0) + usage(tail).tails - i32::from(tail == count - 1);
+            duties * copies - usage(head).memberships - usage(tail).memberships
+        };
+        let pairs = (0..count).flat_map(|head| (0..count).map(move |tail| (head, tail)));
+        let (head, tail) = pairs.filter(|(head, tail)| head != tail).min_by_key(excess)?;
+        let least_gain = (self.settings.chains_per_target / LEAST_GAIN_DIVISOR) as i32;
+        let middle = (0..count).filter(|place| ![head, tail].contains(place));
+        let order = [head].into_iter().chain(middle).chain([tail]).map(|place| chain.members[place]);
+        (excess(&(0, count - 1)) - excess(&(head, tail)) > least_gain * copies).then(|| order.collect())
+    }
+}
