@@ -5,6 +5,7 @@
 //! the verdict waits. It only waits: a rack, or most of a small cluster, can really die.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use catena_types::heartbeat::{Counters, GrantId, Holding, Note, Probe, ReplicaNote, TargetReport};
@@ -83,6 +84,8 @@ pub(super) struct Usage {
     pub heads: i32,
     pub tails: i32,
     pub turning: i32,
+    /// How many of its chains have a member on each other server.
+    pub partners: BTreeMap<SocketAddr, i32>,
     /// What it has to read and write for the chains that have lost a member.
     pub repair_bytes: i128,
     pub inbound: Joins,
@@ -398,6 +401,13 @@ impl Fleet {
             let usage = self.usage(seat.target);
             usage.memberships += sign;
             usage.turning += sign * i32::from(chain.is_turning);
+        }
+        for (seat, other) in
+            chain.members.iter().flat_map(|seat| chain.members.iter().map(move |other| (seat, other)))
+        {
+            if seat != other {
+                *self.usage(seat.target).partners.entry(other.address).or_default() += sign;
+            }
         }
         if !chain.former.is_empty() {
             self.count_repair(chain, sign);

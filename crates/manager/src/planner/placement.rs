@@ -128,6 +128,7 @@ impl Planner {
                 is_new,
                 traffic,
                 fullness(target, 1),
+                self.acquaintance(chain, target),
                 mix(seed, target.record.id.0),
             )
         };
@@ -148,6 +149,16 @@ impl Planner {
         }
         // A join that finds nothing is tried again with another sample. A new chain cannot wait for that.
         best(&mut { sample }).or_else(|| pass.is_none().then(|| best(&mut list.iter())).flatten())
+    }
+
+    /// How much the target and the chain's members already depend on each other's servers.
+    fn acquaintance(&self, chain: &ChainRecord, target: &Target) -> i32 {
+        let address = self.fleet.host(target.record.id).record.address;
+        let shared =
+            |target: &Target, with| target.usage.partners.get(&with).map_or(0, |count| count * count);
+        let both_ways =
+            |seat: &Seat| shared(target, seat.address) + shared(&self.fleet.targets[&seat.target], address);
+        chain.members.iter().map(both_ways).sum()
     }
 
     pub(super) fn can_join(&self, chain: &ChainRecord, target: &Target) -> bool {

@@ -140,3 +140,17 @@ fn full_size() {
     assert!(cluster.all_take_writes());
     report(&mut cluster, "after a failover", seconds(5));
 }
+
+#[test]
+fn any_servers_chains_are_shared_evenly_with_the_other_drives() {
+    let cluster = Cluster::of(24);
+    let mut shared = std::collections::BTreeMap::new();
+    for chain in cluster.chains() {
+        for (member, other) in
+            chain.members.iter().flat_map(|one| chain.members.iter().map(move |other| (one, other)))
+        {
+            *shared.entry((member.target, other.address)).or_insert(0) += u32::from(member != other);
+        }
+    }
+    assert!(shared.values().all(|&chains| chains <= 4), "the mean is 2.8");
+}

@@ -115,6 +115,7 @@ fn a_spare_makes_way_for_the_member_that_returns() {
 #[test]
 fn a_copy_is_discarded_only_while_its_chain_has_all_the_others() {
     let mut cluster = Cluster::of(4);
+    let copies = cluster.memberships(3);
     cluster.set([3], State::Killed);
     cluster.until(seconds(30), |cluster| cluster.memberships(3) == 0 && cluster.status().is_whole());
     assert_eq!(cluster.order(Admin::Drain, 3, None), Response::Done);
@@ -126,7 +127,7 @@ fn a_copy_is_discarded_only_while_its_chain_has_all_the_others() {
 
     cluster.set([0], State::Running);
     cluster.run(seconds(5));
-    assert_eq!(cluster.nodes[3].discarded.len(), 64);
+    assert_eq!(cluster.nodes[3].discarded.len(), copies);
 }
 
 #[test]
