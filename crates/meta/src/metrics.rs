@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use std::sync::Arc;
+
 use catena_monitor::{Histogram, Labels, Sheet, Timer};
 use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};
 
@@ -13,7 +15,7 @@ const REASONS: [&str; 5] = ["busy", "quota", "full", "damaged", "revoked"];
 /// They outlive terms.
 #[derive(Default)]
 pub struct Metrics {
-    pub commits: Histogram,
+    pub commits: Arc<Histogram>,
     calls: [Histogram; KINDS.len()],
     refusals: [AtomicU64; REASONS.len()],
 }

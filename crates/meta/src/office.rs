@@ -61,9 +61,10 @@ impl Office {
             self.term.send_replace(None);
             term.end();
         });
+        term.start_committing(self.metrics.commits.clone())?;
         collector::start(&term, self.settings.volume)?;
         tokio::select! {
-            () = term.run(&self.metrics.commits) => {}
+            () = term.run() => {}
             () = self.watch_usage(&term) => {}
             error = witness.follow(founding, || term.durable_revision()) => return Err(error),
         }

@@ -2,22 +2,22 @@
 //!
 //! The volume is under one lock, which is never held across I/O. Requests do not wait for it: they are left in an
 //! inbox, which one task at a time empties, so however long that takes the other threads keep connections alive.
-//! One task commits, so each group holds whatever arrived while the one before it was on its way.
+//! One thread commits, so each group holds whatever arrived while the one before it was on its way.
 
 use std::collections::{HashMap, VecDeque};
-use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
-use catena_store::{Deposed, Leader};
+use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, Request, Response, Timestamp};
 use catena_wire::{Scope, runtime};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::log::Writer;
@@ -34,7 +34,8 @@ pub struct Term {
     pub chunks: ChunkClient,
     state: Mutex<State>,
     inbox: Mutex<Inbox>,
-    changed: Notify,
+    /// There is something to commit, or the term has ended.
+    changed: Condvar,
     ended: AtomicBool,
     durable_revision: AtomicU64,
 }
@@ -83,7 +84,7 @@ impl Term {
             chunks,
             state,
             inbox: Mutex::default(),
-            changed: Notify::new(),
+            changed: Condvar::new(),
             ended: AtomicBool::new(false),
             durable_revision,
         })
@@ -97,11 +98,19 @@ impl Term {
         self.durable_revision.load(Ordering::Relaxed)
     }
 
+    /// The thread ends with the term.
+    pub fn start_committing(self: &Arc<Self>, commits: Arc<Histogram>) -> io::Result<()> {
+        let term = self.clone();
+        std::thread::Builder::new()
+            .name("commit".into())
+            .spawn(move || term.commit_for_ever(&commits))
+            .map(drop)
+    }
+
     /// Returns when the leader has been deposed.
-    pub async fn run(self: &Arc<Self>, commits: &Histogram) {
+    pub async fn run(self: &Arc<Self>) {
         tokio::select! {
             () = self.leader.deposed() => {}
-            _ = self.commit_for_ever(commits) => {}
             () = self.tick_for_ever() => {}
         }
     }
@@ -111,6 +120,7 @@ impl Term {
         let mut state = self.state.lock();
         self.ended.store(true, Ordering::Relaxed);
         state.waiting.clear();
+        self.changed.notify_one();
     }
 
     pub fn has_ended(&self) -> bool {
@@ -209,22 +219,25 @@ impl Term {
         });
     }
 
-    async fn commit_for_ever(self: &Arc<Self>, commits: &Histogram) -> Result<Infallible, Deposed> {
-        loop {
-            match self.with_volume(|volume| volume.wants_commit().then(|| volume.seal())) {
-                None => self.changed.notified().await,
-                Some(batches) => {
-                    let _timer = commits.time();
-                    for batch in batches {
-                        self.leader.commit(batch).await?;
-                    }
-                    self.with_volume(|volume| {
-                        self.durable_revision.store(volume.revision(), Ordering::Relaxed);
-                        volume.committed();
-                    });
-                }
-            }
+    fn commit_for_ever(self: &Arc<Self>, commits: &Histogram) -> Result<(), Deposed> {
+        while let Some(batches) = self.next_group() {
+            let _timer = commits.time();
+            batches
+                .into_iter()
+                .try_for_each(|batch| self.leader.commit_blocking(batch, runtime().handle()))?;
+            self.with_volume(|volume| {
+                self.durable_revision.store(volume.revision(), Ordering::Relaxed);
+                volume.committed();
+            });
         }
+        Ok(())
+    }
+
+    /// Nothing, once the term has ended.
+    fn next_group(&self) -> Option<Vec<Batch>> {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| !state.volume.wants_commit() && !self.has_ended());
+        (!self.has_ended()).then(|| state.volume.seal())
     }
 
     /// Time stands still while the store is away, so that no session lapses for want of a leader.

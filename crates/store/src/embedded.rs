@@ -152,6 +152,10 @@ impl Role {
         TableDefinition::new(&self.table)
     }
 
+    fn commit(&self, files: &mut Files, batch: Batch) -> anyhow::Result<()> {
+        files.commit(journal::Entry { table: self.table.to_string(), batch })
+    }
+
     fn next_term(&self, files: &mut Files, least_term: u64) -> anyhow::Result<u64> {
         let transaction = files.database.begin_write()?;
         let mut terms = transaction.open_table(TERMS)?;
@@ -168,16 +172,16 @@ impl Role {
         work: impl FnOnce(&Self, &mut Files) -> anyhow::Result<T> + Send + 'static,
     ) -> Option<T> {
         let role = self.clone();
-        let outcome = spawn_blocking(move || role.directory.with_files(|files| work(&role, files))).await;
-        match outcome.unwrap_or_else(|error| Err(error.into())) {
-            Ok(value) => Some(value),
-            Err(error) => {
-                let path = self.directory.path.display();
-                tracing::error!("the store in {path} failed; check its disk for room and errors: {error:#}");
-                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
-                None
-            }
-        }
+        spawn_blocking(move || role.run_here(work)).await.ok()?
+    }
+
+    fn run_here<T>(&self, work: impl FnOnce(&Self, &mut Files) -> anyhow::Result<T>) -> Option<T> {
+        let complain = |error: &anyhow::Error| {
+            let path = self.directory.path.display();
+            tracing::error!("the store in {path} failed; check its disk for room and errors: {error:#}");
+            std::thread::sleep(PAUSE_AFTER_FAILURE);
+        };
+        self.directory.with_files(|files| work(self, files)).inspect_err(complain).ok()
     }
 }
 
@@ -188,8 +192,11 @@ pub struct Committer {
 
 impl Committer {
     pub async fn commit(&mut self, batch: Batch) -> Result<(), Deposed> {
-        let entry = journal::Entry { table: self.role.table.to_string(), batch };
-        self.role.run(move |_, files| files.commit(entry)).await.ok_or(Deposed)
+        self.role.run(|role, files| role.commit(files, batch)).await.ok_or(Deposed)
+    }
+
+    pub fn commit_blocking(&mut self, batch: Batch) -> Result<(), Deposed> {
+        self.role.run_here(|role, files| role.commit(files, batch)).ok_or(Deposed)
     }
 
     pub fn vacate(&mut self) {

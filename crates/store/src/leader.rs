@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use catena_types::Moment;
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 
 use crate::election::Tenure;
@@ -115,11 +116,8 @@ impl Leader {
     /// # Panics
     /// If the batch is over [its limits](Batch::has_room_for).
     pub async fn commit(&self, batch: Batch) -> Result<(), Deposed> {
-        assert!(batch.has_room_for(0, 0), "{} changes in {} bytes are too many", batch.len(), batch.bytes());
         let mut committer = self.committer.clone().lock_owned().await;
-        if self.is_deposed() {
-            return Err(Deposed);
-        }
+        self.admit(&batch)?;
         let verdict = self.verdict.clone();
         let commit = tokio::spawn(async move {
             let outcome = match &mut *committer {
@@ -132,6 +130,22 @@ impl Leader {
             outcome
         });
         commit.await.unwrap_or(Err(Deposed))
+    }
+
+    /// As [`Self::commit`], for a plain thread. It does the work itself, which spares each commit three hand-overs.
+    pub fn commit_blocking(&self, batch: Batch, runtime: &Handle) -> Result<(), Deposed> {
+        let mut committer = self.committer.blocking_lock();
+        self.admit(&batch)?;
+        let outcome = match &mut *committer {
+            Backend::Etcd(committer) => runtime.block_on(committer.commit(&batch)),
+            Backend::Embedded(committer) => committer.commit_blocking(batch),
+        };
+        outcome.inspect_err(|_| _ = self.verdict.send_replace(Standing::Deposed))
+    }
+
+    fn admit(&self, batch: &Batch) -> Result<(), Deposed> {
+        assert!(batch.has_room_for(0, 0), "{} changes in {} bytes are too many", batch.len(), batch.bytes());
+        if self.is_deposed() { Err(Deposed) } else { Ok(()) }
     }
 
     /// Ends the term, so that a standby takes over without waiting out the silence. Like any other call it
