@@ -12,7 +12,7 @@ use catena_types::{ChunkId, ChunkState, Moment, Patch, Payload, Refusal, Version
 use crate::head::carries;
 use crate::read::WaitingRead;
 use crate::replica::Step;
-use crate::{Action, Message, Replica, Stage, Ticket};
+use crate::{Action, Envelope, Message, Replica, Stage, Ticket};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Probes overtake bytes that are merely queued, so `Missing` is believed only after this long.
@@ -111,6 +111,17 @@ impl Replica {
         assert!(self.pending.insert(chunk, pending).is_none(), "one write at a time for each chunk");
         self.send_stage(step, chunk);
         step.actions.push(Action::Stage { chunk, state, patch, payload });
+    }
+
+    /// Whether the message only moves a pending write on, so that its step reads nothing from the index.
+    pub fn takes_from_memory(&self, envelope: &Envelope) -> bool {
+        let (Message::Commit { chunk, version } | Message::Ack { chunk, version }) = envelope.message else {
+            return false;
+        };
+        let is_plain = |pending: &Pending| {
+            pending.state.version == version && !pending.is_orphan() && pending.readers.is_empty()
+        };
+        self.queue.is_empty() && self.round.join.is_none() && self.pending.get(&chunk).is_some_and(is_plain)
     }
 
     pub(crate) fn take_stage(&mut self, step: &mut Step, stage: Stage, payload: Payload) {

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::budget::{self, COPY_HOP};
+use crate::errands::Errands;
 use crate::parcel::{Parcel, Receipt};
 use crate::repair::Salvage;
 use crate::server::Server;
@@ -30,6 +31,8 @@ const SENDER_THREADS: usize = 8192;
 const LONGEST_SEND: Duration = Duration::from_secs(15);
 /// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// A successor's receipt is usually one hop behind our own sync. It is not worth holding a lane for longer.
+const RECEIPT_WAIT: Duration = Duration::from_millis(1);
 
 pub struct ChainService;
 
@@ -49,7 +52,9 @@ impl Handler<ChainService> for Server {
             && let Some(slot) = self.find(envelope.to, envelope.chain, envelope.version)
         {
             slot.show_life(&envelope);
-            slot.target.clone().post(slot, envelope);
+            if let Some(envelope) = slot.step_at_once(envelope) {
+                slot.target.clone().post(slot, envelope);
+            }
         }
     }
 }
@@ -61,6 +66,12 @@ struct Shipment {
     chain: (ChainId, ChainVersion),
     version: Version,
     is_background: bool,
+}
+
+/// Keeps a shipment from being sent again.
+struct UnderWay {
+    slot: Arc<Slot>,
+    shipment: Shipment,
 }
 
 pub struct Peers {
@@ -101,15 +112,6 @@ impl Slot {
         }
     }
 
-    /// Sends a staged write on to the successor.
-    pub fn forward(self: &Arc<Self>, to: SocketAddr, hop: u8, envelope: Envelope, payload: Payload) {
-        let Message::Stage(stage) = &envelope.message else { return };
-        let shipment = Shipment::new(&envelope, stage.state.version, false);
-        self.dispatch(&self.target.peers.senders, shipment, move |slot| {
-            slot.ship(to, Parcel::new(envelope, hop, false, &payload), &payload);
-        });
-    }
-
     /// Sends the joiner a chunk, or what it lacks of one.
     pub fn send_copy(
         self: &Arc<Self>,
@@ -124,14 +126,17 @@ impl Slot {
         let is_background = !urgent && self.chain().takes_writes();
         let workers =
             if is_background { &self.target.background_workers } else { &self.target.peers.senders };
-        self.dispatch(workers, Shipment::new(&envelope, version, is_background), move |slot| {
+        let Some(under_way) = UnderWay::new(self, &envelope, version, is_background) else { return };
+        workers.run(move || {
+            let slot = under_way.slot.clone();
             let turn = is_background.then(|| slot.target.yield_to_clients());
             if slot.chain().version != envelope.version {
                 return;
             }
             let Some(payload) = slot.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
             drop(turn);
-            slot.ship(to, Parcel::new(envelope, COPY_HOP, is_background, &payload), &payload);
+            let parcel = Parcel::new(envelope, COPY_HOP, is_background, &payload);
+            Forward { under_way, to, parcel, payload }.ship();
         });
     }
 
@@ -153,30 +158,6 @@ impl Slot {
         }
     }
 
-    fn dispatch(
-        self: &Arc<Self>,
-        workers: &Workers,
-        shipment: Shipment,
-        job: impl FnOnce(&Self) + Send + 'static,
-    ) {
-        if self.target.peers.under_way.lock().insert(shipment.clone()) {
-            let slot = self.clone();
-            workers.run(move || {
-                job(&slot);
-                slot.target.peers.under_way.lock().remove(&shipment);
-            });
-        }
-    }
-
-    fn ship(&self, to: SocketAddr, parcel: Parcel, payload: &Payload) {
-        let _bulk = catena_wire::Bulk::for_bytes(payload.bytes().len());
-        let headers = |lane: &mut Lane| lane.queue(&Request::Peer).and_then(|()| lane.queue(&parcel));
-        if let Err(error) = self.exchange::<Receipt>(to, parcel.envelope.version, headers, payload) {
-            tracing::debug!(%to, %error, chain = %self.id, "a parcel was lost");
-            self.target.peers.lanes.close_idle(to);
-        }
-    }
-
     /// Sends headers and bytes to another member and waits for its reply, for as long as `version` lasts.
     pub fn exchange<R: DeserializeOwned>(
         &self,
@@ -186,10 +167,6 @@ impl Slot {
         payload: &Payload,
     ) -> io::Result<R> {
         let (lanes, began) = (&self.target.peers.lanes, Instant::now());
-        let still_wanted = || {
-            let is_wanted = self.chain().version == version && began.elapsed() < LONGEST_SEND;
-            if is_wanted { Ok(()) } else { Err(io::Error::from(io::ErrorKind::TimedOut)) }
-        };
         let mut lane = match lanes.take_idle(to) {
             Some(lane) => lane,
             None => {
@@ -197,26 +174,137 @@ impl Slot {
                 loop {
                     match opening.wait(Instant::now() + PATIENCE) {
                         Some(outcome) => break outcome?,
-                        None => still_wanted()?,
+                        None => self.check_still_wanted(version, began)?,
                     }
                 }
             }
         };
         headers(&mut lane)?;
-        let mut bytes = &payload.bytes()[..];
+        self.conclude(lane, payload.bytes(), version, began)
+    }
+
+    /// Sends what is left of an exchange, and waits for the reply.
+    fn conclude<R: DeserializeOwned>(
+        &self,
+        mut lane: Lane,
+        mut bytes: &[u8],
+        version: ChainVersion,
+        began: Instant,
+    ) -> io::Result<R> {
         while !lane.try_lend(&mut bytes)? {
             if !lane.writable_within(PATIENCE) {
-                still_wanted()?;
+                self.check_still_wanted(version, began)?;
             }
         }
         loop {
             if lane.readable_within(PATIENCE)
                 && let Some(reply) = lane.try_receive()?
             {
-                lanes.put(lane);
+                self.target.peers.lanes.put(lane);
                 return Ok(reply);
             }
-            still_wanted()?;
+            self.check_still_wanted(version, began)?;
+        }
+    }
+
+    fn check_still_wanted(&self, version: ChainVersion, began: Instant) -> io::Result<()> {
+        let is_wanted = self.chain().version == version && began.elapsed() < LONGEST_SEND;
+        if is_wanted { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) }
+    }
+}
+
+/// A parcel that is to be sent.
+pub struct Forward {
+    under_way: UnderWay,
+    to: SocketAddr,
+    parcel: Parcel,
+    payload: Payload,
+}
+
+impl Forward {
+    /// For a staged write that goes on to the successor. Nothing, if it is on its way already.
+    pub fn new(
+        slot: &Arc<Slot>,
+        to: SocketAddr,
+        hop: u8,
+        envelope: Envelope,
+        payload: Payload,
+    ) -> Option<Self> {
+        let Message::Stage(stage) = &envelope.message else { return None };
+        let under_way = UnderWay::new(slot, &envelope, stage.state.version, false)?;
+        Some(Self { under_way, to, parcel: Parcel::new(envelope, hop, false, &payload), payload })
+    }
+
+    pub fn hand_over(self) {
+        self.peers().clone().senders.run(move || self.ship());
+    }
+
+    /// Sends it from this thread if that takes no waiting. Otherwise it is handed over.
+    pub fn start(self) -> Option<Transit> {
+        let Some(mut lane) = self.peers().lanes.take_idle(self.to) else {
+            self.hand_over();
+            return None;
+        };
+        let mut unsent = &self.payload.bytes()[..];
+        let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_lend(&mut unsent));
+        let is_sent = outcome.inspect_err(|error| self.note_loss(error)).ok()?;
+        let transit = Transit { lane, unsent_bytes: unsent.len(), forward: self, began: Instant::now() };
+        if !is_sent {
+            transit.hand_over();
+            return None;
+        }
+        Some(transit)
+    }
+
+    fn ship(&self) {
+        let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
+        let (slot, version) = (&self.under_way.slot, self.parcel.envelope.version);
+        let headers = |lane: &mut Lane| self.queue_headers(lane);
+        if let Err(error) = slot.exchange::<Receipt>(self.to, version, headers, &self.payload) {
+            self.note_loss(&error);
+        }
+    }
+
+    fn queue_headers(&self, lane: &mut Lane) -> io::Result<()> {
+        lane.queue(&Request::Peer).and_then(|()| lane.queue(&self.parcel))
+    }
+
+    fn note_loss(&self, error: &io::Error) {
+        tracing::debug!(to = %self.to, %error, chain = %self.under_way.slot.id, "a parcel was lost");
+        self.peers().lanes.close_idle(self.to);
+    }
+
+    fn peers(&self) -> &Arc<Peers> {
+        &self.under_way.slot.target.peers
+    }
+}
+
+/// A parcel that has a lane, and no receipt yet.
+#[must_use]
+pub struct Transit {
+    forward: Forward,
+    lane: Lane,
+    unsent_bytes: usize,
+    began: Instant,
+}
+
+impl Transit {
+    /// Takes the receipt if it comes in time. Otherwise another thread waits for it.
+    pub fn finish_within(mut self, limit: Duration) {
+        if self.lane.readable_within(limit) { self.finish() } else { self.hand_over() }
+    }
+
+    fn hand_over(self) {
+        self.forward.peers().clone().senders.run(move || self.finish());
+    }
+
+    fn finish(self) {
+        let Self { forward, lane, unsent_bytes, began } = self;
+        let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
+        let (bytes, version) = (forward.payload.bytes(), forward.parcel.envelope.version);
+        let unsent = &bytes[bytes.len() - unsent_bytes..];
+        if let Err(error) = forward.under_way.slot.conclude::<Receipt>(lane, unsent, version, began) {
+            forward.note_loss(&error);
         }
     }
 }
@@ -243,12 +331,14 @@ impl Server {
         let payload =
             budget::receive(lane, (offset, length), &checksums, charge)?.map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
-        let prepared = match &envelope.message {
+        let mut errands = match &envelope.message {
             Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch),
-            _ => None,
+            _ => Errands::default(),
         };
-        slot.step_with(prepared, Event::Peer { envelope, payload });
+        slot.step_with(&mut errands, Event::Peer { envelope, payload });
         drop(turn);
+        // The receipt frees the lane for the next parcel, so it waits until this thread is free too.
+        errands.run(&slot).into_iter().for_each(|transit| transit.finish_within(RECEIPT_WAIT));
         lane.set_deadline(Instant::now() + LONGEST_SEND);
         lane.send(&Receipt::Received)
     }
@@ -261,8 +351,17 @@ impl Parcel {
     }
 }
 
-impl Shipment {
-    fn new(envelope: &Envelope, version: Version, is_background: bool) -> Self {
-        Self { to: envelope.to, chain: (envelope.chain, envelope.version), version, is_background }
+impl UnderWay {
+    fn new(slot: &Arc<Slot>, envelope: &Envelope, version: Version, is_background: bool) -> Option<Self> {
+        let chain = (envelope.chain, envelope.version);
+        let shipment = Shipment { to: envelope.to, chain, version, is_background };
+        let is_new = slot.target.peers.under_way.lock().insert(shipment.clone());
+        is_new.then(|| Self { slot: slot.clone(), shipment })
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.slot.target.peers.under_way.lock().remove(&self.shipment);
     }
 }

@@ -14,6 +14,7 @@ use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
 use crate::budget;
+use crate::errands::Errands;
 use crate::server::Server;
 use crate::slot::{Answer, Slot};
 
@@ -63,7 +64,7 @@ impl Server {
         let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
         let meter = &slot.target.meter;
         let (request, _timer) = (meter.request(), meter.reads.time());
-        let answers = slot.ask(None, |ticket| Event::Read {
+        let answers = slot.ask(&mut Errands::default(), |ticket| Event::Read {
             ticket,
             chain_version: read.route.version,
             chunk: read.chunk,
@@ -138,17 +139,21 @@ impl Server {
             return relay(lane, &slot, head, route, write, &payload);
         }
         slot.target.meter.count_ordered(write.chunk.inode, length.into());
-        let answers = slot.ask(slot.prepare(write.chunk, patch), |ticket| Event::Write {
+        let mut errands = slot.prepare(write.chunk, patch);
+        let answers = slot.ask(&mut errands, |ticket| Event::Write {
             ticket,
             chain_version: route.version,
             write,
             payload,
         });
-        match wait(lane, &answers)? {
+        let transit = errands.run(&slot);
+        let outcome = wait(lane, &answers).and_then(|answer| match answer {
             Answer::Written(version) => lane.send(&Response::Written { version }),
             Answer::Refused(refusal) => self.refuse(lane, refusal),
             Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
-        }
+        });
+        transit.into_iter().for_each(|transit| transit.finish_within(Duration::ZERO));
+        outcome
     }
 
     fn send_verified(

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use catena_chain::{Action, Event, Index, Message, Replica, Scope, Ticket};
+use catena_chain::{Action, Envelope, Event, Index, Message, Replica, Scope, Ticket};
 use catena_chunks::{Error, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
@@ -17,6 +17,8 @@ use catena_types::{
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::budget::Budget;
+use crate::errands::Errands;
+use crate::peers::Forward;
 use crate::target::{Target, names};
 
 pub enum Answer {
@@ -24,6 +26,11 @@ pub enum Answer {
     Written(Version),
     Refused(Refusal),
 }
+
+/// It waits for the drive, and returns the event that tells the replica.
+pub trait DiskWork: FnOnce(&Slot) -> Result<Event, Error> + Send + 'static {}
+
+impl<Work: FnOnce(&Slot) -> Result<Event, Error> + Send + 'static> DiskWork for Work {}
 
 pub struct Slot {
     pub target: Arc<Target>,
@@ -99,25 +106,43 @@ impl Slot {
     }
 
     pub fn step(self: &Arc<Self>, event: Event) {
-        self.step_with(None, event);
+        self.step_with(&mut Errands::default(), event);
     }
 
-    pub fn step_with(self: &Arc<Self>, prepared: Option<Reservation>, event: Event) {
-        self.step_in(&mut self.enter(), prepared, event);
+    pub fn step_with(self: &Arc<Self>, errands: &mut Errands, event: Event) {
+        self.step_in(&mut self.enter(), errands, event);
+    }
+
+    /// For the network's threads: takes a message in unless that could wait, and otherwise gives it back.
+    pub fn step_at_once(self: &Arc<Self>, envelope: Envelope) -> Option<Envelope> {
+        let Some(mut room) = self.room.try_lock() else { return Some(envelope) };
+        let is_quick = |replica: &Replica| {
+            replica.chain().version == self.chain().version && replica.takes_from_memory(&envelope)
+        };
+        if !room.replica.as_ref().is_some_and(is_quick) {
+            return Some(envelope);
+        }
+        self.step_in(
+            &mut room,
+            &mut Errands::default(),
+            Event::Peer { envelope, payload: Payload::default() },
+        );
+        None
     }
 
     /// Sets room aside for a write before the lock is taken. Growing a file can wait for the disk's journal,
     /// and under the lock that would hold up the chain's reads and the target's mail.
-    pub fn prepare(&self, chunk: ChunkId, patch: Patch) -> Option<Reservation> {
+    pub fn prepare(&self, chunk: ChunkId, patch: Patch) -> Errands {
         let Target { meter, drive, .. } = &*self.target;
         // A stalled drive may hold every write up here, and must show as stalled all the same.
-        meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok()
+        let room = meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok();
+        Errands::for_write(&self.target, patch, room)
     }
 
     /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
     pub fn ask(
         self: &Arc<Self>,
-        prepared: Option<Reservation>,
+        errands: &mut Errands,
         request: impl FnOnce(Ticket) -> Event,
     ) -> Receiver<Answer> {
         let (answer, answered) = sync_channel(1);
@@ -125,7 +150,7 @@ impl Slot {
         room.last_ticket += 1;
         let ticket = Ticket(room.last_ticket);
         room.waiting.insert(ticket, answer);
-        self.step_in(&mut room, prepared, request(ticket));
+        self.step_in(&mut room, errands, request(ticket));
         answered
     }
 
@@ -165,17 +190,18 @@ impl Slot {
         };
         // The lease and the chain were read together, so the lease is for this version of the chain.
         if room.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
-            self.step_in(&mut room, None, Event::Chain(Chain::clone(&chain)));
+            self.step_in(&mut room, &mut Errands::default(), Event::Chain(Chain::clone(&chain)));
         }
-        self.step_in(&mut room, None, Event::Lease { until });
+        self.step_in(&mut room, &mut Errands::default(), Event::Lease { until });
         room
     }
 
-    fn step_in(self: &Arc<Self>, room: &mut Room, prepared: Option<Reservation>, event: Event) {
+    fn step_in(self: &Arc<Self>, room: &mut Room, errands: &mut Errands, event: Event) {
         let Some(replica) = room.replica.as_mut().filter(|_| !self.target.has_failed()) else {
             return room.waiting.clear();
         };
         let only_the_lease = matches!(event, Event::Lease { .. });
+        let prepared = errands.room.take();
         let mut index = DriveIndex { target: &self.target, chain: self.id, prepared, reserved: Vec::new() };
         let actions = replica.step(Moment::now(), &mut index, event);
         if self.target.has_failed() {
@@ -187,7 +213,8 @@ impl Slot {
             self.is_busy.store(!replica.is_idle() || replica.chain().version < door.chain.version, Relaxed);
         }
         for action in actions {
-            if let Some((ticket, answer)) = self.perform(replica.chain(), &mut index.reserved, action)
+            if let Some((ticket, answer)) =
+                self.perform(replica.chain(), &mut index.reserved, errands, action)
                 && let Some(waiting) = room.waiting.remove(&ticket)
             {
                 let _ = waiting.try_send(answer);
@@ -200,6 +227,7 @@ impl Slot {
         self: &Arc<Self>,
         chain: &Chain,
         reserved: &mut Vec<Reservation>,
+        errands: &mut Errands,
         action: Action,
     ) -> Option<(Ticket, Answer)> {
         let target = &self.target;
@@ -219,20 +247,21 @@ impl Slot {
             }
             Action::Send { to, envelope, payload } => {
                 let hop = chain.write_path().take_while(|member| *member != to).count();
-                self.forward(to.address, hop as u8, envelope, payload);
+                errands.forward(Forward::new(self, to.address, hop as u8, envelope, payload)?);
             }
             Action::SendCopy { to, envelope, chunk, version, urgent } => {
                 self.send_copy(to.address, envelope, chunk, version, self.pin(chunk, version)?, urgent);
             }
             Action::Stage { chunk, state, patch, payload } => {
                 let reservation = reserved.remove(0);
-                self.on_disk(move |slot| slot.stage(reservation, chunk, state, patch, &payload));
+                let stage = move |slot: &Self| slot.stage(reservation, chunk, state, patch, &payload);
+                errands.stage(self, stage);
             }
-            Action::Abort { chunk, version } => self.on_disk(move |slot| {
+            Action::Abort { chunk, version } => self.on_disk(move |slot: &Self| {
                 slot.target.drive.abort(slot.id, chunk, version).map(|()| Event::Aborted { chunk })
             }),
             Action::Install { chunk, state, scope, payload } => {
-                self.on_disk(move |slot| slot.install(chunk, state, &scope, &payload))
+                self.on_disk(move |slot: &Self| slot.install(chunk, state, &scope, &payload))
             }
         }
         None
@@ -242,12 +271,14 @@ impl Slot {
         self.target.check(self.target.drive.pin(self.id, chunk, version))?
     }
 
-    fn on_disk(self: &Arc<Self>, work: impl FnOnce(&Self) -> Result<Event, Error> + Send + 'static) {
+    pub fn on_disk(self: &Arc<Self>, work: impl DiskWork) {
         let slot = self.clone();
-        self.target.disk_workers.run(move || {
-            // After a failure, any step sends the waiting clients away.
-            slot.step(slot.target.check(work(&slot)).unwrap_or(Event::Tick));
-        });
+        self.target.disk_workers.run(move || slot.work(work));
+    }
+
+    pub fn work(self: &Arc<Self>, work: impl DiskWork) {
+        // After a failure, any step sends the waiting clients away.
+        self.step(self.target.check(work(self)).unwrap_or(Event::Tick));
     }
 
     fn stage(

@@ -11,8 +11,10 @@ use catena_chunks::{Drive, Error};
 use catena_types::heartbeat::{Grant, TargetReport};
 use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
+use crate::errands;
 use crate::lineage::Witness;
 use crate::meter::Meter;
 use crate::peers::Peers;
@@ -49,6 +51,8 @@ pub struct Target {
     pub is_worn: AtomicBool,
     /// For whatever a client is waiting on.
     pub disk_workers: Workers,
+    /// One for each lane's thread that may be staging a write itself.
+    pub errand_turns: Arc<Semaphore>,
     /// For copies and discards.
     pub background_workers: Workers,
     budgets: Vec<Budget>,
@@ -74,6 +78,7 @@ impl Target {
             prober: Prober::default(),
             tombstones: Tombstones::default(),
             disk_workers: Workers::new("disk", DISK_THREADS),
+            errand_turns: Semaphore::new(errands::THREADS_FOR_EACH_DRIVE).into(),
             background_workers: Workers::new("background", COPY_THREADS),
             budgets: Budget::for_each_hop(write_memory_bytes).into(),
             write_memory_bytes,
