@@ -18,6 +18,9 @@ use crate::tree::{Record, Taint};
 pub const CONTENTION: Duration = Duration::from_secs(2);
 /// How long after a change an inode's leases are withheld, since they would only be recalled again.
 pub const WITHHOLD: Duration = Duration::from_secs(1);
+/// Every path through a directory costs a call while its lease is withheld. So that lasts only as long again as the
+/// directory has been busy, from this up to [`WITHHOLD`].
+const WITHHOLD_DIRECTORY_LEAST: Duration = Duration::from_millis(50);
 /// A layout with more runs is sent only to a client that asks to read or write.
 const UNASKED_RUNS_MAX: usize = 64;
 
@@ -34,6 +37,8 @@ pub struct Asker {
 pub struct Heat {
     no_names_until: Moment,
     no_cache_until: Moment,
+    /// A directory's changes have met leases, or followed those that did, from here on.
+    busy_since: Option<Moment>,
     conflicts: u8,
     conflicts_until: Moment,
     last_user: Option<ClientId>,
@@ -41,7 +46,11 @@ pub struct Heat {
 
 impl Heat {
     pub fn is_warm(&self, now: Moment) -> bool {
-        now < self.no_names_until.max(self.no_cache_until).max(self.conflicts_until)
+        now < self.no_names_until.max(self.conflicts_until) || self.busy_since(now).is_some()
+    }
+
+    fn busy_since(&self, now: Moment) -> Option<Moment> {
+        self.busy_since.filter(|_| now < self.no_cache_until + WITHHOLD)
     }
 
     fn is_contended(&self, now: Moment) -> bool {
@@ -118,7 +127,9 @@ impl Volume {
     }
 
     pub(super) fn withhold_cache(&mut self, inode: InodeId) {
-        self.heat.entry(inode).or_default().no_cache_until = self.now.moment + WITHHOLD;
+        let (now, heat) = (self.now.moment, self.heat.entry(inode).or_default());
+        let since = *heat.busy_since.insert(heat.busy_since(now).unwrap_or(now));
+        heat.no_cache_until = now + (now - since).clamp(WITHHOLD_DIRECTORY_LEAST, WITHHOLD);
     }
 
     /// A shared file counts as contended for as long as its users take turns.
