@@ -19,8 +19,8 @@ use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Ti
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::locks::HeldLocks;
-use crate::namespace::Walk;
 use crate::session::Session;
+use crate::walk::Walk;
 use crate::write::{Kept, Owner};
 use crate::{Error, Result, interrupt};
 

@@ -33,6 +33,7 @@ mod read_ahead;
 mod roster;
 mod session;
 mod upkeep;
+mod walk;
 mod write;
 
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};

@@ -17,10 +17,6 @@ use crate::inode::Inode;
 use crate::session::Session;
 use crate::{Attributes, Client, Creator, Error, Result};
 
-/// A walk that keeps to the order gets twice as many entries each time, so at most half go unused.
-const WALK_AHEAD_LEAST: u32 = 2;
-const WALK_AHEAD_MOST: u32 = 128;
-
 impl Client {
     /// Unless the file is open here, its size and times may be behind those of [`Client::getattr`].
     pub fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
@@ -138,13 +134,6 @@ fn check_same_volume(one: InodeId, other: InodeId) -> Result<()> {
     if VolumeId::of(one) == VolumeId::of(other) { Ok(()) } else { Err(meta::Error::CrossVolume.into()) }
 }
 
-/// How far this client has got through a directory, if it looks up the names in the order that they are listed.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Walk {
-    expected: u64,
-    ahead: u32,
-}
-
 type Found = (Arc<Inode>, Attributes);
 
 impl Core {
@@ -162,10 +151,8 @@ impl Core {
         if (state.lacks(name) || is_off_roster()) && directory.session.is_valid() {
             return Err(meta::Error::NotFound.into());
         }
-        let (tenure, Walk { expected, ahead }) = (state.tenure, state.walk);
+        let (tenure, operation) = (state.tenure, state.walk.question(parent, name, Moment::now()));
         drop(state);
-        let operation =
-            Operation::Walk { parent, name: name.to_vec(), expected, ahead: ahead.max(WALK_AHEAD_LEAST) };
         self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
                 directory.state.lock().note_absent(name, tenure);
@@ -223,8 +210,7 @@ impl Core {
             Reply::Node(node) => Ok(adopt(name, &node)),
             Reply::Found(found) => {
                 found.following.iter().for_each(|(name, node)| drop(adopt(name, node)));
-                let ahead = WALK_AHEAD_MOST.min(2 * found.following.len() as u32);
-                self.inode(parent)?.state.lock().walk = Walk { expected: found.next, ahead };
+                self.inode(parent)?.state.lock().walk.note(&found, Moment::now());
                 Ok(adopt(name, &found.node))
             }
             Reply::Created(created) => {

@@ -302,6 +302,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
         name: b"teams".into(),
         expected: listing.entries[2].cookie,
         ahead: 9,
+        sweep: Some(0),
     };
     assert!(matches!(passer.call(walk), Ok(Reply::Found(found)) if found.following.is_empty()));
 

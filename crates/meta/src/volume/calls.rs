@@ -161,8 +161,8 @@ impl Volume {
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.asker(), *parent, name, *want);
             }
-            Operation::Walk { parent, name, expected, ahead } => {
-                return self.walk(waiter.asker(), (*parent, name), *expected, *ahead);
+            Operation::Walk { parent, name, expected, ahead, sweep } => {
+                return self.walk(waiter.asker(), (*parent, name), *expected, *ahead, *sweep);
             }
             Operation::Acquire { inode, want } => {
                 return self.acquire(waiter.asker(), *inode, *want).map(reply);

@@ -4,14 +4,15 @@
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
-    Created, Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, NewInode, Node, RenameMode, Reply,
-    TARGET_BYTES_MAX, VolumeId, Want,
+    Created, Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, Name, NewInode, Node, RenameMode,
+    Reply, TARGET_BYTES_MAX, VolumeId, Want,
 };
 
 use super::calls::reply;
 use super::grants::Asker;
 use super::journal::Gate;
 use super::leases::Right;
+use super::sessions::HOLDS_MAX;
 use super::{Attempt, Volume};
 use crate::tree::{Change, Detail, Link, Record};
 
@@ -72,23 +73,32 @@ impl Volume {
         (parent, name): Path,
         expected: u64,
         ahead: u32,
+        sweep: Option<u64>,
     ) -> Attempt<Reply> {
         let (node, cookie) =
             match (self.lookup(asker, parent, name, Want::Name)?, self.tree.find(parent, name)) {
                 (Reply::Node(node), Some((cookie, _))) => (node, cookie),
                 (reply, _) => return Ok(reply),
             };
-        // The answer waits for no commit on their account.
+        // A sweep is only a guess, and thousands of clients may be making it at once.
+        let sweep = sweep.filter(|_| cookie != expected && self.leases.hold_count() < HOLDS_MAX / 2);
+        let count = if cookie == expected || sweep.is_some() { ahead.min(WALKED_MAX) } else { 0 };
+        let from = sweep.unwrap_or(cookie + 1);
+        let (following, end) = self.settled_entries(parent, from, count);
+        let after = if sweep.is_some() { cookie + 1 } else { end };
+        let next = self.tree.entries_from(parent, after).next().map_or(0, |(cookie, _)| cookie);
+        let describe = |(name, inode)| Ok((name, self.acquire(asker, inode, Want::Name)?));
+        let following = following.into_iter().map(describe).collect::<Attempt<_>>()?;
+        Ok(Reply::Found(Box::new(Found { node: *node, following, next, sweep: sweep.and(Some(end)) })))
+    }
+
+    /// Of `count` entries, those on whose account an answer waits for no commit; and the cookie to go on from.
+    fn settled_entries(&self, directory: InodeId, from: u64, count: u32) -> (Vec<(Name, InodeId)>, u64) {
         let is_settled = |inode| self.is_local(inode) && self.journal.gate_of_inode(inode) == Gate::default();
-        let count = if cookie == expected { ahead.min(WALKED_MAX) } else { 0 };
-        let entries = self.tree.entries_from(parent, cookie + 1).take(count as usize);
-        let entries = entries.take_while(|(_, link)| is_settled(link.inode));
-        let entries = Vec::from_iter(entries.map(|(cookie, link)| (cookie, link.name.to_vec(), link.inode)));
-        let last = entries.last().map_or(cookie, |(cookie, ..)| *cookie);
-        let next = self.tree.entries_from(parent, last + 1).next().map_or(0, |(cookie, _)| cookie);
-        let describe = |(_, name, inode)| Ok((name, self.acquire(asker, inode, Want::Name)?));
-        let following = entries.into_iter().map(describe).collect::<Attempt<_>>()?;
-        Ok(Reply::Found(Box::new(Found { node: *node, following, next })))
+        let entries = || self.tree.entries_from(directory, from).take(count as usize);
+        let settled = entries().map(|(_, link)| link).filter(|link| is_settled(link.inode));
+        let end = entries().last().map_or(from, |(cookie, _)| cookie + 1);
+        (settled.map(|link| (link.name.to_vec(), link.inode)).collect(), end)
     }
 
     pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {

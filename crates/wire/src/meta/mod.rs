@@ -197,11 +197,13 @@ pub enum Operation {
     },
     /// As `Lookup` for [`Want::Name`], but a node is answered with [`Reply::Found`]. If its entry has the cookie
     /// `expected`, the client is going through the directory in order, and gets up to `ahead` of the next entries.
+    /// Otherwise it may get as many from the cookie `sweep` on.
     Walk {
         parent: InodeId,
         name: Name,
         expected: u64,
         ahead: u32,
+        sweep: Option<u64>,
     },
     /// Answered with [`Reply::Node`]. An unlinked inode is found while anyone holds it and for a moment
     /// after; then it is [`Error::Stale`], and an `open` should resolve its path again.
@@ -457,8 +459,10 @@ pub struct Created {
 pub struct Found {
     pub node: Node,
     pub following: Vec<(Name, Node)>,
-    /// The cookie of the entry after all these, or zero.
+    /// The cookie that a walk in order would come to next, or zero.
     pub next: u64,
+    /// Where the sweep goes on, if the entries are from it.
+    pub sweep: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,8 @@ impl Directory {
         if self.lease.is_none() && random.random() {
             return acquire(ROOT, Want::Status);
         }
-        Operation::Walk { parent: ROOT, name: name.into(), expected: self.expected, ahead: 2 }
+        let sweep = random.random_bool(0.5).then_some(0);
+        Operation::Walk { parent: ROOT, name: name.into(), expected: self.expected, ahead: 2, sweep }
     }
 
     pub fn asks(&mut self, sequence: u64, now: Moment) {
