@@ -183,8 +183,13 @@ impl Volume {
         self.heat.get(&inode).is_some_and(|heat| heat.is_contended(self.now.moment))
     }
 
+    /// A lease on a busy directory would also make its answer wait for a commit that is slow.
     pub(super) fn may_cache(&self, inode: InodeId) -> bool {
-        self.heat.get(&inode).is_none_or(|heat| heat.no_cache_until <= self.now.moment)
+        let now = self.now.moment;
+        let is_changing = || self.journal.durable_record(inode).is_some();
+        let is_withheld =
+            |heat: &Heat| now < heat.no_cache_until || heat.busy_since(now).is_some() && is_changing();
+        !self.heat.get(&inode).is_some_and(is_withheld)
     }
 
     /// Only an answer to a query that was sent after the call arrived will do.

@@ -226,3 +226,40 @@ fn waiting_calls_never_keep_out_the_commit_that_would_end_their_wait() {
     let retry = rig.post_call(A, sequence, vec![], truncate(theirs.inode, 0));
     assert!(rig.answer(retry).unwrap().is_ok());
 }
+
+#[test]
+fn a_directorys_lease_is_withheld_for_as_long_again_as_it_was_busy() {
+    let mut rig = Rig::new();
+    let is_leased = |rig: &mut Rig| mode(&rig.node(B, acquire(ROOT, Want::Status))) == Mode::Cached;
+    for busy_ticks in [2, 20] {
+        for tick in 0..=busy_ticks {
+            assert_eq!(is_leased(&mut rig), tick == 0);
+            rig.make(ROOT, &format!("{busy_ticks}-{tick}"), Kind::File);
+            rig.pass(TICK);
+        }
+        rig.pass(TICK * (busy_ticks - 2));
+        assert!(!is_leased(&mut rig));
+        rig.pass(TICK * 2);
+        assert!(is_leased(&mut rig));
+        rig.pass(2 * DIRECTORY_LEASE);
+    }
+}
+
+#[test]
+fn a_sweep_brings_every_entry_once_and_gives_way_to_a_walk_in_order() {
+    let mut rig = Rig::new();
+    let files = Vec::from_iter((0..5).map(|number| rig.make(ROOT, &number.to_string(), Kind::File)));
+    let mut walk = |name: &str, expected, sweep| {
+        let operation = Operation::Walk { parent: ROOT, name: name.into(), expected, ahead: 2, sweep };
+        let Ok(Reply::Found(found)) = rig.call(B, operation) else { panic!("{name} is found") };
+        (Vec::from_iter(found.following.iter().map(|(_, node)| node.inode)), found.next, found.sweep)
+    };
+    let (mut swept, mut sweep, mut next) = (Vec::new(), Some(0), 0);
+    for _ in 0..4 {
+        let inodes;
+        (inodes, next, sweep) = walk("1", 0, sweep);
+        swept.extend(inodes);
+    }
+    assert_eq!(swept, files);
+    assert_eq!(walk("2", next, Some(0)), (files[3..].to_vec(), 0, None));
+}
