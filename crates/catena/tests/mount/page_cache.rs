@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use memmap2::MmapMut;
 
@@ -87,4 +87,16 @@ fn copy_file_range_copies_the_latest_bytes() {
     fs::write(&there, &bytes).unwrap();
     fs::copy(&here, here.with_extension("copy")).unwrap();
     assert!(fs::read(there.with_extension("copy")).unwrap() == bytes);
+}
+
+/// After another host's `chmod` the kernel takes the two descriptors for different files.
+#[test]
+fn copy_file_range_refuses_ranges_of_one_file_that_overlap() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, "abcd").unwrap();
+    let older = open(&here);
+    fs::set_permissions(&there, fs::Permissions::from_mode(0o660)).unwrap();
+    let copy = |mut to| rustix::fs::copy_file_range(&older, Some(&mut 0), open(&here), Some(&mut to), 4);
+    assert_eq!([copy(3), copy(4)], [Err(rustix::io::Errno::INVAL), Ok(4)]);
+    assert_eq!(fs::read(&there).unwrap(), b"abcdabcd");
 }

@@ -155,6 +155,10 @@ impl Adapter {
     ) -> Result<WriteOut> {
         let target = self.nodes.inode(request.target_node);
         self.note_announcements_may_stop(target, header.pid);
+        // The kernel misses this when it has two nodes for the file.
+        if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
+            return Err(Errno::INVAL);
+        }
         if header.uid != 0 {
             self.clear_privileges(target, Handle(request.target))?;
         }
@@ -179,9 +183,13 @@ impl Adapter {
                     }
                 });
             match step {
-                Ok(length) if length > 0 => copied += length as u64,
+                Ok(length) => copied += length as u64,
                 Err(errno) if copied == 0 => return Err(errno),
-                _ => break,
+                Err(_) => {}
+            }
+            // A source that keeps growing is not followed.
+            if step != Ok(size as usize) {
+                break;
             }
         }
         if copied > 0 {
