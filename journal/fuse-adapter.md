@@ -59,7 +59,9 @@ same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`. The diffe
 `fallocate` asks too; so does `open(O_TRUNC)`, afterwards. And after `fallocate` the kernel may stop asking, which is the case that remains.
 
 Hidden callers share one count, so a truncate's announcement could be put down to another's `open(O_TRUNC)`, and the truncate refused.
-The `open` announces before it takes the file's lock, so its own cannot be stuck behind the truncate: the truncate now waits for it.
+The `open` announces before it takes the file's lock, so its own cannot be stuck behind the truncate: the truncate now waits for it. With the
+mount in a namespace of its own, two processes truncating and six opening for 15 s: 3 and 2 refusals in about 12,000 before, and none in three runs of 10,000 after.
+Our first fix still gave one, because it let go of the count between waiting and taking.
 
 `pwritev2(RWF_APPEND)` arrives as a plain write at the stale size.
 

@@ -33,6 +33,9 @@ Four threads on two mounts, 320 records each, all with `RWF_APPEND` (one run, a 
 | 8 in flight on a ring of 4, `O_DIRECT` | 1,280 | 0 | 0 |
 | The same, buffered | 1,250 | 30 | 0 |
 
+Four `fio` processes on four mounts, each writing and verifying its own unaligned slice of one growing file with 16 in flight, met no error: libaio or
+io_uring, direct or not.
+
 ## What stays open
 
 A caller in another process namespace arrives as process 0, and one that the mount may not trace shows nothing. Its flagged write and its plain `pwrite` are then the same

@@ -29,13 +29,20 @@ pub struct Intents {
 }
 
 impl Intents {
-    /// A hidden thread's announcement may have been put down to another's truncating `open`, whose own is then to come.
-    fn await_hidden_announcement(&self, inode: InodeId) {
+    /// Whether the change was announced, and whether announcements may have stopped. A hidden thread's announcement may have been
+    /// put down to another's truncating `open`, whose own is then still to come: a truncate waits for it.
+    fn take_announcement(&self, inode: InodeId, thread: u32, may_wait: bool) -> (bool, bool) {
         let mut table = self.table.lock();
-        let Some(opened) = table.get(&inode).and_then(|signs| signs.hidden_open) else { return };
-        let is_missing =
-            |table: &mut HashMap<_, Signs>| table.get(&inode).is_some_and(|signs| !signs.has(HIDDEN));
-        self.announced.wait_while_until(&mut table, is_missing, opened + LATEST_ANNOUNCEMENT);
+        while let Some(signs) = table.get_mut(&inode) {
+            let due = signs.hidden_open.map(|opened| opened + LATEST_ANNOUNCEMENT);
+            match due
+                .filter(|&due| may_wait && thread == HIDDEN && !signs.has(thread) && due > Instant::now())
+            {
+                Some(due) => _ = self.announced.wait_until(&mut table, due),
+                None => return (signs.take_announcement(thread), signs.is_unreliable),
+            }
+        }
+        (false, false)
     }
 }
 
@@ -134,11 +141,8 @@ impl Adapter {
             return false;
         }
         let may_be_clean_up = has(set::SIZE) && has(set::HANDLE);
-        if may_be_clean_up && header.pid == HIDDEN {
-            self.intents.await_hidden_announcement(InodeId(header.node));
-        }
-        let take = |signs: &mut Signs| (signs.take_announcement(header.pid), signs.is_unreliable);
-        let (is_announced, is_unreliable) = self.with_signs(InodeId(header.node), take).unwrap_or_default();
+        let (is_announced, is_unreliable) =
+            self.intents.take_announcement(InodeId(header.node), header.pid, may_be_clean_up);
         may_be_clean_up && is_clean_up(header.pid, is_announced, is_unreliable)
     }
 
@@ -181,8 +185,7 @@ mod tests {
                 announce();
                 intents.announced.notify_all();
             });
-            intents.await_hidden_announcement(inode);
-            assert!(intents.table.lock().get_mut(&inode).unwrap().take_announcement(HIDDEN));
+            assert_eq!(intents.take_announcement(inode, HIDDEN, true), (true, false));
         });
     }
 
