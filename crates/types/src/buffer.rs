@@ -13,6 +13,9 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 const PAGE_BYTES: usize = 4096;
 const LEAST_MAPPED_BYTES: usize = 256 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// See [`Buffer::skewed`].
+const SKEW_BYTES: usize = 64;
 const USUAL_LIMIT_BYTES: usize = 512 << 20;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new(USUAL_LIMIT_BYTES));
@@ -58,7 +61,7 @@ impl Pool {
     }
 }
 
-/// An initialised allocation whose size is a power of two.
+/// An initialised allocation whose size is a power of two. A mapped one has room for a skew beyond that.
 struct Memory {
     start: NonNull<u8>,
     layout: Layout,
@@ -73,17 +76,27 @@ impl Memory {
     /// Large buffers bypass the allocator, which would keep freed ones in each of its many arenas.
     fn new(size: usize) -> Self {
         let layout = Layout::from_size_align(size, PAGE_BYTES).expect("far smaller than the address space");
-        // SAFETY: the size is at least a page. The mapping is new, and the advice does not change its zeros.
-        let start = unsafe {
-            if size < LEAST_MAPPED_BYTES {
-                alloc_zeroed(layout)
-            } else {
-                mmap_anonymous(null_mut(), size, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE)
-                    .inspect(|&start| _ = madvise(start, size, Advice::LinuxHugepage))
-                    .map_or(null_mut(), <*mut _>::cast)
-            }
-        };
+        // SAFETY: the size is at least a page.
+        let start = if size < LEAST_MAPPED_BYTES { unsafe { alloc_zeroed(layout) } } else { map(size) };
         Self { start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)), layout }
+    }
+}
+
+/// The kernel puts a mapping on a huge page only if it is a whole number of them. At most a page of the rest is used.
+fn mapped_bytes(size: usize) -> usize {
+    size + if size < HUGE_PAGE_BYTES { PAGE_BYTES } else { HUGE_PAGE_BYTES }
+}
+
+fn map(size: usize) -> *mut u8 {
+    let (length, access) = (mapped_bytes(size), ProtFlags::READ | ProtFlags::WRITE);
+    // SAFETY: the mapping is new, and the advice does not change its zeros.
+    unsafe {
+        let Ok(start) = mmap_anonymous(null_mut(), length, access, MapFlags::PRIVATE) else {
+            return null_mut();
+        };
+        let _ = madvise(start, size, Advice::LinuxHugepage);
+        let _ = madvise(start.byte_add(size), length - size, Advice::LinuxNoHugepage);
+        start.cast()
     }
 }
 
@@ -94,7 +107,7 @@ impl Drop for Memory {
             if self.layout.size() < LEAST_MAPPED_BYTES {
                 dealloc(self.start.as_ptr(), self.layout);
             } else {
-                let _ = munmap(self.start.as_ptr().cast(), self.layout.size());
+                let _ = munmap(self.start.as_ptr().cast(), mapped_bytes(self.layout.size()));
             }
         }
     }
@@ -103,6 +116,7 @@ impl Drop for Memory {
 /// A buffer fit for direct I/O. It starts with whatever its last user left in it.
 pub struct Buffer {
     memory: Option<Memory>,
+    skew: usize,
     length: usize,
 }
 
@@ -110,7 +124,17 @@ impl Buffer {
     pub fn new(length: usize) -> Self {
         let size = length.max(PAGE_BYTES).next_power_of_two();
         let recycled = POOL.lock().take(size);
-        Self { memory: Some(recycled.unwrap_or_else(|_evicted| Memory::new(size))), length }
+        Self { memory: Some(recycled.unwrap_or_else(|_evicted| Memory::new(size))), skew: 0, length }
+    }
+
+    /// For bytes that the kernel will copy to a program's buffer; not fit for direct I/O.
+    ///
+    /// AMD's Zen 3 copies at a fraction of its speed if the destination lies up to 31 bytes further into its page than
+    /// the source. `malloc` puts every large buffer 16 bytes into a page, so this one starts further in.
+    pub fn skewed(length: usize) -> Self {
+        let mut buffer = Self::new(if length < LEAST_MAPPED_BYTES { length + SKEW_BYTES } else { length });
+        (buffer.skew, buffer.length) = (SKEW_BYTES, length);
+        buffer
     }
 
     /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
@@ -134,7 +158,7 @@ impl Buffer {
     }
 
     fn start(&self) -> *mut u8 {
-        self.memory.as_ref().expect("present until dropped").start.as_ptr()
+        self.memory.as_ref().expect("present until dropped").start.as_ptr().wrapping_add(self.skew)
     }
 }
 
@@ -142,7 +166,7 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        // SAFETY: the allocation is initialised, and at least `length` long.
+        // SAFETY: the allocation is initialised, and reaches at least `length` past the skew.
         unsafe { std::slice::from_raw_parts(self.start(), self.length) }
     }
 }
@@ -171,6 +195,17 @@ impl Drop for Buffer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_skewed_buffer_of_any_size_has_room_to_its_end() {
+        for length in [0, PAGE_BYTES, LEAST_MAPPED_BYTES - 1, LEAST_MAPPED_BYTES, 2 * HUGE_PAGE_BYTES] {
+            let mut buffer = Buffer::skewed(length);
+            let size = buffer.memory.as_ref().unwrap().layout.size();
+            assert!(SKEW_BYTES + length <= if size < LEAST_MAPPED_BYTES { size } else { mapped_bytes(size) });
+            buffer.fill(7);
+            assert_eq!((buffer.as_ptr().addr() % PAGE_BYTES, buffer.len()), (SKEW_BYTES, length));
+        }
+    }
 
     #[test]
     fn free_buffers_give_way_to_those_in_use() {

@@ -108,7 +108,7 @@ impl Memory {
         fill: impl Fn(&mut [u8]) -> Result<usize>,
     ) -> Result<Filled<'_>> {
         let fill = |share| {
-            let mut buffer = Buffer::new(length);
+            let mut buffer = Buffer::skewed(length);
             let filled = fill(&mut buffer)?;
             buffer.truncate(filled);
             Ok(Filled { buffer, _share: share })
