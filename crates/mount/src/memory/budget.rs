@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -15,15 +16,25 @@ pub struct Budget(Mutex<State>);
 
 struct State {
     free: usize,
-    /// Each waiter has its own signal, so that hundreds do not wake for one share.
-    queue: VecDeque<Arc<Condvar>>,
+    queue: VecDeque<Arc<Waiter>>,
     last_moved: Instant,
 }
 
+/// Each has its own signal, so that hundreds do not wake for one share.
+struct Waiter {
+    bytes: usize,
+    is_served: AtomicBool,
+    turn: Condvar,
+}
+
 impl State {
-    fn wake_first(&self) {
-        if let Some(first) = self.queue.front() {
-            first.notify_one();
+    /// Takes the waiters' shares for them. If each had to wake before the next could, a busy machine would let only
+    /// as many through as it wakes threads one after another.
+    fn serve_queue(&mut self) {
+        while let Some(waiter) = self.queue.pop_front_if(|first| first.bytes <= self.free) {
+            self.free -= waiter.bytes;
+            waiter.is_served.store(true, Relaxed);
+            waiter.turn.notify_one();
         }
     }
 }
@@ -40,7 +51,10 @@ impl Budget {
 
     pub fn try_take(&self, bytes: usize) -> Option<Share<'_>> {
         let mut state = self.0.lock();
-        (state.queue.is_empty() && state.free >= bytes).then(|| self.grant(&mut state, bytes))
+        (state.queue.is_empty() && state.free >= bytes).then(|| {
+            state.free -= bytes;
+            self.share(&mut state, bytes)
+        })
     }
 
     /// Waits for `bytes`. Meanwhile it calls `waiting` now and then, which may end the wait, and tells
@@ -49,26 +63,23 @@ impl Budget {
         if let Some(share) = self.try_take(bytes) {
             return Ok(share);
         }
-        let turn = Arc::new(Condvar::new());
+        let waiter = Arc::new(Waiter { bytes, is_served: false.into(), turn: Condvar::new() });
         let mut state = self.0.lock();
-        state.queue.push_back(turn.clone());
-        let outcome = loop {
-            let first = Arc::ptr_eq(&state.queue[0], &turn);
-            if first && state.free >= bytes {
-                break Ok(self.grant(&mut state, bytes));
+        state.queue.push_back(waiter.clone());
+        state.serve_queue();
+        while !waiter.is_served.load(Relaxed) {
+            let is_first = Arc::ptr_eq(&state.queue[0], &waiter);
+            if let Err(error) = waiting(is_first && state.last_moved.elapsed() > STUCK_AFTER) {
+                state.queue.retain(|other| !Arc::ptr_eq(other, &waiter));
+                state.serve_queue();
+                return Err(error);
             }
-            if let Err(error) = waiting(first && state.last_moved.elapsed() > STUCK_AFTER) {
-                break Err(error);
-            }
-            turn.wait_for(&mut state, LOOK_INTERVAL);
-        };
-        state.queue.retain(|other| !Arc::ptr_eq(other, &turn));
-        state.wake_first();
-        outcome
+            waiter.turn.wait_for(&mut state, LOOK_INTERVAL);
+        }
+        Ok(self.share(&mut state, bytes))
     }
 
-    fn grant(&self, state: &mut State, bytes: usize) -> Share<'_> {
-        state.free -= bytes;
+    fn share(&self, state: &mut State, bytes: usize) -> Share<'_> {
         state.last_moved = Instant::now();
         Share { budget: self, bytes }
     }
@@ -79,7 +90,7 @@ impl Drop for Share<'_> {
         let mut state = self.budget.0.lock();
         state.free += self.bytes;
         state.last_moved = Instant::now();
-        state.wake_first();
+        state.serve_queue();
     }
 }
 
