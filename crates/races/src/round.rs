@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use catena_client::LockKind;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rustix::fs::FallocateFlags;
 
@@ -36,11 +36,12 @@ pub fn play(
     for _ in players.len()..random.random_range(3..=7) {
         players.push(*players.choose(&mut random).expect("a round has a host"));
     }
+    players.shuffle(&mut random);
     let start = Barrier::new(players.len());
     let race = |host: &Host, thread, seed| {
         let seat = Seat::take(host, thread, &name, false, setting.geometry, began);
         start.wait();
-        Ok(seat?.follow(Script::draw(&setting, thread, seed, host.is_frail)))
+        Ok(seat?.follow(Script::draw(&setting, thread, seed, std::ptr::eq(host, players[0]), host.is_frail)))
     };
     let mut calls = std::thread::scope(|scope| {
         let spawn = |(&host, thread)| {

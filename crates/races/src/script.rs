@@ -22,6 +22,7 @@ pub enum Kind {
     ReadInside,
     ReadEnd,
     ReadOn,
+    ReadStart,
     Stat,
     Sync,
     Reopen,
@@ -53,8 +54,14 @@ const CHANGES: &[(Kind, u32)] = &[
     (Kind::Tag, 1),
     (Kind::Lock, 1),
 ];
-const LOOKS: &[(Kind, u32)] =
-    &[(Kind::ReadEnd, 10), (Kind::Stat, 3), (Kind::ReadInside, 2), (Kind::ReadOn, 1), (Kind::Find, 1)];
+const LOOKS: &[(Kind, u32)] = &[
+    (Kind::ReadEnd, 10),
+    (Kind::Stat, 5),
+    (Kind::ReadStart, 3),
+    (Kind::ReadInside, 2),
+    (Kind::ReadOn, 1),
+    (Kind::Find, 1),
+];
 const NAMINGS: &[(Kind, u32)] = &[
     (Kind::Rename, 3),
     (Kind::Create, 3),
@@ -80,6 +87,8 @@ pub struct Setting {
     rest: Duration,
     /// Some rests outlast the timers by which leases change.
     has_lulls: bool,
+    /// Only one host changes anything, so it can stay the owner.
+    has_one_writer: bool,
     /// Roughly where the file ends, which is where calls should meet.
     end: AtomicUsize,
     last_cell: AtomicU32,
@@ -89,7 +98,7 @@ impl Setting {
     /// If there are kinds to keep to `only`, it has them all.
     pub fn draw(only: &[Kind], has_frail_host: bool, random: &mut Random) -> Self {
         let most = if random.random_bool(0.2) { CHANGES.len() } else { 3 };
-        let mut kinds = [some(CHANGES, 2..most + 1, random), some(LOOKS, 1..3, random)].concat();
+        let mut kinds = [some(CHANGES, 1..most + 1, random), some(LOOKS, 1..3, random)].concat();
         let cell_bytes = CELL_BYTES.choose_weighted(random, |it| it.1).expect("there are sizes").0;
         let mut origin = 0;
         match random.random_range(0..10) {
@@ -113,6 +122,7 @@ impl Setting {
             calls: random.random_range(4..if cell_bytes > 5000 { 8 } else { 40 }),
             rest: Duration::from_millis(*rests.choose(random).expect("there are rests")),
             has_lulls: random.random_bool(0.01),
+            has_one_writer: random.random_bool(0.15),
             end: AtomicUsize::new(0),
             last_cell: AtomicU32::new(0),
         }
@@ -161,10 +171,14 @@ pub struct Script<'a> {
 }
 
 impl<'a> Script<'a> {
-    pub fn draw(setting: &'a Setting, thread: usize, seed: u64, is_frail: bool) -> Self {
+    pub fn draw(setting: &'a Setting, thread: usize, seed: u64, is_first_host: bool, is_frail: bool) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let count = *[1, 1, 2, setting.kinds.len()].choose(&mut random).expect("there are counts");
         let mut kinds = Vec::from_iter(setting.kinds.iter().copied().cycle().skip(thread).take(count));
+        if setting.has_one_writer {
+            let is_look = |kind: &Kind| LOOKS.iter().any(|look| look.0 == *kind);
+            kinds = setting.kinds.iter().copied().filter(|kind| is_look(kind) != is_first_host).collect();
+        }
         // A host that lapses loses its locks, and is not told when.
         kinds.retain(|&kind| !(is_frail && kind == Kind::Lock));
         Self { setting, random, kinds, is_frail, read_up_to: 0 }
@@ -215,6 +229,8 @@ impl<'a> Script<'a> {
             Kind::ReadInside => self.read(inside.saturating_sub(LONGEST_WRITE), length),
             Kind::ReadEnd => self.read(near_end.saturating_sub(LONGEST_WRITE), LONGEST_READ + length),
             Kind::ReadOn => self.read(if self.read_up_to > end { 0 } else { self.read_up_to }, 1),
+            // Readers of one range share their fetches.
+            Kind::ReadStart => self.read(0, 2),
             Kind::Stat => Request::Stat,
             Kind::Sync => Request::Sync,
             Kind::Reopen | Kind::Create => Request::Close,
