@@ -89,7 +89,7 @@ impl<'a> Seat<'a> {
 
     fn follow(mut self, mut script: Script) -> Vec<Call> {
         for turn in 0..script.length() {
-            std::thread::sleep(script.rest());
+            std::thread::sleep(script.rest(turn == 0));
             match self.file.is_some().then(|| script.next(self.is_locked)) {
                 None => self.call(script.open(turn == 0)),
                 Some(Request::Close) => self.close(),

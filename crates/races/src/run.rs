@@ -22,8 +22,10 @@ use crate::host::{Access, Host};
 use crate::relay::Relay;
 use crate::{Random, naps, round, script};
 
+/// For each of the others.
+const FRAIL_LANES: u16 = 8;
 /// A round that takes longer than this has hung.
-const HANG: Duration = Duration::from_secs(120);
+const HANG: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
@@ -43,7 +45,7 @@ pub struct Config {
     #[arg(long, value_name = "CALL,...", value_delimiter = ',')]
     calls: Vec<script::Kind>,
     /// Rounds at a time
-    #[arg(long, value_name = "N", default_value_t = 24, value_parser = value_parser!(u16).range(1..=512))]
+    #[arg(long, value_name = "N", default_value_t = 24, value_parser = value_parser!(u16).range(1..=128))]
     lanes: u16,
     /// Hosts that are mounts
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(0..=16))]
@@ -101,8 +103,8 @@ fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
     naps::begin().context("cannot start the profiling timer")?;
     eprintln!("Racing for {} s with seed {seed}", config.seconds);
     let (reporter, news) = sync_channel(64);
-    // Lanes that have the frail host stand still most of the time, so they come on top.
-    for lane in 0..config.lanes * if stage.frail.is_some() { 2 } else { 1 } {
+    // Lanes that have the frail host stand still most of the time, so many more are needed.
+    for lane in 0..config.lanes * if stage.frail.is_some() { 1 + FRAIL_LANES } else { 1 } {
         let is_frail = lane >= config.lanes;
         repeat(&stage, &reporter, move |stage| stage.play(is_frail));
     }

@@ -83,10 +83,12 @@ pub struct Setting {
     kinds: Vec<Kind>,
     /// The most that one thread makes.
     calls: usize,
-    /// The longest that a thread usually rests between two calls.
+    /// The longest that a thread usually rests between two calls. Half of the time it does not.
     rest: Duration,
     /// Some rests outlast the timers by which leases change.
     has_lulls: bool,
+    /// Threads come late, and find that others have settled down with their leases.
+    is_staggered: bool,
     /// Only one host changes anything, so it can stay the owner.
     has_one_writer: bool,
     /// Roughly where the file ends, which is where calls should meet.
@@ -115,13 +117,14 @@ impl Setting {
         }
         kinds.shuffle(random);
         // To be caught using a lease that has run out, a host must still be making calls by then.
-        let rests = if has_frail_host { [0, 10, 300, 1000] } else { [0, 1, 4, 10] };
+        let rests = if has_frail_host { [20, 1000, 2000, 2000] } else { [1, 4, 10, 25] };
         Self {
             geometry: Geometry { origin, cell_bytes },
             kinds,
             calls: random.random_range(4..if cell_bytes > 5000 { 8 } else { 40 }),
             rest: Duration::from_millis(*rests.choose(random).expect("there are rests")),
             has_lulls: random.random_bool(0.01),
+            is_staggered: has_frail_host || random.random_bool(0.2),
             has_one_writer: random.random_bool(0.15),
             end: AtomicUsize::new(0),
             last_cell: AtomicU32::new(0),
@@ -188,10 +191,14 @@ impl<'a> Script<'a> {
         self.setting.calls
     }
 
-    pub fn rest(&mut self) -> Duration {
-        match self.setting.has_lulls && self.random.random_bool(0.1) {
-            true => Duration::from_millis(self.random.random_range(900..2300)),
-            false => self.setting.rest.mul_f64(self.random.random()),
+    pub fn rest(&mut self, is_first: bool) -> Duration {
+        let Setting { rest, calls, has_lulls, is_staggered, .. } = *self.setting;
+        if is_first && is_staggered && !self.is_frail {
+            rest.mul_f64(self.random.random_range(0.0..calls as f64 / 4.0))
+        } else if has_lulls && self.random.random_bool(0.1) {
+            Duration::from_millis(self.random.random_range(900..2300))
+        } else {
+            rest.mul_f64(self.random.random_range(-1.0..1.0_f64).max(0.0))
         }
     }
 
