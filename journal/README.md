@@ -92,6 +92,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 |---|---|
 | [The simulator](simulator.md) | The production protocol under seeded faults and an exhaustive search, with planted bugs to test the checks |
 | [Chaos](chaos.md) | Every promise checked at the system call, on real processes, and the four that broke |
+| [Races](races.md) | Finding in seconds a bug that chaos met once in twenty million calls; what planted bugs showed of its limits; and two hosts that both won a rename |
 | [Fuzzing](fuzzing.md) | Eleven targets on a stable compiler, one generator for every type, and six findings |
 | [Separate machines](separate-machines.md) | Power cuts, a lock held twice, long outages, a saturated processor, and a newer kernel that gave a wrong size |
 | [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |

@@ -69,3 +69,6 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A request from another build with the same protocol number hung | The server closed a connection that it could not read, and the caller took that for an outage. Someone had to remember to raise the number | Nodes compare a fingerprint that the build takes of every message's declaration. An answer of "unreadable" would have missed lanes, one-way messages and requests that decode wrongly | `mistakes_are_explained` |
 | Separate machines: losing the one with the managers' leader stalled calls for 4 s | The next leader began the wait for old leases only once it was elected | [It dates them by the pulse](one-machine.md) | The `Machine` fault of the simulator, and `machine-*` in chaos |
 | Review: three drives whose scrubbers found damage together all gave up their copies | Each looked at its own view of the chain, and counted on the other two | The manager lets one go at a time | `drives_that_find_damage_together_give_up_their_copies_one_at_a_time` |
+| Races: **two hosts made the same `rename`, and both succeeded** | The kernel found one inode under both names, and answered by itself | [The second name gets a stand-in](races.md#what-it-found) | `of_two_hosts_that_make_the_same_move_only_one_succeeds_but_between_hard_links_nothing_happens` |
+| Races: **an owner read a later write beside bytes that it had punched out** | A punch goes around the outbox, and so did not wait for readers | The piece is read again | `an_owner_never_reads_a_later_write_beside_bytes_that_it_has_punched_out` |
+| Review: a read and a `stat` could disagree on whether an append came before an overwrite | The read saw the append in its chunk, while the size was not yet published | [Sizes wait for it](races.md#what-it-did-not-find) | `no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more` |

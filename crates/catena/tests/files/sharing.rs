@@ -290,3 +290,21 @@ fn pages_that_are_written_back_never_undo_a_truncation() {
     });
     assert_eq!(truncater.contents(), [7; 100]);
 }
+
+#[test]
+fn an_owner_never_reads_a_later_write_beside_bytes_that_it_has_punched_out() {
+    let cluster = Cluster::up();
+    let file = File::open(&cluster.client(), "file");
+    // A long read is on its way for long enough to span the punch.
+    file.write(0, &vec![0; CHUNK]);
+    let watch = || assert_ne!(file.read(0, CHUNK)[..2], *b"cb");
+    while_watching(vec![Box::new(watch)], || {
+        for _ in 0..50 {
+            file.write(0, b"ab");
+            let punch = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+            file.client.fallocate(file.handle, 1, 1, punch).unwrap();
+            file.write(0, b"c");
+            file.read(0, CHUNK);
+        }
+    });
+}
