@@ -12,6 +12,8 @@ use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Payload};
 use catena_wire::{Lane, runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::congestion::Congestion;
+
 /// Head, middle, tail, then whoever comes after.
 const HOPS: usize = 8;
 /// The first three hops carry every write. A joiner adds a fourth, and its copies; the rest are rarely used.
@@ -47,12 +49,14 @@ impl Budget {
     }
 
     /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
-    pub fn take(&self, bytes: u32) -> Option<Charge> {
+    pub fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
         let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
         let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
             let part = if bytes == LEAST_CHARGE_BYTES { &self.express } else { &self.common };
             let turn = part.clone().acquire_many_owned(bytes);
-            runtime().block_on(async { tokio::time::timeout(LONGEST_WAIT, turn).await.ok()?.ok() })
+            runtime().block_on(async {
+                tokio::time::timeout(congestion.stretch(LONGEST_WAIT), turn).await.ok()?.ok()
+            })
         });
         Some(Charge { _permit: permit? })
     }
@@ -85,11 +89,12 @@ pub fn receive(
     (offset, length): (u32, u32),
     checksums: &[u32],
     charges: impl Send + 'static,
+    congestion: &Congestion,
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
     let buffer = Charged { buffer: Buffer::new(length as usize), _charges: charges };
     Payload::receive(offset, buffer, checksums, |into| {
-        lane.set_deadline(Instant::now() + LONGEST_SILENCE);
+        lane.set_deadline(Instant::now() + congestion.stretch(LONGEST_SILENCE));
         lane.receive_some(into)
     })
 }
@@ -101,7 +106,7 @@ mod tests {
     #[test]
     fn a_small_write_does_not_wait_for_large_ones() {
         let budget = Budget::new(CHUNK_BYTES as usize);
-        let _large = budget.take(CHUNK_BYTES).unwrap();
-        assert!(budget.take(4096).is_some());
+        let _large = budget.take(CHUNK_BYTES, &Congestion::default()).unwrap();
+        assert!(budget.take(4096, &Congestion::default()).is_some());
     }
 }

@@ -16,10 +16,6 @@ use crate::server::Server;
 const HEAD_START: Duration = Duration::from_millis(300);
 /// An answer this late still brings a quarter of a lease, and asking again would only join the same queue.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// The reported delay closes one part in this many of its gap to the latest. It falls slowly, because a link that
-/// drops packets makes only a few heartbeats late.
-const DELAY_RISE: u32 = 4;
-const DELAY_FALL: u32 = 24;
 const LEAST_INTERVAL: Duration = Duration::from_millis(15);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
@@ -101,7 +97,8 @@ impl<'a> Pulse<'a> {
                 apply(server, &grant, sent);
                 // The wait for a new leader says nothing about this server.
                 if heartbeat.applied.is_some_and(|applied| applied.term == grant.id.term) {
-                    heartbeat.delay = follow(heartbeat.delay, Moment::now() - asked);
+                    server.congestion.note_heartbeat(Moment::now() - asked);
+                    heartbeat.delay = server.congestion.delay();
                 }
                 heartbeat.applied = Some(grant.id);
                 if with_holdings {
@@ -131,10 +128,6 @@ impl<'a> Pulse<'a> {
         }
         Ok(None)
     }
-}
-
-fn follow(delay: Duration, latest: Duration) -> Duration {
-    if latest > delay { delay + (latest - delay) / DELAY_RISE } else { delay - (delay - latest) / DELAY_FALL }
 }
 
 fn apply(server: &Server, grant: &Grant, asked: Moment) {

@@ -12,6 +12,7 @@
 //! is shared with another drive or with the heartbeat, so a hung drive takes out only its own target.
 
 mod budget;
+mod congestion;
 mod errands;
 mod heartbeat;
 mod inspect;

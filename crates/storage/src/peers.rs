@@ -28,7 +28,8 @@ use crate::workers::Workers;
 
 /// Each waits on one lane. Fewer than there are budgeted writes would let hops wait for each other.
 const SENDER_THREADS: usize = 8192;
-const LONGEST_SEND: Duration = Duration::from_secs(15);
+/// A parcel that is moving, however slowly, is never given up.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
 /// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
 const PATIENCE: Duration = Duration::from_millis(50);
 /// A successor's receipt is usually one hop behind our own sync. It is not worth holding a lane for longer.
@@ -180,7 +181,7 @@ impl Slot {
             }
         };
         headers(&mut lane)?;
-        self.conclude(lane, payload.bytes(), version, began)
+        self.conclude(lane, payload.bytes(), version)
     }
 
     /// Sends what is left of an exchange, and waits for the reply.
@@ -189,11 +190,18 @@ impl Slot {
         mut lane: Lane,
         mut bytes: &[u8],
         version: ChainVersion,
-        began: Instant,
     ) -> io::Result<R> {
+        let mut progress = (0, Instant::now());
+        let mut check = |lane: &Lane| {
+            let acknowledged = lane.acknowledged_bytes();
+            if acknowledged > progress.0 {
+                progress = (acknowledged, Instant::now());
+            }
+            self.check_still_wanted(version, progress.1)
+        };
         while !lane.try_lend(&mut bytes)? {
             if !lane.writable_within(PATIENCE) {
-                self.check_still_wanted(version, began)?;
+                check(&lane)?;
             }
         }
         loop {
@@ -203,12 +211,12 @@ impl Slot {
                 self.target.peers.lanes.put(lane);
                 return Ok(reply);
             }
-            self.check_still_wanted(version, began)?;
+            check(&lane)?;
         }
     }
 
-    fn check_still_wanted(&self, version: ChainVersion, began: Instant) -> io::Result<()> {
-        let is_wanted = self.chain().version == version && began.elapsed() < LONGEST_SEND;
+    fn check_still_wanted(&self, version: ChainVersion, last_progress: Instant) -> io::Result<()> {
+        let is_wanted = self.chain().version == version && last_progress.elapsed() < LONGEST_STANDSTILL;
         if is_wanted { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) }
     }
 }
@@ -248,7 +256,7 @@ impl Forward {
         let mut unsent = &self.payload.bytes()[..];
         let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_lend(&mut unsent));
         let is_sent = outcome.inspect_err(|error| self.note_loss(error)).ok()?;
-        let transit = Transit { lane, unsent_bytes: unsent.len(), forward: self, began: Instant::now() };
+        let transit = Transit { lane, unsent_bytes: unsent.len(), forward: self };
         if !is_sent {
             transit.hand_over();
             return None;
@@ -285,7 +293,6 @@ pub struct Transit {
     forward: Forward,
     lane: Lane,
     unsent_bytes: usize,
-    began: Instant,
 }
 
 impl Transit {
@@ -299,11 +306,11 @@ impl Transit {
     }
 
     fn finish(self) {
-        let Self { forward, lane, unsent_bytes, began } = self;
+        let Self { forward, lane, unsent_bytes } = self;
         let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
         let (bytes, version) = (forward.payload.bytes(), forward.parcel.envelope.version);
         let unsent = &bytes[bytes.len() - unsent_bytes..];
-        if let Err(error) = forward.under_way.slot.conclude::<Receipt>(lane, unsent, version, began) {
+        if let Err(error) = forward.under_way.slot.conclude::<Receipt>(lane, unsent, version) {
             forward.note_loss(&error);
         }
     }
@@ -327,9 +334,9 @@ impl Server {
         let Parcel { envelope, hop, is_background, offset, length, checksums } = lane.receive()?;
         let slot = self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
         let slot = slot.ok_or(io::ErrorKind::NotFound)?;
-        let charge = slot.target.budget(hop).take(length).ok_or(io::ErrorKind::TimedOut)?;
-        let payload =
-            budget::receive(lane, (offset, length), &checksums, charge)?.map_err(io::Error::other)?;
+        let charge = slot.target.budget(hop).take(length, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
+        let payload = budget::receive(lane, (offset, length), &checksums, charge, &self.congestion)?
+            .map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
         let mut errands = match &envelope.message {
             Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch),
@@ -339,7 +346,7 @@ impl Server {
         drop(turn);
         // The receipt frees the lane for the next parcel, so it waits until this thread is free too.
         errands.run(&slot).into_iter().for_each(|transit| transit.finish_within(RECEIPT_WAIT));
-        lane.set_deadline(Instant::now() + LONGEST_SEND);
+        lane.set_deadline(Instant::now() + LONGEST_STANDSTILL);
         lane.send(&Receipt::Received)
     }
 }

@@ -14,6 +14,7 @@ use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
 use crate::budget;
+use crate::congestion::Congestion;
 use crate::errands::Errands;
 use crate::server::Server;
 use crate::slot::{Answer, Slot};
@@ -71,7 +72,7 @@ impl Server {
         });
         let answer = answers.try_recv().or_else(|_| {
             meter.count(|counters| counters.dirty_reads += 1);
-            wait(lane, &answers)
+            wait(lane, &answers, &self.congestion)
         })?;
         let (version, pinned, as_tail) = match answer {
             Answer::Serve { version, pinned, as_tail } => (version, pinned, as_tail),
@@ -124,15 +125,18 @@ impl Server {
             let chain = slot.chain();
             let head = chain.head().filter(|head| head.target != route.target);
             let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
-            let charges =
-                slot.budget.take(length).and_then(|own| Some((own, slot.target.budget(hop).take(length)?)));
+            let charges = slot
+                .budget
+                .take(length, &self.congestion)
+                .and_then(|own| Some((own, slot.target.budget(hop).take(length, &self.congestion)?)));
             Ok((slot, head, charges.ok_or(Refusal::Unavailable)?))
         });
         let (slot, other_head, charges) = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
         };
-        let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges)? else {
+        let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges, &self.congestion)?
+        else {
             return self.refuse(lane, Refusal::Corrupt);
         };
         if let Some(head) = other_head {
@@ -147,7 +151,7 @@ impl Server {
             payload,
         });
         let transit = errands.run(&slot);
-        let outcome = wait(lane, &answers).and_then(|answer| match answer {
+        let outcome = wait(lane, &answers, &self.congestion).and_then(|answer| match answer {
             Answer::Written(version) => lane.send(&Response::Written { version }),
             Answer::Refused(refusal) => self.refuse(lane, refusal),
             Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
@@ -244,7 +248,7 @@ fn relay(
 }
 
 /// Gives up if the client hangs up, so that abandoned requests do not hold threads.
-fn wait(lane: &mut Lane, answers: &Receiver<Answer>) -> io::Result<Answer> {
+fn wait(lane: &mut Lane, answers: &Receiver<Answer>, congestion: &Congestion) -> io::Result<Answer> {
     let began = Instant::now();
     let answer = loop {
         match answers.recv_timeout(PATIENCE) {
@@ -252,7 +256,7 @@ fn wait(lane: &mut Lane, answers: &Receiver<Answer>) -> io::Result<Answer> {
             Err(_) if lane.readable_within(Duration::ZERO) => {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            Err(RecvTimeoutError::Timeout) if began.elapsed() < LONGEST_WAIT => {}
+            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.stretch(LONGEST_WAIT) => {}
             Err(_) => break Answer::Refused(Refusal::Unavailable),
         }
     };

@@ -13,6 +13,7 @@ use catena_wire::{Endpoint, Leader};
 use parking_lot::{Mutex, RwLock};
 
 use crate::Config;
+use crate::congestion::Congestion;
 use crate::heartbeat::Nudge;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
@@ -31,6 +32,7 @@ pub struct Server {
     pub metrics: Metrics,
     /// Each replica has a copy of its own, and goes by that.
     pub lease_until: Mutex<Moment>,
+    pub congestion: Congestion,
     pub peers: Arc<Peers>,
     /// One for each drive.
     bays: Vec<RwLock<Bay>>,
@@ -63,6 +65,7 @@ impl Server {
             readers: 0.into(),
             metrics: Metrics::default(),
             lease_until: Mutex::default(),
+            congestion: Congestion::default(),
             bays,
             config,
             endpoint,

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, InodeId, TargetId, Version};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Heartbeats that take longer than this are queueing, or being lost and sent again.
+pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
 pub const PROBE_BYTES: u32 = CHUNK_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catena_types::heartbeat::{Heartbeat, Note};
+use catena_types::heartbeat::{Heartbeat, Note, QUICK_HEARTBEAT};
 use catena_types::{Moment, TargetId};
 
 use super::Planner;
@@ -19,11 +19,10 @@ use super::record::{Seat, ServerId};
 
 const FIRST_SEPARATION: Duration = Duration::from_secs(4);
 const LONGEST_SEPARATION: Duration = Duration::from_secs(64);
-/// Heartbeats that take longer than this are queueing, or being lost and sent again.
-const QUICK_HEARTBEAT: Duration = Duration::from_millis(15);
-/// A first message to a neighbour and its answer take two handshakes, a dozen round trips with no loss.
-const EXCESSES_FORGIVEN: u32 = 32;
-const MOST_FORGIVEN: Duration = Duration::from_secs(5);
+/// A first message to a neighbour and its answer take two handshakes, which a link that drops packets may
+/// make begin again several times.
+const EXCESSES_FORGIVEN: u32 = 100;
+const MOST_FORGIVEN: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Cuts {

@@ -66,6 +66,11 @@ impl Lane {
         self.deadline = deadline;
     }
 
+    /// All that the peer's machine has received on this lane.
+    pub fn acknowledged_bytes(&self) -> u64 {
+        self.transport.acknowledged_bytes()
+    }
+
     /// Holds a header back, to leave in one packet with whatever is sent next.
     pub fn queue(&mut self, header: &impl Serialize) -> io::Result<()> {
         let start = self.queued.len();

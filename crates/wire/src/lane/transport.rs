@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::TcpStream;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use rustix::net::SendFlags;
 use rustls::Connection;
@@ -32,6 +32,17 @@ impl Transport {
 
     pub fn is_encrypted(&self) -> bool {
         self.tls.is_some()
+    }
+
+    pub fn acknowledged_bytes(&self) -> u64 {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure is all integers, so zeros are valid, and the kernel writes at most `length` bytes.
+        unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let socket = self.socket.as_raw_fd();
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+            info.tcpi_bytes_acked
+        }
     }
 
     pub fn try_send(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {

@@ -169,7 +169,7 @@ fn a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it() {
     for slow in [1, 2] {
         let mut cluster = Cluster::of(6);
         let before = versions(&cluster);
-        cluster.nodes[slow].heartbeat.delay = ms(120);
+        cluster.nodes[slow].heartbeat.delay = ms(64);
         cluster.cuts = vec![(1, 2)];
         cluster.run(seconds(3));
         assert_eq!(versions(&cluster), before);

@@ -1,0 +1,55 @@
+//! How much longer to wait for everything, while this server's link is full.
+//!
+//! A transfer that is given up for being late is sent again from its start, over the same link. If that makes the
+//! next one late too, the link stays full and nothing arrives. So the limits that guard against a frozen peer grow
+//! with the delay of this server's own heartbeats.
+
+use std::time::Duration;
+
+use catena_types::heartbeat::QUICK_HEARTBEAT;
+use parking_lot::Mutex;
+
+/// The delay closes one part in this many of its gap to the latest. It falls slowly, because a link that drops
+/// packets makes only a few heartbeats late.
+const RISE: u32 = 4;
+const FALL: u32 = 24;
+/// Each such excess of delay adds a limit to itself.
+const STEP: Duration = Duration::from_millis(10);
+const MOST_STRETCH: f64 = 10.0;
+
+#[derive(Default)]
+pub struct Congestion {
+    delay: Mutex<Duration>,
+}
+
+impl Congestion {
+    pub fn note_heartbeat(&self, took: Duration) {
+        let mut delay = self.delay.lock();
+        *delay =
+            if took > *delay { *delay + (took - *delay) / RISE } else { *delay - (*delay - took) / FALL };
+    }
+
+    pub fn delay(&self) -> Duration {
+        *self.delay.lock()
+    }
+
+    pub fn stretch(&self, limit: Duration) -> Duration {
+        let steps = self.delay().saturating_sub(QUICK_HEARTBEAT).div_duration_f64(STEP);
+        limit.mul_f64((1.0 + steps).min(MOST_STRETCH))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_drops_one_heartbeat_in_ten_earns_patience_until_it_stops() {
+        let (congestion, limit) = (Congestion::default(), Duration::from_secs(1));
+        let note = |ms| congestion.note_heartbeat(Duration::from_millis(ms));
+        (0..50).for_each(|beat| note(if beat % 10 == 0 { 250 } else { 2 }));
+        assert!(congestion.stretch(limit) > 4 * limit);
+        (0..50).for_each(|_| note(2));
+        assert_eq!(congestion.stretch(limit), limit);
+    }
+}
