@@ -32,6 +32,9 @@ const SENDER_THREADS: usize = 8192;
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
 /// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// The protocol sends no quicker one again in any case.
+const SLOW_PARCEL: Duration = Duration::from_millis(400);
+const LONGEST_LINGER: Duration = Duration::from_secs(2);
 /// A successor's receipt is usually one hop behind our own sync. It is not worth holding a lane for longer.
 const RECEIPT_WAIT: Duration = Duration::from_millis(1);
 
@@ -244,7 +247,7 @@ impl Forward {
     }
 
     pub fn hand_over(self) {
-        self.peers().clone().senders.run(move || self.ship());
+        self.peers().clone().senders.run(move || UnderWay::linger(|| self.ship()));
     }
 
     /// Sends it from this thread if that takes no waiting. Otherwise it is handed over.
@@ -264,13 +267,17 @@ impl Forward {
         Some(transit)
     }
 
-    fn ship(&self) {
+    /// Gives back its mark if the parcel was received.
+    fn ship(self) -> Option<UnderWay> {
         let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
         let (slot, version) = (&self.under_way.slot, self.parcel.envelope.version);
         let headers = |lane: &mut Lane| self.queue_headers(lane);
-        if let Err(error) = slot.exchange::<Receipt>(self.to, version, headers, &self.payload) {
-            self.note_loss(&error);
-        }
+        let receipt = slot.exchange(self.to, version, headers, &self.payload);
+        self.end(receipt)
+    }
+
+    fn end(self, receipt: io::Result<Receipt>) -> Option<UnderWay> {
+        receipt.inspect_err(|error| self.note_loss(error)).ok().map(|_| self.under_way)
     }
 
     fn queue_headers(&self, lane: &mut Lane) -> io::Result<()> {
@@ -298,21 +305,20 @@ pub struct Transit {
 impl Transit {
     /// Takes the receipt if it comes in time. Otherwise another thread waits for it.
     pub fn finish_within(mut self, limit: Duration) {
-        if self.lane.readable_within(limit) { self.finish() } else { self.hand_over() }
+        if self.lane.readable_within(limit) { drop(self.finish()) } else { self.hand_over() }
     }
 
     fn hand_over(self) {
-        self.forward.peers().clone().senders.run(move || self.finish());
+        self.forward.peers().clone().senders.run(move || UnderWay::linger(|| self.finish()));
     }
 
-    fn finish(self) {
+    fn finish(self) -> Option<UnderWay> {
         let Self { forward, lane, unsent_bytes } = self;
         let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
         let (bytes, version) = (forward.payload.bytes(), forward.parcel.envelope.version);
         let unsent = &bytes[bytes.len() - unsent_bytes..];
-        if let Err(error) = forward.under_way.slot.conclude::<Receipt>(lane, unsent, version) {
-            forward.note_loss(&error);
-        }
+        let receipt = forward.under_way.slot.conclude(lane, unsent, version);
+        forward.end(receipt)
     }
 }
 
@@ -364,6 +370,15 @@ impl UnderWay {
         let shipment = Shipment { to: envelope.to, chain, version, is_background };
         let is_new = slot.target.peers.under_way.lock().insert(shipment.clone());
         is_new.then(|| Self { slot: slot.clone(), shipment })
+    }
+
+    /// All the while that a slow parcel travelled, the receiver called it missing, and the last such words can
+    /// arrive after its receipt. So it counts as under way for a while longer, or it would be sent again.
+    fn linger(send: impl FnOnce() -> Option<Self>) {
+        let began = Instant::now();
+        if let Some(_received) = send().filter(|_| began.elapsed() >= SLOW_PARCEL) {
+            std::thread::sleep(began.elapsed().min(LONGEST_LINGER));
+        }
     }
 }
 
