@@ -15,49 +15,60 @@ use crate::history::{Answer, Call, Geometry, NAMES, Opening, Request};
 use crate::host::{File, Folder, Host, Status};
 use crate::script::{Kind, Script, Setting};
 
-/// `frail` takes part if there is one. The calls are in the order in which they began.
-pub fn play(
-    seed: u64,
-    only: &[Kind],
-    sturdy: &[Host],
-    frail: Option<&Host>,
-) -> Result<(Geometry, Vec<Call>)> {
+/// The hosts that a lane's rounds may have, and their pace.
+#[derive(Clone, Copy)]
+pub struct Cast<'a> {
+    pub sturdy: &'a [Host],
+    /// It takes part in every round.
+    pub frail: Option<&'a Host>,
+    pub is_slow: bool,
+}
+
+impl<'a> Cast<'a> {
+    /// A host for each thread.
+    fn players(self, random: &mut Random) -> Vec<&'a Host> {
+        let count = random.random_range(1..=5);
+        let mut players = Vec::from_iter(self.sturdy.sample(random, count).chain(self.frail));
+        for _ in players.len()..random.random_range(3..=7) {
+            players.push(*players.choose(random).expect("a round has a host"));
+        }
+        players.shuffle(random);
+        players
+    }
+}
+
+/// The calls are in the order in which they began.
+pub fn play(seed: u64, only: &[Kind], cast: Cast) -> Result<(Geometry, Vec<Call>)> {
     let mut random = Random::seed_from_u64(seed);
-    let (setting, name) = (Setting::draw(only, frail.is_some(), &mut random), seed.to_string());
+    let (setting, name) = (Setting::draw(only, cast.is_slow, &mut random), seed.to_string());
     let began = Instant::now();
     let seat = |host, thread, new| Seat::take(host, thread, &name, new, setting.geometry, began);
+    let [founder, auditor] = [(); 2].map(|()| cast.sturdy.choose(&mut random).expect("there are hosts"));
+    let mut founder = seat(cast.frail.filter(|_| setting.is_early).unwrap_or(founder), 0, true)?;
 
-    let count = random.random_range(1..=5);
-    let hosts = Vec::from_iter(sturdy.sample(&mut random, count));
-    let mut founder = seat(hosts[0], 0, true)?;
-    setting.prologue(&mut random).into_iter().for_each(|request| founder.call(request));
-
-    let mut players = Vec::from_iter(hosts.iter().copied().chain(frail));
-    for _ in players.len()..random.random_range(3..=7) {
-        players.push(*players.choose(&mut random).expect("a round has a host"));
-    }
-    players.shuffle(&mut random);
-    let start = Barrier::new(players.len());
-    let race = |host: &Host, thread, seed| {
-        let seat = Seat::take(host, thread, &name, false, setting.geometry, began);
+    let players = cast.players(&mut random);
+    let start = Barrier::new(players.len() + 1);
+    let race = |host, thread, seed| {
+        let seat = seat(host, thread, false);
         start.wait();
         Ok(seat?.follow(Script::draw(&setting, thread, seed, std::ptr::eq(host, players[0]), host.is_frail)))
     };
-    let mut calls = std::thread::scope(|scope| {
+    let mut prologue = setting.prologue(&mut random).into_iter();
+    if !setting.is_early {
+        prologue.by_ref().for_each(|request| founder.call(request));
+    }
+    let raced: Result<Vec<_>> = std::thread::scope(|scope| {
         let spawn = |(&host, thread)| {
             let (race, seed) = (&race, random.random());
             scope.spawn(move || race(host, thread, seed))
         };
         let threads = Vec::from_iter(players.iter().zip(1..).map(spawn));
-        threads
-            .into_iter()
-            .map(|thread| thread.join().expect("a panic ends the run"))
-            .collect::<Result<Vec<_>>>()
-    })?
-    .concat();
+        start.wait();
+        prologue.for_each(|request| founder.call(request));
+        threads.into_iter().map(|thread| thread.join().expect("a panic ends the run")).collect()
+    });
 
-    let auditor = seat(sturdy.choose(&mut random).expect("there are hosts"), 0, false)?;
-    calls.extend(founder.calls.into_iter().chain(auditor.audit(&setting)?));
+    let mut calls = [raced?.concat(), founder.calls, seat(auditor, 0, false)?.audit(&setting)?].concat();
     calls.sort_by_key(|call| call.time.start);
     Ok((setting.geometry, calls))
 }

@@ -20,10 +20,12 @@ use crate::check::{Verdict, check};
 use crate::faults::{Fault, Injector};
 use crate::host::{Access, Host};
 use crate::relay::Relay;
+use crate::round::Cast;
 use crate::{Random, naps, round, script};
 
-/// For each of the others.
-const FRAIL_LANES: u16 = 8;
+/// To be caught using a lease that has run out, a host must still be making calls by then. Such rounds mostly
+/// stand still, so each ordinary lane gets this many slow ones.
+const SLOW_LANES: u16 = 7;
 /// A round that takes longer than this has hung.
 const HANG: Duration = Duration::from_secs(180);
 
@@ -103,10 +105,12 @@ fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
     naps::begin().context("cannot start the profiling timer")?;
     eprintln!("Racing for {} s with seed {seed}", config.seconds);
     let (reporter, news) = sync_channel(64);
-    // Lanes that have the frail host stand still most of the time, so many more are needed.
-    for lane in 0..config.lanes * if stage.frail.is_some() { 1 + FRAIL_LANES } else { 1 } {
-        let is_frail = lane >= config.lanes;
-        repeat(&stage, &reporter, move |stage| stage.play(is_frail));
+    let kinds_of_lane = if stage.frail.is_some() { 2 + SLOW_LANES } else { 1 };
+    for kind in (0..kinds_of_lane).flat_map(|kind| std::iter::repeat_n(kind, config.lanes.into())) {
+        repeat(&stage, &reporter, move |stage| {
+            let frail = stage.frail.as_ref().filter(|_| kind > 0);
+            stage.play(Cast { sturdy: &stage.sturdy, frail, is_slow: kind > 1 })
+        });
     }
     for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
         let mut seeds = seed << 32 | (fault as u64) << 24..;
@@ -200,10 +204,10 @@ impl Stage {
         })
     }
 
-    fn play(&self, is_frail: bool) -> Result<News> {
-        let (seed, frail) = (self.next_seed.fetch_add(1, Relaxed), self.frail.as_ref().filter(|_| is_frail));
+    fn play(&self, cast: Cast) -> Result<News> {
+        let seed = self.next_seed.fetch_add(1, Relaxed);
         let (geometry, calls) =
-            round::play(seed, &self.only, &self.sturdy, frail).with_context(|| format!("in round {seed}"))?;
+            round::play(seed, &self.only, cast).with_context(|| format!("in round {seed}"))?;
         let verdict = check(geometry, &calls);
         let mut counterexample = None;
         if let Verdict::Wrong(culprits) = &verdict {

@@ -80,6 +80,8 @@ const LONGEST_READ: usize = 12;
 #[derive(Debug)]
 pub struct Setting {
     pub geometry: Geometry,
+    /// The race begins while the first file is being made, and is short.
+    pub is_early: bool,
     kinds: Vec<Kind>,
     /// The most that one thread makes.
     calls: usize,
@@ -97,8 +99,8 @@ pub struct Setting {
 }
 
 impl Setting {
-    /// If there are kinds to keep to `only`, it has them all.
-    pub fn draw(only: &[Kind], has_frail_host: bool, random: &mut Random) -> Self {
+    /// If there are kinds to keep to `only`, it has them all. A round that `is_slow` takes about as long as a lease.
+    pub fn draw(only: &[Kind], is_slow: bool, random: &mut Random) -> Self {
         let most = if random.random_bool(0.2) { CHANGES.len() } else { 3 };
         let mut kinds = [some(CHANGES, 1..most + 1, random), some(LOOKS, 1..3, random)].concat();
         let cell_bytes = CELL_BYTES.choose_weighted(random, |it| it.1).expect("there are sizes").0;
@@ -116,15 +118,16 @@ impl Setting {
             origin = 0;
         }
         kinds.shuffle(random);
-        // To be caught using a lease that has run out, a host must still be making calls by then.
-        let rests = if has_frail_host { [20, 1000, 2000, 2000] } else { [1, 4, 10, 25] };
+        let rests = if is_slow { [500, 1000, 2000, 2000] } else { [1, 4, 10, 25] };
+        let is_early = origin == 0 && random.random_bool(0.25);
         Self {
             geometry: Geometry { origin, cell_bytes },
+            is_early,
             kinds,
-            calls: random.random_range(4..if cell_bytes > 5000 { 8 } else { 40 }),
+            calls: random.random_range(4..if cell_bytes > 5000 || is_early { 8 } else { 40 }),
             rest: Duration::from_millis(*rests.choose(random).expect("there are rests")),
             has_lulls: random.random_bool(0.01),
-            is_staggered: has_frail_host || random.random_bool(0.2),
+            is_staggered: is_slow || random.random_bool(0.2),
             has_one_writer: random.random_bool(0.15),
             end: AtomicUsize::new(0),
             last_cell: AtomicU32::new(0),

@@ -166,6 +166,8 @@ impl File for Descriptor {
 
     fn close(self: Box<Self>) -> Result<()> {
         let flushed = self.client().flush(self.handle, 0);
-        flushed.and(self.client().release(self.handle)).map_err(errno)
+        // As under a kernel, nobody waits for this or hears how it went.
+        std::thread::spawn(move || self.client().release(self.handle));
+        flushed.map_err(errno)
     }
 }
