@@ -57,6 +57,8 @@ hard links. Another host had made that very move between the two lookups. Worker
 | Give a file a new node whenever another host has renamed it | Needs nothing from `/proc`, but would part the file from its mappings, and a directory from those who work in it |
 | **Show a stand-in node, to a renaming thread that has just been shown that inode under another name** | Chosen. The kernel then sends the rename, and meta decides. `/proc` is read only when a thread meets one inode twice in a row. [Hidden processes](../docs/semantics.md#hidden-processes) keep the flaw |
 
+The first fix remembered only a thread's last lookup, and a longer run broke it: the kernel asks twice for a name that it had cached, and another host had changed the answer in between.
+
 **An owner read a state that never was.** It fetches a chunk and lays its buffered writes over it, and sends wait for such readers. But a punch goes straight to the chain. So a read could fetch before the punch, and be
 overlaid with a write from after it. It now reads the piece again.
 

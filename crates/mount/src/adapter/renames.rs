@@ -15,35 +15,52 @@ use crate::fuse::caller::{self, SystemCall};
 /// A thread is remembered until at least this many others have looked something up.
 const THREADS_MAX: usize = 16_384;
 
-/// What each thread found last, and a hash of where.
 #[derive(Default)]
 pub struct Lookups {
     hasher: RandomState,
-    /// The younger generation first.
-    latest: Mutex<[HashMap<u32, (InodeId, u64)>; 2]>,
+    /// By thread. The younger generation first.
+    trails: Mutex<[HashMap<u32, Trail>; 2]>,
+}
+
+/// The kernel asks twice for a name that it had cached, and the answers may differ. So it is names that count.
+#[derive(Clone, Copy, Default)]
+struct Trail {
+    /// A hash of the last name, and what it led to.
+    last: Option<(u64, InodeId)>,
+    /// What the name before it led to.
+    before: Option<InodeId>,
 }
 
 impl Lookups {
     /// Notes a lookup, and returns whether it found the file that its thread is renaming, under another name.
     pub fn meets_itself(&self, thread: u32, parent: u64, name: &[u8], found: InodeId) -> bool {
-        let place = self.hasher.hash_one((parent, name));
-        let earlier = self.replace(thread, (found, place));
-        let Some(earlier) = earlier.filter(|earlier| earlier.0 == found && earlier.1 != place) else {
-            return false;
-        };
-        let is_renaming = caller::system_call(thread) == Some(SystemCall::Rename);
-        if is_renaming {
-            // The kernel asks twice for a name that it had cached.
-            self.replace(thread, earlier);
-        }
-        is_renaming
+        self.note(thread, parent, name, found) && caller::system_call(thread) == Some(SystemCall::Rename)
     }
 
-    fn replace(&self, thread: u32, lookup: (InodeId, u64)) -> Option<(InodeId, u64)> {
-        let [young, old] = &mut *self.latest.lock();
+    /// Returns whether the name before led to the same inode.
+    fn note(&self, thread: u32, parent: u64, name: &[u8], found: InodeId) -> bool {
+        let place = self.hasher.hash_one((parent, name));
+        let [young, old] = &mut *self.trails.lock();
         if young.len() >= THREADS_MAX {
             *old = std::mem::take(young);
         }
-        young.insert(thread, lookup).or_else(|| old.remove(&thread))
+        let trail = young.entry(thread).or_insert_with(|| old.remove(&thread).unwrap_or_default());
+        if let Some((_, inode)) = trail.last.replace((place, found)).filter(|last| last.0 != place) {
+            trail.before = Some(inode);
+        }
+        trail.before == Some(found)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_recognised_under_its_new_name_whatever_that_led_to_a_moment_ago() {
+        let lookups = Lookups::default();
+        let steps = [(1, b"a", 7), (1, b"a", 7), (2, b"b", 7), (1, b"b", 8), (1, b"b", 7), (1, b"b", 7)];
+        let met = steps.map(|(thread, name, inode)| lookups.note(thread, 1, name, InodeId(inode)));
+        assert_eq!(met, [false, false, false, false, true, true]);
     }
 }
