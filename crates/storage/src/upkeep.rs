@@ -99,6 +99,11 @@ fn scrub_chain(slot: &Slot) -> Option<()> {
 
 fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
     let target = &slot.target;
+    // A rebuild lasts as long as its busiest drive, so only a scrub that is overdue may add to that.
+    let due = Instant::now();
+    while has_repairs_to_do(target) && due.elapsed() < longest_interval(target, state.length) {
+        rest(target, REST_STEP)?;
+    }
     let turn = target.yield_to_clients();
     let Some(pinned) = slot.pin(chunk, state.version) else { return Some(()) };
     let began = Instant::now();
@@ -125,14 +130,18 @@ fn pace(target: &Target, bytes: u32, began: Instant, took: Duration) -> Option<(
 /// From the start of a chunk's scrub, which `took` so long, to the start of the next.
 fn interval(target: &Target, bytes: u32, took: Duration) -> Duration {
     let at = |bytes_per_second: f64| Duration::from_secs_f64(f64::from(bytes) / bytes_per_second);
-    let is_busy = target.meter.has_active_clients() || has_repairs_to_do(target);
-    let polite = if is_busy {
+    let polite = if target.meter.has_active_clients() {
         at(BUSY_BYTES_PER_SECOND).max(took * BUSY_REST_FACTOR)
     } else {
         at(IDLE_BYTES_PER_SECOND)
     };
+    polite.min(longest_interval(target, bytes))
+}
+
+/// The share of [`LONGEST_SCRUB`] that so many bytes may take.
+fn longest_interval(target: &Target, bytes: u32) -> Duration {
     let (capacity, free) = target.drive.space();
-    polite.min(at(capacity.saturating_sub(free).max(1) as f64 / LONGEST_SCRUB.as_secs_f64()))
+    LONGEST_SCRUB.mul_f64((f64::from(bytes) / capacity.saturating_sub(free).max(1) as f64).min(1.0))
 }
 
 /// One of its chains has a joiner, or is shorter than another and so will soon have one.
