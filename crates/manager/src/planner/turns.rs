@@ -34,11 +34,12 @@ impl Planner {
         }
     }
 
-    /// Each drive has one chain turning at a time.
+    /// Each drive has one chain turning at a time, and none while another awaits a member that will change the shares.
     fn is_calm(&self, chain: &ChainRecord) -> bool {
         let mut usages = chain.members.iter().map(|seat| &self.fleet.targets[&seat.target].usage);
         self.now - self.last_arrival >= self.settings.turn_after
-            && usages.all(|usage| usage.turning == 0 && usage.load == usage.memberships)
+            && usages
+                .all(|usage| usage.turning == 0 && usage.repair_bytes == 0 && usage.load == usage.memberships)
     }
 
     /// Every turn lowers the sum of the squares of all drives' excess duties, so none undoes another.
