@@ -103,8 +103,11 @@ impl Stream {
         plan
     }
 
-    /// Gives back the memory of a stream that has stopped.
+    /// Gives back the memory of a stream that has stopped. One that is waiting for slow servers has not.
     pub fn trim(&mut self, now: Moment) {
+        if self.segments.iter().any(|segment| Arc::strong_count(segment) > 1) {
+            self.last_read = now;
+        }
         if now - self.last_read > IDLE_LIMIT {
             self.segments.clear();
         }
@@ -182,6 +185,19 @@ mod tests {
         for offset in (0..16 << 20).step_by(1 << 20) {
             assert!(stream.plan(1, offset..offset + (1 << 20), SIZE, &budget).orders.is_empty());
         }
+    }
+
+    #[test]
+    fn what_is_slow_to_arrive_is_kept_for_its_reader() {
+        let (mut stream, budget) = (Stream::default(), Budget::new(64 << 20));
+        let plans: Vec<_> = (0..10).map(|offset| stream.plan(1, offset..offset + 1, SIZE, &budget)).collect();
+        let late = Moment::now() + 2 * IDLE_LIMIT;
+        stream.trim(late);
+        drop(plans);
+        stream.trim(late + IDLE_LIMIT);
+        assert!(stream.holds(&(10..11)));
+        stream.trim(late + 2 * IDLE_LIMIT);
+        assert!(!stream.holds(&(10..11)));
     }
 
     #[test]
