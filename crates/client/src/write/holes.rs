@@ -29,13 +29,14 @@ impl Client {
         }
         self.change(handle, |file| {
             let range = range_of(offset, length)?;
-            if !action.is_empty() {
-                self.core.clear(file, range.clone())?;
-            }
             if !mode.contains(KEEP_SIZE) {
                 let changes =
                     meta::AttributeChanges { size: Some(range.end), only_grow: true, ..Default::default() };
                 self.core.change_attributes(&file.inode, changes)?;
+            }
+            // Last, or an append could land in the range and stay there.
+            if !action.is_empty() {
+                self.core.clear(file, range)?;
             }
             Ok(())
         })
