@@ -1,6 +1,6 @@
 //! What goes wrong besides delays. Each kind has a thread of its own, so they overlap.
 
-use std::net::IpAddr;
+use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -20,7 +20,9 @@ pub enum Fault {
     Reset,
     /// The meta leader is killed, or frozen until another has taken over
     Meta,
-    /// A storage server is killed, or frozen until it is evicted
+    /// The same for the manager
+    Manager,
+    /// A storage server is killed, frozen, or cut off from all but its clients
     Storage,
     /// One more host takes part, and is cut off until its lease has run out
     Lapse,
@@ -29,7 +31,7 @@ pub enum Fault {
 pub struct Injector<'a> {
     pub lab: &'a Lab,
     pub relay: &'a Relay,
-    pub frail: IpAddr,
+    pub frail: Node,
     pub random: Random,
 }
 
@@ -37,7 +39,7 @@ impl Injector<'_> {
     /// Lets the cluster run for a while, has the fault happen once, and ends it.
     pub fn inject(&mut self, fault: Fault) -> Result<()> {
         let plan = self.lab.plan();
-        sleep(self.milliseconds(1000, 4000));
+        sleep(self.milliseconds(1000..4000));
         match fault {
             Fault::Reset => Ok(()),
             Fault::Meta => {
@@ -47,16 +49,18 @@ impl Injector<'_> {
                 }
                 self.fail(self.lab.leader(Kind::Meta)?)
             }
+            Fault::Manager => self.fail(self.lab.leader(Kind::Manager)?),
             Fault::Storage => {
                 let server = *plan.nodes(Kind::Storage).choose(&mut self.random).expect("a lab has servers");
-                self.fail(server)?;
+                match self.random.random_range(0..3) {
+                    0 => self.silence(server, &[Kind::Manager, Kind::Storage], 1500..5000),
+                    _ => self.fail(server)?,
+                }
                 self.lab.wait(Goal::Whole, RECOVERY)
             }
             Fault::Lapse => {
-                let nodes = if self.random.random() { plan.nodes(Kind::Meta) } else { plan.all_nodes() };
-                let others = Vec::from_iter(nodes.into_iter().map(|node| plan.address(node).ip()));
-                let length = self.milliseconds(10_500, 14_000);
-                self.relay.silence(self.frail, &others, length);
+                let kinds = if self.random.random() { &[Kind::Meta][..] } else { &Kind::ALL };
+                self.silence(self.frail, kinds, 10_500..14_000);
                 Ok(())
             }
         }
@@ -68,11 +72,18 @@ impl Injector<'_> {
             return self.lab.start(node);
         }
         self.lab.pause(node)?;
-        sleep(self.milliseconds(500, 3000));
+        sleep(self.milliseconds(500..3000));
         self.lab.resume(node)
     }
 
-    fn milliseconds(&mut self, least: u64, most: u64) -> Duration {
-        Duration::from_millis(self.random.random_range(least..most))
+    fn silence(&mut self, node: Node, towards: &[Kind], length_ms: Range<u64>) {
+        let plan = self.lab.plan();
+        let others = towards.iter().flat_map(|&kind| plan.nodes(kind)).filter(|&other| other != node);
+        let others = Vec::from_iter(others.map(|other| plan.address(other).ip()));
+        self.relay.silence(plan.address(node).ip(), &others, self.milliseconds(length_ms));
+    }
+
+    fn milliseconds(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_millis(self.random.random_range(range))
     }
 }

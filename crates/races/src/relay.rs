@@ -49,7 +49,7 @@ pub struct Relay {
     /// The nodes between which connections are reset.
     brittle: HashSet<IpAddr>,
     /// Between each pair, nothing passes for now.
-    silenced: Mutex<HashSet<(IpAddr, IpAddr)>>,
+    silenced: Mutex<Vec<(IpAddr, IpAddr)>>,
     healed: Condvar,
 }
 
@@ -73,10 +73,10 @@ impl Relay {
 
     /// Holds all that passes between `node` and the `others` for so long, and then delivers it.
     pub fn silence(&self, node: IpAddr, others: &[IpAddr], length: Duration) {
-        let pairs = HashSet::from_iter(others.iter().flat_map(|&other| [(node, other), (other, node)]));
+        let pairs = Vec::from_iter(others.iter().flat_map(|&other| [(node, other), (other, node)]));
         self.silenced.lock().extend(&pairs);
         sleep(length);
-        self.silenced.lock().retain(|pair| !HashSet::<_>::contains(&pairs, pair));
+        self.silenced.lock().retain(|pair| !pairs.contains(pair));
         self.healed.notify_all();
     }
 

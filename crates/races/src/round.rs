@@ -13,7 +13,7 @@ use rustix::fs::FallocateFlags;
 use crate::Random;
 use crate::history::{Answer, Call, Geometry, NAMES, Opening, Request};
 use crate::host::{File, Folder, Host, Status};
-use crate::script::{Kind, Script, Setting};
+use crate::script::{Focus, Script, Setting};
 
 /// The hosts that a lane's rounds may have, and their pace.
 #[derive(Clone, Copy)]
@@ -38,9 +38,9 @@ impl<'a> Cast<'a> {
 }
 
 /// The calls are in the order in which they began.
-pub fn play(seed: u64, only: &[Kind], cast: Cast) -> Result<(Geometry, Vec<Call>)> {
+pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>)> {
     let mut random = Random::seed_from_u64(seed);
-    let (setting, name) = (Setting::draw(only, cast.is_slow, &mut random), seed.to_string());
+    let (setting, name) = (Setting::draw(focus, cast.is_slow, &mut random), seed.to_string());
     let began = Instant::now();
     let seat = |host, thread, new| Seat::take(host, thread, &name, new, setting.geometry, began);
     let [founder, auditor] = [(); 2].map(|()| cast.sturdy.choose(&mut random).expect("there are hosts"));

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fmt::Write;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,7 +20,8 @@ use crate::faults::{Fault, Injector};
 use crate::host::{Access, Host};
 use crate::relay::Relay;
 use crate::round::Cast;
-use crate::{Random, naps, round, script};
+use crate::script::Focus;
+use crate::{Random, naps, round};
 
 /// To be caught using a lease that has run out, a host must still be making calls by then. Such rounds mostly
 /// stand still, so each ordinary lane gets this many slow ones.
@@ -43,9 +43,8 @@ pub struct Config {
     /// What else goes wrong, besides the delays
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     faults: Vec<Fault>,
-    /// Make only these, to chase one bug [default: a few at random in each round]
-    #[arg(long, value_name = "CALL,...", value_delimiter = ',')]
-    calls: Vec<script::Kind>,
+    #[command(flatten)]
+    focus: Focus,
     /// Rounds at a time
     #[arg(long, value_name = "N", default_value_t = 24, value_parser = value_parser!(u16).range(1..=128))]
     lanes: u16,
@@ -66,8 +65,7 @@ struct Stage {
     relay: Arc<Relay>,
     sturdy: Vec<Host>,
     frail: Option<Host>,
-    frail_address: IpAddr,
-    only: Vec<script::Kind>,
+    focus: Focus,
     next_seed: AtomicU64,
     until: Instant,
 }
@@ -112,11 +110,12 @@ fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
             stage.play(Cast { sturdy: &stage.sturdy, frail, is_slow: kind > 1 })
         });
     }
+    let frail = Kind::Mount.node(config.mounts + config.libraries);
     for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
         let mut seeds = seed << 32 | (fault as u64) << 24..;
-        repeat(&stage, &reporter, move |Stage { lab, relay, frail_address, .. }| {
+        repeat(&stage, &reporter, move |Stage { lab, relay, .. }| {
             let random = Random::seed_from_u64(seeds.next().expect("seeds do not run out"));
-            Injector { lab, relay, frail: *frail_address, random }.inject(fault).map(|()| News::Fault)
+            Injector { lab, relay, frail, random }.inject(fault).map(|()| News::Fault)
         });
     }
     drop(reporter);
@@ -196,9 +195,8 @@ impl Stage {
             lab: lab.clone(),
             relay,
             sturdy,
-            only: config.calls.clone(),
+            focus: config.focus.clone(),
             frail: frail.transpose()?,
-            frail_address,
             next_seed,
             until,
         })
@@ -207,7 +205,7 @@ impl Stage {
     fn play(&self, cast: Cast) -> Result<News> {
         let seed = self.next_seed.fetch_add(1, Relaxed);
         let (geometry, calls) =
-            round::play(seed, &self.only, cast).with_context(|| format!("in round {seed}"))?;
+            round::play(seed, &self.focus, cast).with_context(|| format!("in round {seed}"))?;
         let verdict = check(geometry, &calls);
         let mut counterexample = None;
         if let Verdict::Wrong(culprits) = &verdict {

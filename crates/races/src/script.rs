@@ -15,7 +15,7 @@ use crate::Random;
 use crate::history::{CHUNK_BYTES, Cell, Geometry, NAMES, Opening, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Kind {
+enum Kind {
     Overwrite,
     Extend,
     Append,
@@ -71,10 +71,25 @@ const NAMINGS: &[(Kind, u32)] = &[
     (Kind::List, 1),
     (Kind::Reopen, 1),
 ];
-/// Five of the largest make a write that is answered before it is copied, and an append too long for meta.
-const CELL_BYTES: &[(u64, u32)] = &[(8, 40), (1000, 20), (4096, 20), (5000, 20), (65_536, 3), (262_144, 1)];
+/// Each with its weight. The largest make writes that are answered before they are copied, appends too long for meta,
+/// and writes of whole chunks.
+const CELL_BYTES: &[(u64, u32)] =
+    &[(8, 80), (1000, 40), (4096, 40), (5000, 40), (65_536, 6), (262_144, 2), (1 << 20, 1)];
+const LARGE_BYTES: u64 = 65_536;
 const LONGEST_WRITE: usize = 5;
-const LONGEST_READ: usize = 12;
+/// With a write's length on top, the 16 MiB up to which a call is atomic.
+const LONGEST_READ: usize = 11;
+
+/// What all rounds keep to.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Focus {
+    /// Make only these, to chase one bug [default: a few at random in each round]
+    #[arg(long, value_name = "CALL,...", value_delimiter = ',')]
+    calls: Vec<Kind>,
+    /// Write 64 KiB to 5 MiB at a time, as only a few rounds do otherwise
+    #[arg(long)]
+    large: bool,
+}
 
 /// What the threads of a round have in common.
 #[derive(Debug)]
@@ -99,19 +114,22 @@ pub struct Setting {
 }
 
 impl Setting {
-    /// If there are kinds to keep to `only`, it has them all. A round that `is_slow` takes about as long as a lease.
-    pub fn draw(only: &[Kind], is_slow: bool, random: &mut Random) -> Self {
+    /// A round that `is_slow` takes about as long as a lease.
+    pub fn draw(focus: &Focus, is_slow: bool, random: &mut Random) -> Self {
         let most = if random.random_bool(0.2) { CHANGES.len() } else { 3 };
         let mut kinds = [some(CHANGES, 1..most + 1, random), some(LOOKS, 1..3, random)].concat();
-        let cell_bytes = CELL_BYTES.choose_weighted(random, |it| it.1).expect("there are sizes").0;
+        let weight = |&(bytes, weight): &(u64, u32)| {
+            if focus.large { u32::from(bytes >= LARGE_BYTES) } else { weight }
+        };
+        let cell_bytes = CELL_BYTES.choose_weighted(random, weight).expect("there are sizes").0;
         let mut origin = 0;
         match random.random_range(0..10) {
             0..2 => kinds.extend(some(NAMINGS, 2..NAMINGS.len(), random)),
-            2..5 => origin = CHUNK_BYTES - cell_bytes * random.random_range(1..10),
+            2..5 => origin = CHUNK_BYTES.saturating_sub(cell_bytes * random.random_range(1..10)),
             _ => {}
         }
-        if !only.is_empty() {
-            kinds = only.to_vec();
+        if !focus.calls.is_empty() {
+            kinds.clone_from(&focus.calls);
         }
         // A file that is created during the round begins at offset zero.
         if kinds.contains(&Kind::Create) {
@@ -124,7 +142,7 @@ impl Setting {
             geometry: Geometry { origin, cell_bytes },
             is_early,
             kinds,
-            calls: random.random_range(4..if cell_bytes > 5000 || is_early { 8 } else { 40 }),
+            calls: random.random_range(4..if cell_bytes >= LARGE_BYTES || is_early { 8 } else { 40 }),
             rest: Duration::from_millis(*rests.choose(random).expect("there are rests")),
             has_lulls: random.random_bool(0.01),
             is_staggered: is_slow || random.random_bool(0.2),
