@@ -13,6 +13,8 @@ use crate::liveness::Standing;
 /// A large table is sampled. Each client draws its own sample, which also keeps them from herding.
 const SAMPLE_FOR_EACH_CHAIN: usize = 8;
 const SMALLEST_SAMPLE: usize = 64;
+/// For one chain that may be any. Every small file asks, and rating a chain takes microseconds.
+const QUICK_SAMPLE: usize = 12;
 
 /// From best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +41,8 @@ pub fn is_avoided(shared: &Shared, chain: &Chain) -> bool {
 }
 
 pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
-    let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(SMALLEST_SAMPLE);
+    let least = if count == 1 && shunned.is_empty() { QUICK_SAMPLE } else { SMALLEST_SAMPLE };
+    let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(least);
     let mut rated = rate_sample(shared, sample, shunned);
     if rated.iter().all(|(fitness, _)| *fitness != Fitness::Healthy) {
         rated = rate_sample(shared, usize::MAX, shunned);
