@@ -47,6 +47,13 @@ impl OpenOptions {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Closing {
+    Flush,
+    KernelsFlush,
+    Release,
+}
+
 pub(crate) struct OpenFile {
     pub inode: Arc<Inode>,
     pub options: OpenOptions,
@@ -180,8 +187,18 @@ impl Client {
 
     /// For each `close(2)`: as [`Client::fsync`] if the handle may write. Drops `lock_owner`'s POSIX locks.
     pub fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
+        self.flush_as(Closing::Flush, handle, lock_owner)
+    }
+
+    /// As [`Client::flush`], where the release will follow in the background. A new small file is then durable
+    /// sooner, and leaves its commit to that.
+    pub fn flush_for_kernel(&self, handle: Handle, lock_owner: u64) -> Result<()> {
+        self.flush_as(Closing::KernelsFlush, handle, lock_owner)
+    }
+
+    fn flush_as(&self, closing: Closing, handle: Handle, lock_owner: u64) -> Result<()> {
         let file = self.core.handles.get(handle)?;
-        let outcome = if file.options.write { self.core.close(&file, false) } else { Ok(()) };
+        let outcome = if file.options.write { self.core.close(&file, closing) } else { Ok(()) };
         Departure::of_process(&file.inode, lock_owner).finish(&file.inode);
         outcome
     }
@@ -191,7 +208,7 @@ impl Client {
         let file = self.core.handles.remove(handle)?;
         // The caller's `close` has returned, and its next lock must not meet these.
         let departure = Departure::of_open_file(&file.inode, handle);
-        let outcome = if file.options.write { self.core.close(&file, true) } else { Ok(()) };
+        let outcome = if file.options.write { self.core.close(&file, Closing::Release) } else { Ok(()) };
         departure.finish(&file.inode);
         file.inode.state.lock().note_closed(file.options);
         outcome
@@ -253,10 +270,14 @@ impl Core {
 
     /// The only writer steps down in the commit that publishes its writes, which saves meta a commit and
     /// the file's next reader a recall. If it goes on writing after all, it asks again.
-    fn close(self: &Arc<Self>, file: &OpenFile, is_last: bool) -> Result<()> {
+    fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
         let mut state = file.lock_when_in_touch()?;
-        let steps_down = state.owner.as_ref().is_some_and(|owner| is_last || owner.has_changes());
+        let steps_down =
+            state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || owner.has_changes());
         if steps_down && state.writable_opens == 1 {
+            if closing == Closing::KernelsFlush && self.propose(&file.inode, &mut state)? {
+                return file.check_writes(&state);
+            }
             self.step_down(&file.inode, &mut state)?;
             self.await_appends(&file.inode, &mut state)?;
         } else {

@@ -18,7 +18,7 @@ use crate::tree::{Change, Rewrite, Tree};
 
 /// Raised by any change to the log that another release would misread.
 pub const FORMAT: u8 = 3;
-/// Format 2 lacks only [`Change::Overwritable`].
+/// Format 2 lacks only [`Change::Overwritable`] and [`Change::Proposal`].
 const OLDEST_FORMAT: u8 = 2;
 const PREFIX: &[u8] = b"log/";
 /// Below the smallest limit on a value among the stores that might back a volume.

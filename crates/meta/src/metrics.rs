@@ -33,7 +33,7 @@ impl Metrics {
             | List { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
-            Commit(_) | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,
+            Commit(_) | Propose { .. } | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,
             Append { .. } | Order { .. } | AwaitAppends { .. } => 3,
             _ => 1,
         };

@@ -20,14 +20,14 @@ const THREADS_PER_JOB: usize = 32;
 
 type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
-/// Returns the chunks that were created.
+/// Returns the chunks that were created, or that a repair found.
 pub fn perform(chunks: &ChunkClient, job: &Job, cancelled: Cancelled) -> Result<Layout, JobError> {
     let worker = Worker { chunks, job, cancelled };
     let result = match &job.work {
         Work::Write { offset, records, holes, bound, stripe } => {
             worker.write(pieces(*offset, records, holes), bound, stripe.as_ref())
         }
-        Work::Repair { fence, trim } => worker.repair(fence, *trim).map(|()| Layout::default()),
+        Work::Repair { fence, trim } => worker.repair(fence, *trim),
     };
     if result == Err(JobError::Stalled) {
         std::thread::sleep(PAUSE_AFTER_STALL);
@@ -130,16 +130,18 @@ impl Worker<'_> {
         if chains.is_empty() { Err(JobError::Stalled) } else { Ok(deal(&chains.into())) }
     }
 
-    fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<(), JobError> {
+    fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
         let Job { inode, epoch, .. } = *self.job;
         let fence = |&chain: &ChainId| self.chunks.fence(chain, inode, epoch, self.patience()).map(drop);
         let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
         fenced.map_err(|error| self.judge(&error))?;
-        let Some((index, place, keep)) = trim else { return Ok(()) };
+        let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
         let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
         match self.patch(index, place, operation, &Payload::default()) {
             // A lost chunk has no stray bytes, and must not make the rest of the file unreadable.
-            Ok(()) | Err(Error::Refused { refusal: Refusal::Absent, .. } | Error::Abandoned(_)) => Ok(()),
+            Err(Error::Refused { refusal: Refusal::Absent, .. }) => Ok(Layout::default()),
+            // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
+            Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
             Err(error) => Err(self.judge(&error)),
         }
     }

@@ -245,12 +245,17 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     wanted.write(0, &pattern(1, CHUNK));
     wanted.sync();
     assert_eq!(read.contents(), b"old");
+    // Its `close` returns, but the release that would commit it never comes.
+    let closed = File::open(&silent, "closed");
+    closed.write(0, b"only proposed");
+    silent.flush_for_kernel(closed.handle, 0).unwrap();
 
     cluster.cut(Cut::off(neighbour)).unwrap();
     wanted.write(0, &pattern(2, CHUNK));
     unwanted.write(0, b"only stalled");
     store(&other, "wanted", &pattern(3, CHUNK));
     store(&other, "read", b"new");
+    assert_eq!(load(&other, "closed"), b"only proposed");
     other.unlink(ROOT, b"deleted").unwrap();
     let chains = Chains::of(&cluster);
     eventually("the deleted file is collected", || chains.chunks_of(deleted.inode).is_empty());

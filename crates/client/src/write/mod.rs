@@ -11,6 +11,7 @@ mod holes;
 pub mod outbox;
 mod owner;
 mod placement;
+mod proposal;
 pub mod race;
 mod send;
 mod shared;

@@ -78,6 +78,12 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
         self.slots.keys().copied().collect()
     }
 
+    /// Whether the file's first chunk is dirty, and nothing else is in progress.
+    pub fn has_only_first_chunk(&self) -> bool {
+        let is_waiting = |slot: &Slot<Dirty, Frozen>| slot.dirty.is_some() && slot.sending.is_none();
+        self.slots.len() == 1 && self.slots.get(&0).is_some_and(is_waiting)
+    }
+
     pub fn drop_dirty(&mut self) {
         self.slots.values_mut().for_each(|slot| (slot.dirty, slot.is_due) = (None, false));
     }

@@ -37,7 +37,7 @@ pub(crate) struct Owner {
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
     /// Someone is preparing or making a commit, and while it drains, writes wait.
-    is_committing: bool,
+    pub(super) is_committing: bool,
     pub(super) is_draining: bool,
     pub has_failed: bool,
     /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
@@ -215,17 +215,29 @@ impl Core {
         state: &mut Guard<'_>,
         work: impl FnOnce(&mut Guard<'_>) -> T,
     ) -> Result<Option<T>> {
+        self.while_draining(inode, state, |_| (), |state, ()| work(state))
+    }
+
+    /// As [`Self::with_drained`], but `meanwhile` runs as soon as the sends have begun.
+    pub(super) fn while_draining<Early, T>(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        meanwhile: impl FnOnce(&mut Guard<'_>) -> Early,
+        work: impl FnOnce(&mut Guard<'_>, Early) -> T,
+    ) -> Result<Option<T>> {
         inode.wait_while(state, |state| state.owner.as_ref().is_some_and(|owner| owner.is_committing))?;
         let Some(owner) = &mut state.owner else { return Ok(None) };
         (owner.is_committing, owner.is_draining) = (true, true);
         let epoch = owner.epoch;
         self.send_all(inode, state);
+        let early = meanwhile(state);
         let is_sending = |state: &State| {
             state.owner.as_ref().is_some_and(|owner| owner.epoch == epoch && !owner.outbox.is_drained())
         };
         let outcome = inode
             .wait_while(state, is_sending)
-            .map(|()| state.owner_at(epoch).is_some().then(|| work(state)));
+            .map(|()| state.owner_at(epoch).is_some().then(|| work(state, early)));
         if let Some(owner) = state.owner_at(epoch) {
             (owner.is_committing, owner.is_draining) = (false, false);
         }

@@ -53,6 +53,8 @@ pub(super) struct Striping {
     stripe: Option<Stripe>,
     uses: usize,
     detours: u32,
+    /// Where the file's only chunk is to be tried first.
+    pub proposed: Option<ChainId>,
 }
 
 impl Striping {
@@ -72,10 +74,8 @@ impl Striping {
             }
             self.detours += 1;
         }
-        chunks
-            .choose_chains(1, &[])
-            .first()
-            .map(|&chain| Run::single(chunk.index, Place { generation: chunk.generation, chain }))
+        let chain = self.proposed.take().or_else(|| chunks.choose_chains(1, &[]).pop());
+        chain.map(|chain| Run::single(chunk.index, Place { generation: chunk.generation, chain }))
     }
 
     fn redraw_if_worn(&mut self, chunks: &ChunkClient) {
@@ -86,7 +86,7 @@ impl Striping {
         };
         if !self.stripe.as_ref().is_some_and(is_sound) {
             let chains = chunks.choose_chains(STRIPE_WIDTH, &[]);
-            *self = Self { stripe: (!chains.is_empty()).then(|| chains.into()), uses: 0, detours: 0 };
+            *self = Self { stripe: (!chains.is_empty()).then(|| chains.into()), ..Self::default() };
         }
     }
 }

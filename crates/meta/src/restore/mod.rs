@@ -115,7 +115,10 @@ async fn await_departure(witness: &Witness<'_>) -> Result<()> {
 
 /// Drops all that belonged to sessions, and marks every file whose chunks may have changed.
 pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
-    (tree.sessions, tree.outcomes, tree.locks) = Default::default();
+    // A proposed chunk that never landed is then reported as missing, which is safer than passing for no bytes.
+    let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
+    accepted.into_iter().flatten().for_each(|change| tree.apply(change));
+    (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
     (tree.periods, tree.writers, tree.reservations, tree.appending) = Default::default();
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, InodeId, Layout};
-use catena_wire::meta::{Name, Quota, Serial, VolumeId};
+use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
 pub use inodes::Inodes;
 use names::Names;
 pub use names::digest;
@@ -47,6 +47,7 @@ pub struct Tree {
     pub writers: BTreeSet<(InodeId, ClientId)>,
     pub reservations: BTreeMap<(InodeId, u64), (u64, ClientId)>,
     pub appending: BTreeMap<InodeId, Serial>,
+    pub proposals: BTreeMap<InodeId, Proposal>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub sessions: BTreeMap<ClientId, Standing>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
@@ -110,9 +111,21 @@ impl Tree {
                     Totals::of_garbage(it)
                 });
             }
+            Change::Proposal { inode, proposal } => set(&mut self.proposals, inode, proposal),
             Change::Quota(quota) => self.quota = quota,
             Change::SparedBelow(number) => self.spared_below = number,
         }
+    }
+
+    /// The changes that publish a file's proposal, if it has one.
+    pub fn acceptance(&self, inode: InodeId) -> Option<[Change; 2]> {
+        let (proposal, record) = (self.proposals.get(&inode)?, self.inodes.get(&inode)?.record.clone());
+        let &Proposal { size, modified, .. } = proposal;
+        let record = Some(Record { size, modified, changed: record.changed.max(modified), ..record });
+        Some([
+            Change::Layout { inode, unbound: 0..0, bound: proposal.layout() },
+            Change::Inode { inode, record },
+        ])
     }
 
     /// An entry and its cookie.

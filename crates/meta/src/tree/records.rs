@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ClientId, Epoch, InodeId, Layout};
-use catena_wire::meta::{Kind, Lock, Name, Quota, Serial, Timestamp};
+use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// An inode but for its layout.
@@ -214,5 +214,9 @@ pub enum Change {
     Overwritable {
         inode: InodeId,
         below: u64,
+    },
+    Proposal {
+        inode: InodeId,
+        proposal: Option<Proposal>,
     },
 }

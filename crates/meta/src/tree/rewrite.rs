@@ -77,6 +77,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, &from) in &tree.appending {
         changes.push(Change::Appending { inode, from: Some(from) });
     }
+    for (&inode, &proposal) in &tree.proposals {
+        changes.push(Change::Proposal { inode, proposal: Some(proposal) });
+    }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });
     }

@@ -196,6 +196,9 @@ impl Volume {
                 self.set_xattr(*inode, name, Some(value), *how).map(done)
             }
             Operation::RemoveXattr { inode, name } => self.remove_xattr(*inode, name).map(done),
+            Operation::Propose { inode, proposal } => {
+                self.propose(client, *inode, *proposal).map(done).map_err(Halt::Fail)
+            }
             Operation::Commit(commit) => self.commit(client, commit).map(done).map_err(Halt::Fail),
             Operation::Reserve { inode, epoch, bytes } => self
                 .reserve(client, *inode, *epoch, bytes.clone())

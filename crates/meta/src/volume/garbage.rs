@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
+use catena_wire::meta::Proposal;
 
 use super::Volume;
 use crate::tree::{Change, Garbage};
@@ -67,11 +68,18 @@ impl Volume {
         if !(judged[0]..judged[1]).contains(&inode) {
             return false;
         }
-        let Ok(file) = self.inode(inode) else { return generation <= self.serial || chunk.is_fence() };
+        if self.inode(inode).is_err() {
+            return generation <= self.serial || chunk.is_fence();
+        }
         let open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation)
             && (self.is_being_written(inode) || self.is_busy(inode))
             && !Bug::UnpublishedSwept.is_on();
-        generation <= self.serial && !open && file.layout.place(index) != Some(Place { generation, chain })
+        generation <= self.serial && !open && !self.names_chunk(inode, index, Place { generation, chain })
+    }
+
+    pub(super) fn names_chunk(&self, inode: InodeId, index: u64, place: Place) -> bool {
+        let proposed = self.tree.proposals.get(&inode).filter(|_| index == 0).map(Proposal::place);
+        [self.tree.inodes[&inode].layout.place(index), proposed].contains(&Some(place))
     }
 
     /// The files that are worth searching the chains for. One that is still written is kept for later.
@@ -152,6 +160,9 @@ impl Volume {
         }
         if self.tree.periods.contains_key(&inode) {
             self.change(Change::Period { inode, period: None });
+        }
+        if let Some(proposal) = self.drop_proposal(inode) {
+            self.discard(inode, proposal.layout());
         }
         self.unmark(inode);
         self.set_locks(inode, Vec::new());

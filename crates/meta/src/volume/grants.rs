@@ -69,6 +69,7 @@ impl Volume {
         self.inode(inode)?;
         if matches!(want, Want::Status | Want::Read) {
             self.await_end(inode, asker.arrived)?;
+            self.decide_proposal(inode)?;
         }
         let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
         let mode = match want {

@@ -26,7 +26,7 @@ pub enum Work {
     /// Writes `records` one after another from `offset`, and makes sure that the chunks at `holes` exist.
     /// A chunk that `bound` lacks is created with the epoch as its generation, on `stripe` if that is healthy.
     Write { offset: u64, records: Vec<Bytes>, holes: BTreeSet<u64>, bound: Layout, stripe: Option<Stripe> },
-    /// Fences the chains, then cuts the chunk at an index to a length.
+    /// Fences the chains, then cuts the chunk at an index to a length. The result names that chunk unless it is absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
 }
 
@@ -49,16 +49,19 @@ pub enum Running {
 }
 
 impl Volume {
-    /// Takes the chunks that a job created.
+    /// Takes the chunks that a job created or found.
     pub fn finished(&mut self, inode: InodeId, result: Result<Layout, JobError>, now: Time) {
         self.now = now;
         let running = self.running.remove(&inode).expect("each job finishes once");
         // An append's failure is in its own outcome, and says nothing of the calls that queued behind it.
         let was_awaited = !matches!(running, Running::Write { appends: 1.. });
-        match running {
-            Running::Write { appends } => self.finish_write(inode, appends, result.clone()),
-            Running::Repair if result.is_ok() => self.change(Change::Period { inode, period: None }),
-            Running::Repair => {}
+        match (running, &result) {
+            (Running::Write { appends }, _) => self.finish_write(inode, appends, result.clone()),
+            (Running::Repair, Ok(found)) => {
+                self.conclude_proposal(inode, !found.is_empty());
+                self.change(Change::Period { inode, period: None });
+            }
+            (Running::Repair, Err(_)) => {}
         }
         self.failure = result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
         self.end_period_if_over(inode);
@@ -118,13 +121,17 @@ impl Volume {
         let size = self.tree.inodes[&inode].record.size;
         // Now, while nobody holds the layout: readers may come back before the job ends.
         self.cut(inode, size);
-        let trim = self
-            .boundary(inode, size)
-            .map(|(index, place)| (index, place, (size % u64::from(CHUNK_BYTES)) as u32));
+        let proposal = self.tree.proposals.get(&inode);
+        let trim = match proposal {
+            Some(proposal) => Some((0, proposal.place(), proposal.size as u32)),
+            None => self
+                .boundary(inode, size)
+                .map(|(index, place)| (index, place, (size % u64::from(CHUNK_BYTES)) as u32)),
+        };
         // The trim needs a fence even after a plain truncation, or a deposed leader's trim could land on what
         // is written next.
         let fence: Vec<_> = match self.taint(inode) {
-            Taint::Suspect => self.tree.inodes[&inode].layout.chains(),
+            Taint::Suspect if proposal.is_none() => self.tree.inodes[&inode].layout.chains(),
             _ => trim.iter().map(|(_, place, _)| place.chain).collect(),
         };
         if fence.is_empty() {

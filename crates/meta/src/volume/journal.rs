@@ -43,6 +43,7 @@ impl Journal {
             | Change::Layout { inode, .. }
             | Change::Period { inode, .. }
             | Change::Appending { inode, .. }
+            | Change::Proposal { inode, .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
                 self.open.inodes.entry(inode).or_insert_with(before);

@@ -26,6 +26,7 @@ mod journal;
 mod leases;
 mod locks;
 mod namespace;
+mod proposals;
 mod room;
 mod sessions;
 mod survey;

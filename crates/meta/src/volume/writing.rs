@@ -99,7 +99,8 @@ impl Volume {
     pub(super) fn quiesce(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
         let drained = self.drain_backlog(inode);
         self.recall(inode, Right::MODES, spared).and(drained)?;
-        self.stop_writers(inode, spared)
+        self.stop_writers(inode, spared)?;
+        self.decide_proposal(inode)
     }
 
     /// As [`Self::quiesce`], but appends may remain to be written afterwards.
@@ -135,7 +136,7 @@ impl Volume {
         }
         self.change(Change::Writer { inode, client, present: false });
         self.room.promise(inode, 0);
-        if abandoned {
+        if abandoned || self.tree.proposals.contains_key(&inode) {
             self.suspect(inode);
             self.woken.insert(inode);
         }
@@ -152,6 +153,13 @@ impl Volume {
     pub(super) fn commit(&mut self, client: ClientId, commit: &Commit) -> Result<(), Error> {
         let Commit { inode, epoch, size, modified, then, .. } = *commit;
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::Owned(epoch)) {
+            return Err(Error::Revoked);
+        }
+        // An owner that goes on without its proposed chunk has given the file up, and only its release is late.
+        if self.tree.proposals.contains_key(&inode)
+            && then != Tenure::Abandon
+            && commit.bound.place(0).is_none()
+        {
             return Err(Error::Revoked);
         }
         if size > FILE_BYTES_MAX
@@ -171,9 +179,12 @@ impl Volume {
             [only] if then != Tenure::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
             _ => self.bind(inode, commit.bound.clone()),
         }
+        if then != Tenure::Abandon {
+            self.drop_proposal(inode);
+        }
         for &(index, chain) in &commit.discarded {
             let place = Place { generation: epoch.0, chain };
-            if self.tree.inodes[&inode].layout.place(index) != Some(place) {
+            if !self.names_chunk(inode, index, place) {
                 self.discard(inode, [Run::single(index, place)].into_iter().collect());
             }
         }

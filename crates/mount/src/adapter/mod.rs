@@ -157,7 +157,7 @@ impl Adapter {
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;
-                client.flush(Handle(handle), lock_owner).errno().map(encode)
+                client.flush_for_kernel(Handle(handle), lock_owner).errno().map(encode)
             }
             opcode::RELEASE | opcode::RELEASEDIR => {
                 self.release(inode, Handle(arguments.take()?)).map(encode)

@@ -165,7 +165,7 @@ impl File for Descriptor {
     }
 
     fn close(self: Box<Self>) -> Result<()> {
-        let flushed = self.client().flush(self.handle, 0);
+        let flushed = self.client().flush_for_kernel(self.handle, 0);
         // As under a kernel, nobody waits for this or hears how it went.
         std::thread::spawn(move || self.client().release(self.handle));
         flushed.map_err(errno)

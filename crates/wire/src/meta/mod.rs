@@ -45,7 +45,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout};
+use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout, Place, Run};
 pub use error::Error;
 pub use inode::*;
 pub use lease::*;
@@ -277,6 +277,11 @@ pub enum Operation {
     /// An owner publishes its writes. If it keeps the file and the volume limits its growth, the answer is a new
     /// [`Reply::Allowance`].
     Commit(Commit),
+    /// An owner makes the size of a file's only chunk durable while that chunk is still on its way.
+    Propose {
+        inode: InodeId,
+        proposal: Proposal,
+    },
     /// Comes before an owner's write that would take the file's allocated size past its [`Node::allowance`].
     /// Answered with [`Reply::Allowance`], or [`Error::Recalled`] if the ownership has ended.
     Allow {
@@ -365,6 +370,30 @@ pub struct Commit {
     /// Index and chain of copies that lost a hedge or failed, and will never be bound. Meta collects them.
     pub discarded: Vec<(u64, ChainId)>,
     pub then: Tenure,
+}
+
+/// The commit that an owner will make if its one write to `chain`, which creates a file's first chunk, lands. Once
+/// both are acknowledged the file is durable: should the ownership end in any way but a commit that publishes, meta
+/// looks for the chunk and publishes it by itself. Also a stored format.
+///
+/// The file must have no chunk, and be shorter than one. The owner sends no commit until it has the answer, and
+/// its next one either abandons the file or binds the first chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub epoch: Epoch,
+    pub chain: ChainId,
+    pub size: u64,
+    pub modified: Timestamp,
+}
+
+impl Proposal {
+    pub fn place(&self) -> Place {
+        Place { generation: self.epoch.0, chain: self.chain }
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout::from_iter([Run::single(0, self.place())])
+    }
 }
 
 /// What becomes of ownership after a commit. Once it has sent any but `Keep`, a client never adopts that

@@ -4,6 +4,7 @@ mod access;
 mod appends;
 mod leases;
 mod namespace;
+mod proposals;
 mod recovery;
 mod room;
 mod scale;

@@ -61,9 +61,10 @@ impl Chains {
                 }
                 if let Some((index, place, keep)) =
                     trim.filter(|trim| !self.is_fenced(trim.1.chain, inode, epoch))
+                    && let Some(chunk) = self.chunks.get_mut(&(place.chain, place.chunk(inode, index)))
                 {
-                    let chunk = self.chunks.get_mut(&(place.chain, place.chunk(inode, index)))?;
                     chunk.retain(|&offset, _| offset < index * CHUNK + u64::from(keep));
+                    return Some(Layout::from_iter([Run::single(index, place)]));
                 }
                 Some(Layout::default())
             }
@@ -84,6 +85,13 @@ impl Chains {
     }
 
     pub fn check(&self, tree: &Tree) {
+        for (inode, proposal) in &tree.proposals {
+            let file = &tree.inodes[inode];
+            assert!(
+                file.layout.is_empty() && tree.periods[inode].epoch == proposal.epoch,
+                "{inode} went on undecided"
+            );
+        }
         for (inode, file) in tree.inodes.iter() {
             for (index, place) in file.layout.places() {
                 let chunk =
@@ -98,7 +106,9 @@ impl Chains {
     pub fn has_litter(&self, tree: &Tree) -> bool {
         self.chunks.keys().any(|&(chain, ChunkId { inode, generation, index })| {
             let place = tree.inodes.get(&inode).and_then(|file| file.layout.place(index));
-            place != Some(Place { generation, chain }) && tree.writers_of(inode).next().is_none()
+            let proposed = tree.proposals.get(&inode).map(Proposal::place);
+            ![place, proposed].contains(&Some(Place { generation, chain }))
+                && tree.writers_of(inode).next().is_none()
         })
     }
 

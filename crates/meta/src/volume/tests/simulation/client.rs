@@ -7,6 +7,7 @@ use bytes::Bytes;
 use catena_types::{Moment, Place};
 
 use super::chains::Contents;
+use super::closes::Closes;
 use super::directory::Directory;
 use super::*;
 
@@ -37,6 +38,8 @@ struct Writing {
     mode: Mode,
     created: Option<Place>,
     extends: bool,
+    /// While a proposal and its chunk are both on their way: whether the first to be answered succeeded.
+    proposing: Option<Option<bool>>,
 }
 
 #[derive(Debug)]
@@ -67,6 +70,7 @@ pub struct Client {
     unsent: Vec<u64>,
     known: BTreeMap<InodeId, Known>,
     root: Directory,
+    pub closes: Closes,
     log: Option<InodeId>,
     writing: Option<Writing>,
     /// Every append to the log that was acknowledged.
@@ -101,6 +105,7 @@ impl Client {
             unsent: Vec::new(),
             known: BTreeMap::new(),
             root: Directory::default(),
+            closes: Closes::default(),
             log: None,
             writing: None,
             appended: Vec::new(),
@@ -218,8 +223,14 @@ impl Client {
         if self.writing.is_some() || known.recalled || now >= self.valid_until {
             return;
         }
-        let writing =
-            Writing { inode, bytes: bytes.clone(), mode: known.mode, created: None, extends: false };
+        let writing = Writing {
+            inode,
+            bytes: bytes.clone(),
+            mode: known.mode,
+            created: None,
+            extends: false,
+            proposing: None,
+        };
         let bound = known.layout.place(bytes.start / CHUNK).is_some();
         match known.mode {
             Mode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
@@ -238,6 +249,13 @@ impl Client {
         let place =
             bound.unwrap_or(Place { generation: epoch.0, chain: ChainId(self.random.random_range(0..4)) });
         writing.created = bound.is_none().then_some(place);
+        let is_small = self.known[&writing.inode].layout.is_empty() && writing.bytes.end < CHUNK;
+        let size = self.known[&writing.inode].size.max(writing.bytes.end);
+        if matches!(writing.mode, Mode::Owned(_)) && is_small && size < CHUNK && self.random.random() {
+            writing.proposing = Some(None);
+            let proposal = Proposal { epoch, chain: place.chain, size, modified: Timestamp::default() };
+            self.call(vec![], Operation::Propose { inode: writing.inode, proposal });
+        }
         let bytes = vec![self.random.random_range(1..=255); writing.bytes.clone().count()];
         let write = ChunkWrite {
             inode: writing.inode,
@@ -251,10 +269,22 @@ impl Client {
         self.writing = Some(writing);
     }
 
-    pub fn written(&mut self, landed: bool) {
-        let Writing { inode, bytes, mode, created, extends } = self.writing.clone().unwrap();
+    /// For the answer to a proposal too.
+    pub fn written(&mut self, mut landed: bool) {
+        let Writing { inode, bytes, mode, created, extends, proposing } = self.writing.clone().unwrap();
+        match proposing {
+            Some(None) => return self.writing.as_mut().unwrap().proposing = Some(Some(landed)),
+            Some(Some(first)) => landed &= first,
+            None => {}
+        }
+        let is_closed = landed && proposing.is_some();
+        if is_closed {
+            self.closes.returned(inode, bytes.clone(), self.step);
+        }
         match mode {
             _ if !landed => self.end_write(true),
+            // As if a later write had failed.
+            _ if is_closed && self.random.random() => self.end_write(true),
             Mode::Owned(epoch) => {
                 let then = [Tenure::Keep, Tenure::Keep, Tenure::Cache, Tenure::Release]
                     [self.random.random_range(0..4)];
@@ -392,6 +422,7 @@ impl Client {
                 self.unsent.push(call.sequence);
             }
             (Request::Call(call), response) => {
+                self.closes.answered(&call.operation, &response, self.began[&call.sequence]);
                 self.note_appends(&call, &response);
                 self.calls.remove(&call.sequence);
                 self.unsent.retain(|&sequence| sequence != call.sequence);
@@ -509,6 +540,7 @@ impl Client {
                     self.call(vec![], acquire(inode, Want::Own));
                 }
             }
+            (Operation::Propose { .. }, response) => self.written(response.is_ok()),
             (Operation::Wrote { .. }, response) => self.end_write(response.is_err()),
             (Operation::Commit(commit), response) if commit.size > 0 => self.end_write(response.is_err()),
             (

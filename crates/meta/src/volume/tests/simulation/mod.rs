@@ -7,6 +7,7 @@
 
 mod chains;
 mod client;
+mod closes;
 mod directory;
 
 use rand::rngs::StdRng;
@@ -236,6 +237,11 @@ fn run(seed: u64) {
     world.faulty = false;
     for _ in 0..CALM_STEPS_MAX {
         if world.is_at_rest() {
+            closes::check(
+                &Vec::from_iter(world.clients.iter().map(|client| &client.closes)),
+                world.standby.tree(),
+                &world.chains,
+            );
             return client::check_appends(&world.clients, world.standby.tree(), &world.chains);
         }
         world.step();
