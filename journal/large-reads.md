@@ -114,6 +114,68 @@ A fault reads 128 KiB around itself. One thread on a busy machine, three runs ea
 What loading weights gains, sampling tokens loses, so the default stays. Keeping pages from one `open` to the next while the lease lasts would not help:
 the kernel drops them at each `mmap` of a file that is open for direct I/O.
 
+A kernel since 6.9 can pass a mapping alone through to another file, which could be a cached twin on a second FUSE connection. We dropped that on paper: every open of the inode must then be passed through,
+stores would no longer be seen by `read` on the same host, and it wins only where the data set fits one host's memory.
+
+## Other readers than ours
+
+The benchmark's readers are few, and their buffers start on a page. So we asked what other programs do, and found two cliffs. The 32-core EPYC VM (Zen 3), 2 GiB from memory, runs of a second, in turn.
+
+### A buffer from `malloc`
+
+Sixteen threads call `pread` for 1-8 MiB, into a buffer that starts so many bytes into a page. GiB/s, two runs each:
+
+| The caller's offset | 0 (`O_DIRECT`) | 16 (`malloc`, `Vec`) | 48 (Python's `bytes`) | 64 |
+|---|---|---|---|---|
+| Our reply starts on a page | 11.6, 12.2 | **9.2, 9.9** | 11.6, 11.8 | 12.0, 12.2 |
+| **64 bytes in** | 11.8, 12.1 | 11.8, 12.4 | 12.3, 12.2 | 12.2, 12.4 |
+| 2,048 bytes in | 12.2, 12.1 | 12.2, 12.5 | 12.2, 11.9 | 11.9, 11.8 |
+
+One reader lost 40% at that offset: 1.04 and 1.01 GiB/s against 1.70 and 1.44. The kernel copies with `rep movsb`, which on this processor crawls when the destination is just ahead of the source within their pages.
+Starting our buffer 16 bytes in would only have moved the trouble to the copy out of the socket. Each buffer's mapping now has a spare page, so that a read of exactly 4 MiB does not cost 8.
+
+### More readers than memory
+
+A mount gives reads 192 MiB, about 34 samples, and the rest queue. With 128 readers on one mount the rate fell by a quarter, and we put that down to their buffers no longer fitting any cache.
+But the mount was using 6 cores where 32 readers had used 17. Each waiter took its own share when it woke, and only then woke the next, so a busy machine let through one read for each
+scheduling delay. Now whoever frees memory takes the shares for all the waiters that fit (`d557ad7`).
+
+| `fio`, one mount | 16 readers, GiB/s | 128 readers | Their p99, ms |
+|---|---|---|---|
+| Before | 14.5, 14.9, 15.5 | 10.6, 10.4, 11.9 | 66, 63, 58 |
+| After | 14.3, 14.6, 15.2 | **16.3, 16.6, 17.4** | 47, 48, 45 |
+
+With a spinning process on every core, sixteen readers get 9 to 11 GiB/s. (We first measured 1.4, and went looking for a cause in the scheduler. Our script had raised the spinners' priority.)
+
+### Guesses that gave nothing
+
+At the training peak the machine is 87% busy. Of all its time, the two copies take 30%, the benchmark's check 12%, our checksum 7% and the servers 13%. The first three each move 3 to 4 GB/s on a thread, which is what
+this VM's memory gives. We tried to keep more of it in cache, and to schedule it better, with switches that could be turned while one cluster ran. None is in the history, as none won anywhere.
+
+| | 16 readers, GiB/s | 32 readers | |
+|---|---|---|---|
+| As it is | 13.3, 14.1 | 15.4, 17.6 | |
+| One buffer for each core, whatever the size | 12.8, 14.9 | 16.0, 17.5 | |
+| Serve a read on its caller's core | 14.5, 13.9 | 17.4, 16.8 | One reader: 1.88 and 2.11 against 1.55 and 1.82, which we believed. On the next VM 1.79, 1.44 and 1.40 against 1.87, 1.63 and 1.37 |
+| Wake the reader only for 512 KiB (`SO_RCVLOWAT`) | 14.6, 14.3 | 17.6, 16.8 | |
+| Only eight reads at a time on a mount | 14.8, 14.9 | 15.8, 15.7 | 1.3 CPU-s/GiB for 1.6, and no faster |
+| As it is, on another VM | 13.6, 13.9 | 15.8, 15.0 | |
+| Receive and check in 128 KiB that stay in cache, then copy | 13.1, 13.0 | 15.1, 15.3 | |
+
+Long time slices for the mount's readers and short ones for the servers' gave `catena bench train --gibps 17` 11.1 to 13.3 GiB/s in six runs, against 11.9 to 13.0. Four times as many receivers gave 11.7 to 13.0.
+
+### From disk, with little memory
+
+4 GiB of data, the servers together confined to 800 MiB by a control group, and the same `fio` job on files of the bare disk just before each run:
+
+| GiB/s, three runs | 16 readers | 48 readers |
+|---|---|---|
+| The bare disk | 1.56, 1.24, 1.50 | 2.06, 1.72, 1.83 |
+| Catena | 1.89, 1.70, 1.56 | 1.71, 1.55, 1.68 |
+| Asking the kernel for 4 MiB at a time, not 256 KiB | 1.54, 1.38, 1.64 | 1.34, 1.59, 1.71 |
+
+That is 104-137% and 83-92%, with up to a fifth of the reads served from memory. On another VM 16 readers got 86% and 114%, 64 got 75% and 67%, and a lone one 44-49%, since its copy to the caller cannot begin until the disk has finished.
+
 ## Losing a server in the middle
 
 `scripts/outages CATENA DIR killed-in-training` (or `frozen-in-training`) finds the peak, trains at 70% of it with a checkpoint every 4 s, and takes a server away
