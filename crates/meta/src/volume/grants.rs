@@ -37,7 +37,7 @@ pub struct Asker {
 pub struct Heat {
     no_names_until: Moment,
     no_cache_until: Moment,
-    /// A directory's changes have met leases, or followed those that did, from here on.
+    /// A directory's changes have met leases, or closely followed those that did, from here on.
     busy_since: Option<Moment>,
     conflicts: u8,
     conflicts_until: Moment,
@@ -46,11 +46,11 @@ pub struct Heat {
 
 impl Heat {
     pub fn is_warm(&self, now: Moment) -> bool {
-        now < self.no_names_until.max(self.conflicts_until) || self.busy_since(now).is_some()
+        now < self.no_names_until.max(self.conflicts_until) || self.was_lately_busy(now)
     }
 
-    fn busy_since(&self, now: Moment) -> Option<Moment> {
-        self.busy_since.filter(|_| now < self.no_cache_until + WITHHOLD)
+    fn was_lately_busy(&self, now: Moment) -> bool {
+        self.busy_since.is_some() && now < self.no_cache_until + WITHHOLD
     }
 
     fn is_contended(&self, now: Moment) -> bool {
@@ -129,7 +129,8 @@ impl Volume {
 
     pub(super) fn withhold_cache(&mut self, inode: InodeId) {
         let (now, heat) = (self.now.moment, self.heat.entry(inode).or_default());
-        let since = *heat.busy_since.insert(heat.busy_since(now).unwrap_or(now));
+        heat.busy_since.take_if(|_| now >= heat.no_cache_until + WITHHOLD_DIRECTORY_LEAST);
+        let since = *heat.busy_since.get_or_insert(now);
         heat.no_cache_until = now + (now - since).clamp(WITHHOLD_DIRECTORY_LEAST, WITHHOLD);
     }
 
@@ -189,7 +190,7 @@ impl Volume {
         let now = self.now.moment;
         let is_changing = || self.journal.durable_record(inode).is_some();
         let is_withheld =
-            |heat: &Heat| now < heat.no_cache_until || heat.busy_since(now).is_some() && is_changing();
+            |heat: &Heat| now < heat.no_cache_until || heat.was_lately_busy(now) && is_changing();
         !self.heat.get(&inode).is_some_and(is_withheld)
     }
 

@@ -246,6 +246,17 @@ fn a_directorys_lease_is_withheld_for_as_long_again_as_it_was_busy() {
 }
 
 #[test]
+fn a_directory_that_changes_now_and_then_is_leased_in_between() {
+    let mut rig = Rig::new();
+    for number in 0..10 {
+        rig.make(ROOT, &number.to_string(), Kind::File);
+        rig.pass(3 * TICK);
+        assert_eq!(mode(&rig.node(B, acquire(ROOT, Want::Status))), Mode::Cached);
+        rig.pass(10 * TICK);
+    }
+}
+
+#[test]
 fn a_sweep_brings_every_entry_once_and_gives_way_to_a_walk_in_order() {
     let mut rig = Rig::new();
     let files = Vec::from_iter((0..5).map(|number| rig.make(ROOT, &number.to_string(), Kind::File)));
