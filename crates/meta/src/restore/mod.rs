@@ -119,7 +119,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
-    (tree.periods, tree.writers, tree.reservations, tree.appending) = Default::default();
+    (tree.periods, tree.overwritable, tree.writers, tree.reservations, tree.appending) = Default::default();
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =
         tree.inodes.iter().filter(|(_, file)| file.record.kind == Kind::File && !file.layout.is_empty());
