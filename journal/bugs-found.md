@@ -61,7 +61,6 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Known limit: `EIO` from a hidden process's `ftruncate` | Its announcement was put down to another's `open(O_TRUNC)` | It waits for that one's | `a_hidden_truncate_waits_for_the_announcement_of_a_racing_open` |
 | A test that failed once in six: a healed network went unnoticed for seconds | The handshake that was to replace a silent connection could itself be swallowed by the cut, and was waited out | A second, impatient handshake is tried beside it | `a_handshake_that_the_cut_swallowed_does_not_hide_its_healing` |
 | Chaos, once: **a read with an old length and new bytes** | An overwrite reached the last chunk before two appends that had already returned | [It waits for them, and later ones wait for their chain](ordered-appends.md#an-overwrite-that-overtook-an-append) | `an_overwrite_of_the_last_chunk_waits_for_the_appends_that_have_returned`, and the test after it |
-| Chaos, once: **a read with an old length and new bytes** | [Not known](chaos.md#an-hour-and-one-read-that-we-cannot-explain) | **None yet** | `every_promise_holds_under_random_faults`, rarely |
 | Known, and at first only documented: **stale reads from a drive that had lost its last second**, while it was the only holder up | Nothing outside the drive knew how far it had come | [A tally in the machine's memory](rolled-back-drives.md#while-it-is-alone); without one, no serving alone | `LoneSurvivorTrusted` in the simulator; `a_lone_survivor_serves_after_a_restart_but_after_a_reboot_only_at_the_operators_word` |
 | Simulator, once servers rebooted: **a snapshot and a stale drive outvoted the true one** | A witness of one outage still counted as a second opinion after the next | A take-over from two members drops the older witnesses | Seed 563 found it |
 | The same: a chain withheld reads for ever | It waited for a witness that was up, but shared a member's failure domain and so could not join | Such a witness is not waited for | Seed 4694 found it |
