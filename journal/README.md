@@ -96,5 +96,6 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Fuzzing](fuzzing.md) | Eleven targets on a stable compiler, one generator for every type, and six findings |
 | [Separate machines](separate-machines.md) | Power cuts, a lock held twice, long outages, a saturated processor, and a newer kernel that gave a wrong size |
 | [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |
+| [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |

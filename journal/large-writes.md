@@ -93,3 +93,4 @@ what the bare disk took beside the same readers. We suspect that host's disk, an
 
 `scripts/checkpoints space --directory /dev/shm --mib 384` writes twenty checkpoints without a pause, deleting each after the next. The drives took 4.9 checkpoints' worth by the seventh,
 and 4.7 to 5.1 from then on: two that are live, what is being collected, and up to 128 MiB that each drive allocates ahead.
+Three later runs, on a busy machine, ended at 5.3, 5.9 and 5.1. The second stepped from 5.2 to 6.0 at its seventeenth checkpoint, which the script counts as a miss.
