@@ -12,9 +12,13 @@ use catena_types::{ChunkId, ChunkState, Moment, Patch, Payload, Refusal, Version
 use crate::head::carries;
 use crate::read::WaitingRead;
 use crate::replica::Step;
-use crate::{Action, Envelope, Message, Replica, Stage, Ticket};
+use crate::{Action, Envelope, Message, Replica, Stage, TICK, Ticket};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A checkpoint's writes queue for longer than that with nothing amiss, and their probes would outnumber their
+/// other messages. They are probed this seldom for as long as the successor answers.
+const BULK_PROBE_INTERVAL: Duration = Duration::from_millis(300);
+const LEAST_BULK_BYTES: u32 = 1 << 20;
 /// Probes overtake bytes that are merely queued, so `Missing` is believed only after this long.
 const RESEND_AFTER: Duration = Duration::from_millis(400);
 
@@ -78,6 +82,11 @@ impl Pending {
     }
 }
 
+fn probe_interval(patch: Patch, silence: Duration) -> Duration {
+    let is_patient = patch.length >= LEAST_BULK_BYTES && silence <= BULK_PROBE_INTERVAL + TICK;
+    if is_patient { BULK_PROBE_INTERVAL } else { PROBE_INTERVAL }
+}
+
 /// What this replica knows of a version that its predecessor speaks of.
 enum Standing {
     Pending,
@@ -97,7 +106,7 @@ impl Replica {
             base,
             patch,
             payload: payload.clone(),
-            probe_at: step.now + PROBE_INTERVAL,
+            probe_at: step.now + probe_interval(patch, Duration::ZERO),
             resend_at: step.now,
         };
         let pending = Pending {
@@ -236,12 +245,12 @@ impl Replica {
     pub(crate) fn probe_overdue(&mut self, step: &mut Step) {
         let Some(successor) = self.successor().filter(|_| !self.is_frozen()) else { return };
         let mut probes = Vec::new();
-        let mut is_owed = false;
+        let (mut is_owed, silence) = (false, TICK * self.round.unanswered_ticks);
         for (&chunk, pending) in self.pending.iter_mut().filter(|(_, pending)| !pending.aborting) {
             let Some(body) = &mut pending.body else { continue };
             is_owed = true;
             if step.now >= body.probe_at {
-                body.probe_at = step.now + PROBE_INTERVAL;
+                body.probe_at = step.now + probe_interval(body.patch, silence);
                 probes.push(Message::Probe {
                     chunk,
                     version: pending.state.version,

@@ -114,6 +114,23 @@ fn the_head_resends_what_a_dead_middle_never_passed_on() {
 }
 
 #[test]
+fn a_large_write_is_probed_seldom_until_its_successor_falls_silent() {
+    let mut rig = Rig::new();
+    let probes = |rig: &Rig| rig.count_held(|message| matches!(message, Message::Probe { .. }));
+    rig.hold = |envelope| envelope.to == TargetId(1);
+    let write = rig.put((1, 1), CHUNK, &"x".repeat(1 << 20));
+    rig.pass(SECOND / 2);
+    assert_eq!(probes(&rig), 1);
+    rig.pass(SECOND);
+    assert!(probes(&rig) >= 10);
+    assert_eq!(rig.notes(0), [Note::Silent(TargetId(1))]);
+    rig.network.clear();
+    rig.release();
+    rig.pass(SECOND / 2);
+    assert_eq!(rig.answer(write), Some(Written));
+}
+
+#[test]
 fn a_full_member_fails_the_write_for_good() {
     let mut rig = chain_holding("old");
     rig.drives[2].is_full = true;
