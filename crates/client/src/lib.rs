@@ -45,7 +45,7 @@ pub use error::{Error, Result};
 pub use file::{Handle, OpenOptions};
 pub use interrupt::Interrupt;
 pub use locks::{Lock, LockFamily};
-pub use write::{Aim, Meaning};
+pub use write::{Aim, Gift, Meaning, Shortcuts};
 
 /// How an owner binds new chunks to chains. These decide without I/O, and the simulator runs them too.
 pub mod binding {

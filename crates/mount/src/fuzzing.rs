@@ -24,7 +24,7 @@ pub struct Kernel {
 impl Kernel {
     pub fn new(client: Client) -> std::io::Result<Self> {
         let adapter = Adapter::new(client, Arc::new(Device::null()?));
-        Ok(Self { adapter, memory: Memory::new((LEAST_MIB as usize) << 20), calls: Calls::default() })
+        Ok(Self { adapter, memory: Memory::new((LEAST_MIB as usize) << 20, 0), calls: Calls::default() })
     }
 
     /// The answer, which is empty after an error.
@@ -40,7 +40,7 @@ impl Kernel {
         match call
             .interrupt
             .clone()
-            .guard(|| self.adapter.answer(request, &mut call, &self.memory, &reply_early))
+            .guard(|| self.adapter.answer(request, None, &mut call, &self.memory, &reply_early))
         {
             Ok(Some(answer)) => answer.bytes().into(),
             Ok(None) | Err(_) => early.take(),

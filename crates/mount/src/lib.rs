@@ -66,6 +66,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     catena_wire::make_connections_urgent();
     let mount_point = MountPoint::prepare(&config.mount_point)?;
     let call_bytes = (config.call_memory_mib as usize) << 20;
+    let gift_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
     let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);
     Buffer::limit_pool(call_bytes.saturating_add(client_mib.saturating_mul(1 << 20)));
     let client = Client::connect(config.client).context("cannot reach the cluster")?;
@@ -79,7 +80,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let (device, mounted) = mount_point.mount(config.read_only || client.scope().is_read_only())?;
     let device = Arc::new(device);
     let adapter = Adapter::new(client.clone(), device.clone());
-    let workers = Workers::start(device, adapter, Memory::new(call_bytes), calls, end)?;
+    let workers = Workers::start(device, adapter, Memory::new(call_bytes, gift_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
     on_ready();
 

@@ -141,14 +141,14 @@ impl Workers {
         let Some(mut call) = self.calls.begin(header) else {
             return self.device.reply(header.unique, Err(Errno::NOTCONN));
         };
-        let answer = self.memory.open(held, &mut call, |bytes, call| {
+        let answer = self.memory.open(held, &mut call, |bytes, gift, call| {
             let mut request = Request::parse(bytes)?;
             if header.opcode != opcode::INTERRUPT {
                 let reply_early = |bytes: &[u8]| self.device.reply(header.unique, Ok(bytes));
                 return call
                     .interrupt
                     .clone()
-                    .guard(|| self.adapter.answer(request, call, &self.memory, &reply_early));
+                    .guard(|| self.adapter.answer(request, gift, call, &self.memory, &reply_early));
             }
             // The report can overtake its request; on EAGAIN the kernel repeats it if that still waits.
             let found = self.calls.watch_signalled(request.arguments.take::<InterruptIn>()?.unique);

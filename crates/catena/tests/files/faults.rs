@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread::spawn;
 
 use catena_client::{
-    Aim, Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT, RenameMode,
+    Aim, Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT,
+    RenameMode, Shortcuts,
 };
 use catena_lab::{Cut, Flag, Kind, Options};
 
@@ -180,7 +181,7 @@ fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leade
             &files[usize::from(number % 2)],
             Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append },
         );
-        file.client.write_for_kernel(file.handle, aim, &[number], &|| ()).unwrap();
+        file.client.write_for_kernel(file.handle, aim, &[number], Shortcuts::default()).unwrap();
     };
     // Taking turns makes the file shared.
     (0..10).for_each(append);

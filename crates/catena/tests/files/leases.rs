@@ -4,7 +4,8 @@ use std::process::{Child, Command, Stdio};
 
 use catena_chunk_client::{ChunkClient, Patience};
 use catena_client::{
-    Aim, Client, Interrupt, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT, RenameMode, VolumeId,
+    Aim, Client, Interrupt, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT, RenameMode, Shortcuts,
+    VolumeId,
 };
 use catena_types::{ChainId, ChunkId, Epoch, InodeId};
 use catena_wire::Role;
@@ -69,7 +70,7 @@ fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_ma
     chains.0.delete(chain, last, Epoch(u64::MAX), Patience::default()).unwrap();
     let append = |bytes: &[u8]| {
         let aim = Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append };
-        appender.client.write_for_kernel(appender.handle, aim, bytes, &|| ())
+        appender.client.write_for_kernel(appender.handle, aim, bytes, Shortcuts::default())
     };
     // These two keep the file shared.
     let overwrite = |file: &File| file.write(0, b"taking turns");

@@ -5,6 +5,7 @@ mod cluster;
 mod credentials;
 mod faults;
 mod fsck;
+mod gifts;
 mod layouts;
 mod leases;
 mod locks;

@@ -92,7 +92,12 @@ impl Dirty {
     }
 
     pub fn freeze(self) -> Frozen {
-        Frozen { start: self.start, window: self.window.freeze(), runs: self.runs, _credit: self.credit }
+        Frozen {
+            start: self.start,
+            window: self.window.freeze(),
+            runs: self.runs,
+            _credit: Some(self.credit),
+        }
     }
 }
 
@@ -101,10 +106,15 @@ pub(crate) struct Frozen {
     start: u32,
     window: Bytes,
     runs: Vec<Range<u32>>,
-    _credit: Credit,
+    _credit: Option<Credit>,
 }
 
 impl Frozen {
+    /// A whole chunk, whose bytes hold their own credit.
+    pub fn whole(window: Bytes) -> Self {
+        Self { start: 0, runs: vec![span(0, window.len())], window, _credit: None }
+    }
+
     pub fn view(&self) -> View<'_> {
         View { start: self.start, window: &self.window, runs: &self.runs }
     }

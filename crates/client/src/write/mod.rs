@@ -7,6 +7,7 @@
 mod allowance;
 mod appends;
 mod dirty;
+mod gift;
 mod holes;
 pub mod outbox;
 mod owner;
@@ -23,11 +24,13 @@ use std::sync::Arc;
 pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX};
 use catena_wire::meta::{self, Want};
+pub use gift::Gift;
 pub(crate) use owner::Owner;
 pub use placement::{Excuse, Hedging};
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};
 
+use self::gift::Uncopied;
 use self::shared::Progress;
 use crate::budget::Credit;
 use crate::client::Core;
@@ -88,6 +91,16 @@ pub enum Meaning {
     Unknown,
 }
 
+/// What a caller offers so that a write which is only going to be buffered takes less of its time.
+#[derive(Clone, Copy, Default)]
+pub struct Shortcuts<'caller> {
+    /// Called before the bytes are copied: from then on the write cannot fail, and every other call sees it. The
+    /// file is locked meanwhile, so this must be quick and must not call back.
+    pub accepted: Option<&'caller dyn Fn()>,
+    /// The write's bytes must lie within it.
+    pub gift: Option<&'caller Gift>,
+}
+
 impl Aim<'_> {
     /// Whether the offset is right whatever was meant. Only an owner can know.
     fn is_certain(&self, state: &State) -> bool {
@@ -106,29 +119,27 @@ impl Client {
                 let longest = range.start + STEP_BYTES_MAX as u64;
                 let end = if range.end <= longest { range.end } else { longest / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                self.core.write(file, Position::At(range.start), step, None)?;
+                self.core.write(file, Position::At(range.start), step, Shortcuts::default())?;
                 range.start = end;
             }
             Ok(())
         })
     }
 
-    /// A write or an append of at most 16 MiB. One that is only going to be buffered calls `accepted` before
-    /// it copies the bytes: from then on it cannot fail, and every other call sees it. The file is locked
-    /// meanwhile, so `accepted` must be quick and must not call back.
+    /// A write or an append of at most 16 MiB.
     pub fn write_for_kernel(
         &self,
         handle: Handle,
         aim: Aim,
         bytes: &[u8],
-        accepted: &dyn Fn(),
+        mut shortcuts: Shortcuts,
     ) -> Result<()> {
         if bytes.len() > STEP_BYTES_MAX {
             return Err(Errno::INVAL.into());
         }
         self.change(handle, |file| {
-            let accepted = (!file.options.sync).then_some(accepted);
-            self.core.write(file, Position::Aimed(aim), bytes, accepted).map(drop)
+            shortcuts.accepted.take_if(|_| file.options.sync);
+            self.core.write(file, Position::Aimed(aim), bytes, shortcuts).map(drop)
         })
     }
 
@@ -138,7 +149,9 @@ impl Client {
         if bytes.len() > STEP_BYTES_MAX {
             return Err(Errno::INVAL.into());
         }
-        self.change(handle, |file| self.core.write(file, Position::Inside(offset), bytes, None).map(drop))
+        self.change(handle, |file| {
+            self.core.write(file, Position::Inside(offset), bytes, Shortcuts::default()).map(drop)
+        })
     }
 
     /// Writes at the true end of the file, and returns where that was. Up to 16 MiB stay in one piece,
@@ -147,8 +160,10 @@ impl Client {
         self.change(handle, |file| {
             let mut steps = bytes.chunks(STEP_BYTES_MAX);
             let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
-            let offset = self.core.write(file, Position::End, first, None)?;
-            steps.try_for_each(|step| self.core.write(file, Position::End, step, None).map(drop))?;
+            let offset = self.core.write(file, Position::End, first, Shortcuts::default())?;
+            steps.try_for_each(|step| {
+                self.core.write(file, Position::End, step, Shortcuts::default()).map(drop)
+            })?;
             Ok(offset)
         })
     }
@@ -175,7 +190,7 @@ struct Write<'caller> {
     file: &'caller OpenFile,
     position: Position<'caller>,
     bytes: &'caller [u8],
-    accepted: Option<&'caller dyn Fn()>,
+    shortcuts: Shortcuts<'caller>,
     want: Want,
     credit: Option<Credit>,
     progress: Progress,
@@ -199,11 +214,11 @@ impl Core {
         file: &OpenFile,
         position: Position,
         bytes: &[u8],
-        accepted: Option<&dyn Fn()>,
+        shortcuts: Shortcuts,
     ) -> Result<u64> {
         let state = &mut file.inode.state.lock();
         let progress = Progress::default();
-        let mut write = Write { file, position, bytes, accepted, want: Want::Write, credit: None, progress };
+        let mut write = Write { file, position, bytes, shortcuts, want: Want::Write, credit: None, progress };
         loop {
             self.lease(&file.inode, state, write.want)?;
             file.check_writes(state)?;
@@ -284,13 +299,22 @@ impl Core {
             allowance::ask(inode, state, allocated_bytes)?;
             return Ok(None);
         }
-        let Some(mut credit) = self.credit_for(state, write, &range)? else { return Ok(None) };
-        write.accepted.inspect(|accepted| accepted());
+        let uncopied = write.shortcuts.gift.and_then(|gift| gift.uncopied(state, &range));
+        let surplus_bytes = uncopied.as_ref().map_or(0, Uncopied::surplus_bytes);
+        let Some(mut credit) = self.credit_for(state, write, &range, surplus_bytes)? else { return Ok(None) };
+        write.shortcuts.accepted.inspect(|accepted| accepted());
         if let Position::At(_) | Position::Aimed(_) | Position::Blank { .. } = write.position {
             state.note_reached(range.end);
         }
+        let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
-            self.buffer(inode, state, piece, &write.bytes[piece.in_buffer(offset)], &mut credit);
+            let bytes = &write.bytes[piece.in_buffer(offset)];
+            match &kept {
+                Some((memory, indexes)) if indexes.contains(&piece.index) => {
+                    self.send_uncopied(inode, state, piece, memory.slice_ref(bytes));
+                }
+                _ => self.buffer(inode, state, piece, bytes, &mut credit),
+            }
         }
         Ok(Some(offset))
     }
@@ -301,8 +325,9 @@ impl Core {
         state: &mut Guard<'_>,
         write: &mut Write,
         range: &Range<u64>,
+        surplus_bytes: usize,
     ) -> Result<Option<Credit>> {
-        let needed = indexes(range).count() * CHUNK_BYTES as usize;
+        let needed = indexes(range).count() * CHUNK_BYTES as usize + surplus_bytes;
         let enough = write.credit.take().filter(|credit| credit.bytes() >= needed);
         if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(state, range) {
             drop(enough);

@@ -61,6 +61,12 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
         Some(frozen)
     }
 
+    /// Begins a send of bytes that were never dirty, for a chunk that is at rest.
+    pub fn begin_first_send(&mut self, index: u64, frozen: Frozen) {
+        let earlier = self.slots.insert(index, Slot { sending: Some(frozen), ..Slot::default() });
+        assert!(earlier.is_none(), "chunk {index} is in use");
+    }
+
     /// `placed` says where the chunk went, if it is a new one. It enters the owner's `layout` at once.
     pub fn end_send(&mut self, index: u64, placed: Option<Placed>, layout: &mut Layout) {
         self.slots.entry(index).or_default().sending = None;

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, Epoch, Layout, Moment, Refusal};
 use catena_wire::meta::{self, Commit, Mode, Operation, Reply, SetTime, Tenure, Timestamp};
 use parking_lot::Mutex;
@@ -110,6 +111,12 @@ impl State {
         }
     }
 
+    /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
+    fn note_allocated(&mut self, new_chunks: u64) {
+        let chunks = self.attributes.allocated_bytes.div_ceil(CHUNK) + new_chunks;
+        self.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(self.attributes.size);
+    }
+
     /// For an owner whose change ends at the offset `end`.
     pub(super) fn note_written(&mut self, end: u64) {
         let now = Timestamp::now();
@@ -147,10 +154,28 @@ impl Core {
         // A sequential writer has finished with a chunk once it reaches the end.
         slot.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
         slot.dirty = Some(dirty);
-        // `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
-        let chunks = state.attributes.allocated_bytes.div_ceil(CHUNK) + u64::from(is_new_chunk);
-        state.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(state.attributes.size);
+        state.note_allocated(u64::from(is_new_chunk));
         self.advance(inode, state, piece.index);
+    }
+
+    /// For the whole of a chunk that is a hole, and has nothing in progress.
+    pub(super) fn send_uncopied(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        piece: Piece,
+        bytes: Bytes,
+    ) {
+        state.note_written(piece.start() + CHUNK);
+        state.note_allocated(1);
+        let frozen = Arc::new(Frozen::whole(bytes));
+        state
+            .owner
+            .as_mut()
+            .expect("only an owner buffers")
+            .outbox
+            .begin_first_send(piece.index, frozen.clone());
+        self.start_send(inode, state, piece.index, frozen);
     }
 
     pub fn read_owned(

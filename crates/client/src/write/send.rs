@@ -48,6 +48,18 @@ impl Core {
             Arc::new(dirty.freeze())
         };
         let Some(bytes) = owner.outbox.begin_send(index, freeze) else { return };
+        self.start_send(inode, state, index, bytes);
+    }
+
+    /// For a send that the outbox has begun.
+    pub(super) fn start_send(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &State,
+        index: u64,
+        bytes: Arc<Frozen>,
+    ) {
+        let (owner, place) = (state.owner.as_ref().expect("only an owner sends"), state.layout.place(index));
         self.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
         let (epoch, sends) = (owner.epoch, owner.sends.clone());
         self.queue(Send { inode: inode.clone(), epoch, index, place, bytes, sends });

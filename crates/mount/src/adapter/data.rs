@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use catena_client::{Aim, Handle, InodeId, OpenOptions};
+use catena_client::{Aim, Gift, Handle, InodeId, OpenOptions, Shortcuts};
 use rustix::io::{Errno, Result};
 
 use super::aim::Received;
@@ -82,6 +82,7 @@ impl Adapter {
         header: InHeader,
         request: TransferIn,
         rest: &mut Arguments,
+        gift: Option<&Gift>,
         reply: &dyn Fn(WriteOut),
     ) -> Result<Option<WriteOut>> {
         let unsent = Cell::new(Some(WriteOut { size: request.size, _pad: 0 }));
@@ -111,7 +112,8 @@ impl Adapter {
                     answer().into_iter().for_each(reply);
                 }
             };
-            let outcome = self.client.write_for_kernel(handle, aim, bytes, &accepted).errno();
+            let shortcuts = Shortcuts { accepted: Some(&accepted), gift };
+            let outcome = self.client.write_for_kernel(handle, aim, bytes, shortcuts).errno();
             if outcome == Err(Errno::AGAIN) {
                 self.prepare_for_retry(node, header)?;
             }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Handle, InodeId};
+use catena_client::{Client, Gift, Handle, InodeId};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
@@ -81,6 +81,7 @@ impl Adapter {
     pub fn answer<'memory>(
         &self,
         mut request: Request,
+        gift: Option<&Gift>,
         call: &mut Call,
         memory: &'memory Memory,
         reply_early: &dyn Fn(&[u8]),
@@ -97,7 +98,7 @@ impl Adapter {
             opcode::READ => Answer::Read(self.read(node, arguments.take()?, call, memory)?),
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
-                let unsent = self.write(node, header, arguments.take()?, arguments, &reply)?;
+                let unsent = self.write(node, header, arguments.take()?, arguments, gift, &reply)?;
                 return Ok(unsent.map(|written| Answer::Small(encode(written))));
             }
             opcode::COPY_FILE_RANGE => {

@@ -1,10 +1,14 @@
 //! Buffers that receive requests.
 //!
 //! Each must have room for the largest write, but costs memory only as far as it has been touched.
-//! Touching fresh memory is slow, so a few are kept, and the last one used is the next.
+//! Touching fresh memory is slow, so they are kept, and the last one used is the next. One that holds whole chunks
+//! goes to the client as a gift, and comes back when they have been sent.
 
 use std::ops::{Deref, DerefMut, Range};
+use std::sync::Arc;
 
+use bytes::Bytes;
+use catena_client::Gift;
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -14,10 +18,9 @@ use crate::fuse::{MOST_DATA_BYTES, MOST_REQUEST_BYTES};
 
 const HEADER_BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const SPARE_BYTES: usize = 64 << 20;
 
-#[derive(Default)]
 pub struct Inboxes {
+    most_spare_bytes: usize,
     spare: Mutex<Vec<Region>>,
 }
 
@@ -45,19 +48,23 @@ impl Region {
 }
 
 /// Returns to its pool when dropped.
-pub struct Inbox<'pool> {
-    pool: &'pool Inboxes,
+pub struct Inbox {
+    pool: Arc<Inboxes>,
     region: Option<Region>,
 }
 
 impl Inboxes {
-    pub fn take(&self) -> Result<Inbox<'_>> {
+    pub fn new(most_spare_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { most_spare_bytes, spare: Mutex::default() })
+    }
+
+    pub fn take(self: &Arc<Self>) -> Result<Inbox> {
         let spare = self.spare.lock().pop();
-        Ok(Inbox { pool: self, region: Some(spare.map_or_else(Region::new, Ok)?) })
+        Ok(Inbox { pool: self.clone(), region: Some(spare.map_or_else(Region::new, Ok)?) })
     }
 }
 
-impl Inbox<'_> {
+impl Inbox {
     /// The most memory that touching `length` bytes can cost, but for the header's page.
     pub fn resident_for(length: usize) -> usize {
         length.saturating_sub(HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES)
@@ -87,6 +94,11 @@ impl Inbox<'_> {
         }
     }
 
+    /// The first `length` bytes. They keep the inbox from its pool.
+    pub fn give(self, length: usize) -> Gift {
+        Gift { memory_bytes: self.resident_bytes(), bytes: Bytes::from_owner(self).slice(..length) }
+    }
+
     fn region(&self) -> &Region {
         self.region.as_ref().expect("present until dropped")
     }
@@ -96,7 +108,7 @@ impl Inbox<'_> {
     }
 }
 
-impl Deref for Inbox<'_> {
+impl Deref for Inbox {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -104,18 +116,24 @@ impl Deref for Inbox<'_> {
     }
 }
 
-impl DerefMut for Inbox<'_> {
+impl AsRef<[u8]> for Inbox {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl DerefMut for Inbox {
     fn deref_mut(&mut self) -> &mut [u8] {
         let request = self.region().request();
         &mut self.region_mut().map[request]
     }
 }
 
-impl Drop for Inbox<'_> {
+impl Drop for Inbox {
     fn drop(&mut self) {
         let mut spare = self.pool.spare.lock();
         let kept: usize = spare.iter().map(|region| region.resident_bytes).sum();
-        if kept + self.resident_bytes() <= SPARE_BYTES {
+        if kept + self.resident_bytes() <= self.pool.most_spare_bytes {
             spare.extend(self.region.take());
         }
     }

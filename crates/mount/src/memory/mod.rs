@@ -15,7 +15,9 @@ mod inbox;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
+use catena_client::Gift;
 use catena_types::Buffer;
 use rustix::io::{Errno, Result};
 
@@ -26,12 +28,13 @@ use crate::calls::Call;
 
 /// Room for 64 KiB of data, and for any request that is not a write.
 const SMALL_BYTES: usize = 68 << 10;
+const SPARE_INBOX_BYTES: usize = 64 << 20;
 const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
 /// Enough for the longest read and the longest write.
 pub const LEAST_MIB: u32 = 48;
 
 pub struct Memory {
-    pub inboxes: Inboxes,
+    pub inboxes: Arc<Inboxes>,
     reads: Budget,
     stalled_reads: Budget,
     writes: Budget,
@@ -40,15 +43,15 @@ pub struct Memory {
 /// A request that has been received.
 pub enum Held<'memory> {
     Copied(Vec<u8>),
-    InPlace { inbox: Inbox<'memory>, length: usize, _share: Share<'memory> },
+    InPlace { gift: Gift, _share: Share<'memory> },
     Spilled { file: File, length: usize },
 }
 
 impl Memory {
-    /// Reads and writes each get half of `bytes`.
-    pub fn new(bytes: usize) -> Self {
+    /// Reads and writes each get half of `bytes`. The client may keep `gift_bytes` of what writes arrive in.
+    pub fn new(bytes: usize, gift_bytes: usize) -> Self {
         Self {
-            inboxes: Inboxes::default(),
+            inboxes: Inboxes::new(gift_bytes.saturating_add(SPARE_INBOX_BYTES)),
             reads: Budget::new(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             writes: Budget::new(bytes / 2),
@@ -56,7 +59,7 @@ impl Memory {
     }
 
     /// Keeps the first `length` bytes of `inbox`. Waits only if no temporary file can be written.
-    pub fn hold<'memory>(&'memory self, mut inbox: Inbox<'memory>, length: usize) -> Held<'memory> {
+    pub fn hold(&self, mut inbox: Inbox, length: usize) -> Held<'_> {
         inbox.touched(length);
         if length <= SMALL_BYTES {
             return Held::Copied(inbox[..length].to_vec());
@@ -75,7 +78,7 @@ impl Memory {
                 }
             },
         };
-        Held::InPlace { inbox, length, _share }
+        Held::InPlace { gift: inbox.give(length), _share }
     }
 
     /// Gives `serve` the request's bytes, once there is room for them.
@@ -83,11 +86,11 @@ impl Memory {
         &self,
         held: Held,
         call: &mut Call,
-        serve: impl FnOnce(&[u8], &mut Call) -> Result<T>,
+        serve: impl FnOnce(&[u8], Option<&Gift>, &mut Call) -> Result<T>,
     ) -> Result<T> {
         match held {
-            Held::Copied(bytes) => serve(&bytes, call),
-            Held::InPlace { ref inbox, length, .. } => serve(&inbox[..length], call),
+            Held::Copied(bytes) => serve(&bytes, None, call),
+            Held::InPlace { ref gift, .. } => serve(&gift.bytes, Some(gift), call),
             Held::Spilled { file, length } => {
                 let _share = self.writes.take(Inbox::resident_for(length), |_| heed(call))?;
                 let mut inbox = self.inboxes.take()?;
@@ -95,7 +98,8 @@ impl Memory {
                 inbox.shrink_to(length);
                 file.read_exact_at(&mut inbox[..length], 0).map_err(|_| Errno::IO)?;
                 drop(file);
-                serve(&inbox[..length], call)
+                let gift = inbox.give(length);
+                serve(&gift.bytes, Some(&gift), call)
             }
         }
     }
@@ -165,7 +169,7 @@ mod tests {
 
     #[test]
     fn writes_over_the_budget_wait_outside_memory_and_come_back_whole() {
-        let (memory, calls) = (Memory::new(2 * BUDGET_BYTES), Calls::default());
+        let (memory, calls) = (Memory::new(2 * BUDGET_BYTES, 0), Calls::default());
         let writes: Vec<Held> = (0..12)
             .map(|number| {
                 let mut inbox = memory.inboxes.take().unwrap();
@@ -176,14 +180,15 @@ mod tests {
         let in_memory = writes.iter().filter(|held| matches!(held, Held::InPlace { .. })).count();
         assert_eq!(in_memory, BUDGET_BYTES / MOST_DATA_BYTES);
         for (number, held) in (0..).zip(writes) {
-            let whole = |bytes: &[u8], _: &mut Call| Ok(bytes == vec![number; MOST_DATA_BYTES]);
+            let whole =
+                |bytes: &[u8], _: Option<&Gift>, _: &mut Call| Ok(bytes == vec![number; MOST_DATA_BYTES]);
             assert_eq!(memory.open(held, &mut begin(&calls, 0), whole), Ok(true));
         }
     }
 
     #[test]
     fn stalled_reads_make_way_and_finish_later() {
-        let (memory, calls) = (Memory::new(2 * BUDGET_BYTES), Calls::default());
+        let (memory, calls) = (Memory::new(2 * BUDGET_BYTES, 0), Calls::default());
         let (stalled, started) = (AtomicBool::new(true), AtomicUsize::new(0));
         let fill_the_budget = BUDGET_BYTES / MOST_DATA_BYTES;
         let stalled_read = |unique| {

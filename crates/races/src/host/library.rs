@@ -4,7 +4,7 @@ use std::io::{Error, Result};
 
 use catena_client::{
     Aim, AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Lock, LockFamily, LockKind, Meaning,
-    OpenOptions, ROOT, RenameMode, XattrMode,
+    OpenOptions, ROOT, RenameMode, Shortcuts, XattrMode,
 };
 use rustix::fs::FallocateFlags;
 
@@ -122,7 +122,10 @@ impl File for Descriptor {
             return self.client().append(self.handle, bytes).map(Some).map_err(errno);
         }
         let aim = Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append };
-        self.client().write_for_kernel(self.handle, aim, bytes, &|| ()).map(|()| None).map_err(errno)
+        self.client()
+            .write_for_kernel(self.handle, aim, bytes, Shortcuts::default())
+            .map(|()| None)
+            .map_err(errno)
     }
 
     fn stat(&self) -> Result<Status> {

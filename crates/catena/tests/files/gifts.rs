@@ -1,0 +1,39 @@
+//! Chunks that are sent from the memory that their write arrived in.
+
+use bytes::Bytes;
+use catena_client::{Aim, Gift, Meaning, Shortcuts};
+use catena_lab::{Kind, Options};
+
+use crate::cluster::*;
+
+/// Returns the gift's bytes, which are unique again once the client has let go of them.
+fn give(file: &File, offset: usize, bytes: &[u8], memory_bytes: usize) -> Bytes {
+    let gift = Gift { bytes: [b"header", bytes].concat().into(), memory_bytes };
+    let aim = Aim { offset: offset as u64, may_append_inside: false, meaning: &|| Meaning::Offset };
+    let shortcuts = Shortcuts { accepted: None, gift: Some(&gift) };
+    file.client.write_for_kernel(file.handle, aim, &gift.bytes[6..], shortcuts).unwrap();
+    gift.bytes
+}
+
+#[test]
+fn a_gift_is_kept_and_paid_for_only_while_new_chunks_in_it_are_being_sent() {
+    let cluster = Cluster::with(Options { servers: Some(1), drives: Some(1), ..Options::default() });
+    let [writer, reader] = cluster.clients();
+    let (file, mut expected) = (File::open(&writer, "file"), pattern(1, 3 * CHUNK));
+    cluster.slow(Kind::Storage.node(0), 0, Some(0)).unwrap();
+    file.write(0, &expected[..100]);
+    let kept = give(&file, 100, &expected[100..], 4 * CHUNK);
+    assert!(!kept.is_unique());
+    assert_eq!(writer.condition().write_behind_bytes, 5 * CHUNK);
+
+    expected[CHUNK..2 * CHUNK].copy_from_slice(&pattern(2, CHUNK));
+    assert!(give(&file, CHUNK, &expected[CHUNK..2 * CHUNK], CHUNK).is_unique(), "an overwrite is copied");
+    expected.extend(pattern(3, CHUNK));
+    assert!(give(&file, 3 * CHUNK, &expected[3 * CHUNK..], 4 * CHUNK).is_unique(), "so is a small part");
+    assert_same(&file.contents(), &expected);
+
+    cluster.slow(Kind::Storage.node(0), 0, None).unwrap();
+    file.close();
+    eventually("the gift is let go", || kept.is_unique() && writer.condition().write_behind_bytes == 0);
+    assert_same(&load(&reader, "file"), &expected);
+}

@@ -1,0 +1,67 @@
+//! Whole new chunks are sent from the memory that their write arrived in, if the caller can spare it.
+//!
+//! Invariants:
+//! - All of a gift's memory counts against the budget for as long as any chunk in it is being sent.
+//! - Only a new chunk is sent from one. It can go around a stalled chain, so it never holds the rest for long.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use catena_types::CHUNK_BYTES;
+
+use crate::budget::Credit;
+use crate::inode::State;
+use crate::piece::CHUNK;
+
+/// Memory that holds a write's bytes, and that the client may keep.
+pub struct Gift {
+    pub bytes: Bytes,
+    /// What keeping any of it costs.
+    pub memory_bytes: usize,
+}
+
+/// The chunks of one write that need no copy.
+pub(super) struct Uncopied<'gift> {
+    gift: &'gift Gift,
+    pub indexes: Range<u64>,
+}
+
+impl Gift {
+    /// For an owner. Nothing unless all the whole chunks in `range` are new, and fill at least half of the memory.
+    pub(super) fn uncopied(&self, state: &State, range: &Range<u64>) -> Option<Uncopied<'_>> {
+        let (outbox, indexes) =
+            (&state.owner.as_ref()?.outbox, range.start.div_ceil(CHUNK)..range.end / CHUNK);
+        let is_new = |index| state.layout.place(index).is_none() && !outbox.slots.contains_key(&index);
+        let uncopied = Uncopied { gift: self, indexes };
+        (2 * uncopied.bytes() >= self.memory_bytes && uncopied.indexes.clone().all(is_new))
+            .then_some(uncopied)
+    }
+}
+
+impl Uncopied<'_> {
+    fn bytes(&self) -> usize {
+        self.indexes.clone().count() * CHUNK_BYTES as usize
+    }
+
+    /// The credit that it takes beyond a chunk's worth for each chunk.
+    pub fn surplus_bytes(&self) -> usize {
+        self.gift.memory_bytes.saturating_sub(self.bytes())
+    }
+
+    /// The gift's bytes, which hold their part of `credit` until the last reference to them is dropped.
+    pub fn charge(&self, credit: &mut Credit) -> Bytes {
+        let _credit = credit.split_off(self.gift.memory_bytes);
+        Bytes::from_owner(Charged { bytes: self.gift.bytes.clone(), _credit })
+    }
+}
+
+struct Charged {
+    bytes: Bytes,
+    _credit: Credit,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
