@@ -22,8 +22,10 @@ const DEAD_LANE_AFTER: Duration = Duration::from_secs(1);
 const LOST_AFTER: Duration = Duration::from_secs(60);
 /// From then on the answer may well be in the manager's hands, not the server's.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-/// A checkpoint's writes queue for long, dozens at a time, so one that has waited long looks around less often.
+/// A checkpoint's writes queue for long, dozens at a time, so a call that is large or has waited long looks around
+/// less often.
 const SLOWEST_TICK: Duration = Duration::from_millis(40);
+const LARGE_BYTES: usize = 1 << 20;
 
 pub fn route(chain: &Chain, member: Member) -> Route {
     Route { chain: chain.id, version: chain.version, target: member.target }
@@ -149,6 +151,8 @@ impl<'a> Call<'a> {
     /// Waits for the response alone, for as long as `is_wanted` holds.
     pub fn complete(mut self, patience: Patience<'_>, is_wanted: impl Fn() -> bool) -> Result<Ending, Error> {
         let began = Instant::now();
+        let is_large = self.unsent.is_some_and(|bytes| bytes.len() >= LARGE_BYTES);
+        let quickest_tick = if is_large { SLOWEST_TICK } else { TICK };
         loop {
             match self.try_response() {
                 Ok(Some(response)) => {
@@ -164,7 +168,7 @@ impl<'a> Call<'a> {
                 }
             }
             patience.check(format_args!("the storage server at {}", self.address))?;
-            wait(&mut [self.interest()], (began.elapsed() / 3).clamp(TICK, SLOWEST_TICK));
+            wait(&mut [self.interest()], (began.elapsed() / 3).clamp(quickest_tick, SLOWEST_TICK));
         }
     }
 }

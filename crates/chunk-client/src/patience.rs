@@ -33,7 +33,7 @@ impl<'a> Patience<'a> {
     }
 
     /// Ends the call with [`Error::Cancelled`] once `cancelled` is true. It is asked on the calling thread,
-    /// at least every 10 ms, and only when the call has to wait.
+    /// at least every 40 ms, and only when the call has to wait.
     pub fn unless(self, cancelled: &'a dyn Fn() -> bool) -> Self {
         Self { cancelled, ..self }
     }

@@ -33,7 +33,7 @@ impl State {
     }
 
     fn wake_first(&self) {
-        self.waiting.front().inspect(|first| _ = first.notify_one());
+        self.waiting.front().filter(|_| !self.is_full()).inspect(|first| _ = first.notify_one());
     }
 }
 
@@ -55,9 +55,9 @@ impl Window {
             state.waiting.push_back(turn.clone());
             turn.wait_while(&mut state, |state| state.is_full() || !Arc::ptr_eq(&state.waiting[0], &turn));
             state.waiting.pop_front();
-            state.wake_first();
         }
         state.open_bytes += bytes;
+        state.wake_first();
         Opening { window: self, bytes, queued_bytes: state.open_bytes, began: Instant::now() }
     }
 }
