@@ -40,4 +40,4 @@ pub use fork::close_inherited_sockets;
 pub use handshake::{MESSAGES, PROTOCOL_VERSION};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
 pub use listener::{Listener, Server};
-pub use priority::{Bulk, be_urgent, be_usual, make_connections_urgent};
+pub use priority::{Bulk, Processor, be_urgent, be_usual, make_connections_urgent};

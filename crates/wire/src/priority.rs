@@ -13,6 +13,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 const URGENCY: i32 = 15;
 const LEAST_BULK_BYTES: usize = 1 << 20;
@@ -73,6 +74,29 @@ fn ask_for_slices(nanoseconds: u64) {
         if is_known && attributes.sched_policy == libc::SCHED_OTHER as u32 {
             attributes.sched_runtime = nanoseconds;
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
+/// The core that some thread was running on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Processor(usize);
+
+impl Processor {
+    pub fn current() -> Self {
+        Self(sched_getcpu())
+    }
+
+    /// Moves the calling thread to another, if it is on this one and may run elsewhere. A virtual machine's kernel
+    /// would sooner wake a thread beside its waker than rouse an idle core, however much work both have.
+    pub fn vacate(self) {
+        if self == Self::current()
+            && self.0 < CpuSet::MAX_CPU
+            && let Ok(allowed) = sched_getaffinity(None)
+        {
+            let mut others = allowed;
+            others.unset(self.0);
+            let _ = sched_setaffinity(None, &others).and_then(|()| sched_setaffinity(None, &allowed));
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use catena_chunk_client::Patience;
 use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place};
+use catena_wire::{Bulk, Processor};
 
 use super::LEAST_BUDGET_BYTES;
 use super::dirty::{Dirty, Frozen};
@@ -100,13 +101,17 @@ impl Core {
     }
 
     fn queue(self: &Arc<Self>, send: Send) {
-        let core = self.clone();
-        self.senders.run(move || core.transfer(send));
+        let (core, writers) = (self.clone(), Processor::current());
+        self.senders.run(move || {
+            let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
+            // The writer has its next call to make there.
+            bulk.iter().for_each(|_| writers.vacate());
+            core.transfer(send);
+        });
     }
 
     fn transfer(self: &Arc<Self>, send: Send) {
         let run = &send.bytes.runs()[0];
-        let _bulk = catena_wire::Bulk::for_bytes(run.len());
         // A whole chunk need not wait for a troubled chain.
         let is_free = |place: &Place| run.len() == CHUNK_BYTES as usize && may_move(*place, send.epoch);
         let Some(place) =
