@@ -56,7 +56,7 @@ In the same rounds the ceiling read 14.6, 13.6 and 13.4 GiB/s at 1.18, 1.25 and 
 Where we are behind, or short of the aim:
 
 - **The `fio` checkpoint ran at 0.15 GiB/s in two rounds of three.** So did `baseline` (0.13-0.21), GlusterFS and CephFS, each just after writing 12 GiB to the same virtual disk, while `catena bench checkpoint` on a fresh
-  cluster made 0.96-1.21. We suspect a limit on the disk, and have not shown it. MooseFS answers `fsync` before its disks have the data.
+  cluster made 0.96-1.21. The bare disk [falls as far](checkpoint-cost.md#the-checkpoint-at-015-gibs) at that point. MooseFS answers `fsync` before its disks have the data.
 - **One reader** is 1.2-1.4 times GlusterFS, and the aim is 1.5. [The second copy cannot be shared out](large-reads.md#one-reader).
 - **A mapping for each sample.** The peers serve it from the host's page cache. Ours is dropped at each `mmap`: the price of reads that are never stale.
 - **Creates** wait for [three durable steps in a row](small-operations.md).

@@ -58,7 +58,7 @@ So copies and checksums were a third of the cost, and we went after the rest.
 |---|---|---|---|
 | Two runs, and one on a busy host | 1.33, 1.07, 1.03 | 129%, 97%, 199% | 3.8, 3.8, 4.4 |
 
-That is the disk's rate, but **not yet the 3.3 CPU-s** that would be a third of the best peer's. The middle two changes are too small to show
+That was the disk's rate, but not yet the 3.3 CPU-s that would be a third of the best peer's: see [the third look](checkpoint-cost.md). The middle two changes are too small to show
 between hosts, which differ by more: an earlier one gave 3.3 to 4.0 without them. What is left is mostly the chain's small messages, which cross three threads each.
 
 ## One thread
@@ -82,12 +82,12 @@ Three other guesses gave nothing, in two runs each: `SCHED_BATCH` for senders an
 `scripts/checkpoints readers`: sixteen readers kept 87, 87, 97, 98 and 103% of their rate during a checkpoint. During its deletion they kept 87, 89, 89, 99 and 115%, with a p99
 of 11 or 12 ms against 10 or 11 in the four runs on a quiet host.
 
-**Unexplained.** In those four runs, all on one host, the checkpoint itself fell to 0.11-0.24 GiB/s. On other hosts it made 0.50 and 0.67, which was 157% and 139% of a third of
-what the bare disk took beside the same readers. We suspect that host's disk, and the script now measures it each time.
+In those four runs, all on one host, the checkpoint itself fell to 0.11-0.24 GiB/s. On other hosts it made 0.50 and 0.67, which was 157% and 139% of a third of
+what the bare disk took beside the same readers. The bare disk [does the same](checkpoint-cost.md#the-checkpoint-at-015-gibs) after a dozen GiB.
 
 ## Memory and space
 
-`scripts/checkpoints memory --directory /dev/shm --mib 1000` puts 500 writers and 500 readers of up to 16 MiB on each mount. A mount peaked at 593 and 622 MiB, and a server at
+`scripts/checkpoints memory --directory /dev/shm --mib 1000` puts 500 writers and 500 readers of up to 16 MiB on each mount. A mount peaked at 593 and 622 MiB (736 since it [keeps the buffers that writes arrive in](checkpoint-cost.md)), and a server at
 162 MiB for each drive, caches included. With every option at its least they were 234 and 133. Before, the pool of free buffers came on top of the budgets, and glibc kept freed
 256 KiB buffers in its arenas: a server set to 32 MiB a drive reached 236.
 
