@@ -24,6 +24,7 @@ to one, it took 10 s. Appends that nobody has read can be ordered in too many wa
 ## Does it find bugs?
 
 On commit `8256a29` with the tool added, `catena lab races DIR --mounts 0 --libraries 5 --seed N` found the overtaken append after **6.3, 1.9 and 19.4 s** for seeds 1, 2 and 3: in 28,000 calls on average.
+The workload has been widened since, which dilutes it. Six runs of its final form on that commit all failed: four on that bug, after 2, 5, 33 and 46 s, and two first on the bugs below.
 
 Then we planted bugs by hand, one at a time, and ran seed 1 for a minute (90 s with `lapse`) on a crowded machine. Where a row has two results, the miss made us change the workload.
 
@@ -36,6 +37,7 @@ Then we planted bugs by hand, one at a time, and ran seed 1 for a minute (90 s w
 | A writer hands no kept appends to a new leader (`--faults meta`) | 5.8 s |
 | A read does not check that its lease held | 17 s |
 | The head takes a retry for a new write (`--faults reset`) | 28 s |
+| A repair drops a closed file's proposed size (`--faults lapse`, five kinds of call) | 59 s |
 | A reader joins a fetch that was already out | Missed: no two threads read the same range. Then 0.8 s |
 | `stat` takes the owner's answer to an older query | Missed: the owner had finished before anyone looked. With paced threads, 55 s |
 | The head ignores fences (`--faults lapse`) | Missed: under contention nobody holds much to lose. With threads that come late, 63 s |
@@ -62,9 +64,18 @@ The first fix remembered only a thread's last lookup, and a longer run broke it:
 **An owner read a state that never was.** It fetches a chunk and lays its buffered writes over it, and sends wait for such readers. But a punch goes straight to the chain. So a read could fetch before the punch, and be
 overlaid with a write from after it. It now reads the piece again.
 
+With those fixed, at `dd636c0`, on a crowded machine:
+
+| `catena lab races DIR` | Calls | Faults | Rounds | Undecided | Wrong |
+|---|---|---|---|---|---|
+| `--seconds 420 --seed 21 --faults manager,storage,reset` | 1,138,156 | 198 | 9,963 | 103 | 0 |
+| `--seconds 420 --seed 20 --faults lapse,reset,meta --lanes 12` | 371,003 | 82 | 3,197, with lost writes or leases in 119 | 82 | 0 |
+
 ## What it did not find
 
 Reviewing the first bug's fix turned up a sibling. A write past the end is in its chunk a moment before meta publishes the size. A reader takes the chunk then; an overwrite lands and returns; a `stat` still
 gives the old size; the size is published, and the read returns. The read puts the new write before the overwrite, and the `stat` puts it after. While the last chunk may be overwritten, sizes now wait for the writes that are on their way into it.
 
 That takes four threads, and two slow messages at once. With the fix undone, 1.3 M calls of just those kinds did not produce it, so the argument above and a scenario in meta's tests are all the evidence that we have. The tool does not replace reading.
+
+It makes only synchronous calls, on descriptors without `O_DIRECT`, and maps nothing. It kills no host, and does not look at times. Those are left to chaos and to the tests of the mount.
