@@ -44,7 +44,8 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Backups](backup.md) | Restoring old metadata over chunks that have moved on, without a reused number or a false zero |
 | [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
 | [Ordered appends](ordered-appends.md) | Returning before any disk has the record, and surviving the leader that promised it a place |
-| [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups, and where we are still behind |
+| [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
+| [Small files](small-files.md) | Making a size durable beside its bytes, and a `stat` that was slow for a second |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
 | [Unmarked appends](unmarked-appends.md) | Finding `RWF_APPEND` in a caller's ring, refusing when that fails, and the one case that FUSE leaves open |

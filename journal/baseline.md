@@ -59,8 +59,8 @@ Where we are behind, or short of the aim:
   cluster made 0.96-1.21. The bare disk [falls as far](checkpoint-cost.md#the-checkpoint-at-015-gibs) at that point. MooseFS answers `fsync` before its disks have the data.
 - **One reader** is 1.2-1.4 times GlusterFS, and the aim is 1.5. [The second copy cannot be shared out](large-reads.md#one-reader).
 - **A mapping for each sample.** The peers serve it from the host's page cache. Ours is dropped at each `mmap`: the price of reads that are never stale.
-- **Creates** wait for [three durable steps in a row](small-operations.md).
-- **Stats** lead in one test and trail MooseFS in `catena bench metadata`. We have not found out why the two differ.
+- **Creates** waited for three durable steps in a row, and [now wait for two](small-files.md).
+- **Stats** lead in one test and trail MooseFS in `catena bench metadata`. [A withheld lease was the cause](small-files.md#stats), and is fixed.
 
 GlusterFS failed all three append runs, as it did before on the check of appended records, and so was not given the training job. MooseFS could not create the shared checkpoint file in two runs. CephFS ran only `fio`, creates and stats.
 

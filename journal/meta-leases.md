@@ -9,7 +9,7 @@ never be stale. The protocol is in `wire::meta`; this is why it is as it is.
 - **Names and contents are separate rights.** A `chmod` or a rename does not flush a checkpoint or drop cached bytes.
 - **Entries are leased through the inode that they name.** A create recalls nothing but the directory's times, and
   those are then withheld for a second: 50 creates under a client that keeps asking cost one recall, not 50. (Now only if
-  a create [did have to recall somebody](small-operations.md).)
+  a create [did have to recall somebody](small-operations.md), and [at first for less](small-files.md#stats).)
 - **A directory's times are leased for only a second.** Otherwise a host that once ran `ls` and died would stop all
   creates there for ten.
 - **A silent session lapses; it does not end.** The lapse is durable and voids its read leases, so no later leader waits for

@@ -130,7 +130,9 @@ run that changed two things, and was removed.
 **Attributes in the kernel, again.** Could a timeout that ends well before the lease be sound? The mount can check how long its own answer took, but the kernel starts the timeout
 when the *caller* next runs. If the whole host is paused in between, caller and mount wake together, and nothing orders the mount's invalidation before another thread's `fstat`. No.
 
-## Where we are still behind
+## Where we were still behind
+
+Creates and stats have had [a third round](small-files.md).
 
 - **Creates**, at 1,500 to 1,650 a second: ahead of MooseFS's 631, but behind GlusterFS's 1,765 and CephFS's 2,922. Ours wait for three durable steps in a row. In a run with timers that made 1,272 a second, the name took
   1.4 ms, the bytes 2.1 and the size 1.4. The syncs themselves were 0.3, 0.5 and 0.3 ms; the rest is waiting for the commit before, and, by our count, some thirty hand-overs. Writing a small new chunk through the page cache spares one trip to the
