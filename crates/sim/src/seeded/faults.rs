@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use catena_types::TargetId;
 use catena_wire::manager::{Admin, Drives};
 
 use super::Cluster;
@@ -340,12 +341,16 @@ impl Cluster {
         }
     }
 
-    /// The operator's part, once every holder that will ever return has.
+    /// The operator's part, once every holder that will ever return has. A chain whose witness is back gets no help.
     pub(super) fn trust_last_survivors(&mut self) {
+        let bays = || self.servers.iter().filter(|server| !server.is_retired).flat_map(|server| &server.bays);
+        let is_back = |&witness: &TargetId| bays().any(|bay| bay.id() == witness);
+        let alone = self.chains().filter(|chain| !chain.witnesses.iter().any(is_back));
+        let alone: Vec<_> = alone.map(|chain| chain.id).collect();
         let leader = self.managers.iter_mut().find_map(|manager| manager.leading(&self.world));
         if let Some((planner, now)) = leader.filter(|_| self.world.now > self.storm_end + OPERATOR_DELAY) {
-            let unproven = planner.status(now).unproven;
-            planner.admin(&Admin::Trust(unproven.iter().map(|unproven| unproven.chain).collect()), now);
+            let unproven = planner.status(now).unproven.into_iter().map(|unproven| unproven.chain);
+            planner.admin(&Admin::Trust(unproven.filter(|chain| alone.contains(chain)).collect()), now);
         }
     }
 
