@@ -21,7 +21,7 @@ pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 const VIGIL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Raised by any change to the records that another release would misread.
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 1;
 const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
 pub const CHAINS: &str = "record/chain/";
@@ -144,8 +144,16 @@ pub async fn stored_records(role: &Role) -> Vec<Vec<u8>> {
     role.load(RECORDS.as_bytes()).await.into_iter().map(|(_, record)| record).collect()
 }
 
+/// A chain's record may have been written before it had its last field, whose default is a zero byte.
+fn decode_one(stored: &[u8]) -> postcard::Result<Record> {
+    postcard::from_bytes(stored).or_else(|error| match postcard::from_bytes(&[stored, &[0]].concat()) {
+        Ok(chain @ Record::Chain(_)) => Ok(chain),
+        _ => Err(error),
+    })
+}
+
 pub fn decode(stored: &[Vec<u8>]) -> anyhow::Result<Vec<Record>> {
-    let records: Vec<Record> = stored.iter().map(|record| postcard::from_bytes(record)).collect::<Result<_, _>>().context(
+    let records: Vec<Record> = stored.iter().map(|record| decode_one(record)).collect::<Result<_, _>>().context(
         "cannot read a record of the chain table; if a later version of Catena wrote it, run that version",
     )?;
     if let Some(key) = first_misfit(&records) {
@@ -183,6 +191,14 @@ mod tests {
 
     use super::*;
     use crate::planner::ChainRecord;
+
+    #[test]
+    fn a_chain_that_was_stored_before_chains_could_turn_is_still_read() {
+        let stored = vec![2, 0, 5, 9, 2, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+        let (version, revision) = (catena_types::ChainVersion(5), 9);
+        let chain = ChainRecord { version, revision, min_copies: 2, abandoned: true, ..Default::default() };
+        assert_eq!(decode(&[stored]).unwrap(), [Record::Chain(chain)]);
+    }
 
     #[test]
     fn records_that_do_not_fit_together_are_refused() {

@@ -164,6 +164,7 @@ pub struct ChainRecord {
     /// The member that leaves once the chain has one copy too many.
     pub outgoing: Option<TargetId>,
     pub abandoned: bool,
+    /// Last, since older records end before it.
     pub is_turning: bool,
 }
 
