@@ -17,6 +17,8 @@ use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The highest priority in this host's queue for its link that needs no privileges.
 const AHEAD_OF_BULK: u32 = 6;
+/// The longest wait between retransmissions. Linux has it from 6.15, and allows no less than a second.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
@@ -85,22 +87,21 @@ impl Endpoint {
 /// A port that `bind` chooses is barred to every `connect` on the machine, and there are only 28,000. One that
 /// `connect` chooses can be used again for each other peer.
 fn defer_choice_of_port(socket: &TcpSocket) {
-    turn_on(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT);
+    try_set(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1);
 }
 
 /// Helps small messages through a link that is full of bulk data.
 pub(crate) fn tune_for_control(socket: &TcpStream) {
     let _ = SockRef::from(socket).set_priority(AHEAD_OF_BULK);
     // TCP doubles its wait at each loss in a row, so three of them would outlast a lease.
-    turn_on(socket, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS);
+    try_set(socket, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
 /// For options that we can do without.
-fn turn_on(socket: &impl AsRawFd, level: libc::c_int, option: libc::c_int) {
-    let on: libc::c_int = 1;
-    let length = size_of_val(&on) as libc::socklen_t;
+fn try_set(socket: &impl AsRawFd, level: libc::c_int, option: libc::c_int, value: libc::c_int) {
+    let length = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the option takes an integer, which outlives the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const on).cast(), length) };
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), length) };
 }
 
 /// Accepted sockets inherit all of this from the listening one.
@@ -108,6 +109,8 @@ pub(crate) fn tune(socket: SockRef<'_>) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     // BBR paces bursts, which costs a third of the read rate. CUBIC may need privileges; Reno never does.
     let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    // TCP sends again after 1.7 s and then after 3.3, which would make a cut too short for an eviction the worse one.
+    try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
     // Only to free what a vanished machine left open. Anything urgent has a timeout of its own.
     let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
     socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(10)).with_retries(3))
