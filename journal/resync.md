@@ -16,7 +16,7 @@ Figures are from `TMPDIR=/dev/shm scripts/measure-resync`: 512 MiB on each serve
 | on 24 | 19.7 s | 8.1, 10.2, 13.2 s |
 | with 1 MiB files, on 6 and on 24 | | 27.7 and 7.7 s; 27.8 and 7.9 s |
 
-Rebuilds are timed from the first join. With 4 MiB chunks the medians give 0.35, which **misses** the third; with 1 MiB chunks, 0.28.
+Rebuilds are timed from the first join. With 4 MiB chunks the medians gave 0.35, which missed the third; [it is now 0.26](#even-partners).
 
 ## Only the missed bytes
 
@@ -65,6 +65,29 @@ The first meets the third only by making six servers slower, and one of three `i
 sources that report their queues, with twice the chains, give 7.7 s. Neither was built: both even out chains of two chunks, which no real drive has.
 
 Fetching from any member is safe because it happens only in the background pass, and the live pass checks every version against the tail.
+
+## Even partners
+
+The third attempt began with a model that could try a design in seconds: first-come drives, whole chunks, our placement. It gave 10.0 s and 0.35, as measured.
+Both earlier attempts had treated the sources' uneven load as a matter of scheduling. But it was *placed* there. Ties between equally full drives fell by a hash,
+so the number of chains that a drive shared with the dead server was left to chance around a mean of 2.8. Real drives would suffer from that as much as these.
+
+| In the model, 512 MiB a server | 24 servers | Of the time on 6 |
+|---|---|---|
+| As it was | 10.0 s | 0.35 |
+| Sources report their queues | 8.9 s | 0.30 |
+| Twice the chains | 9.1 s | 0.32 |
+| **Ties go to the drive that shares least with the chain's other servers** | 8.4 s | 0.29 |
+| That, with the longest chain served first | 7.9 s | 0.28 |
+| That, with sources chosen by their load too | 7.6 s | 0.29 |
+| Even partners, with a narrower window for short chains | 9.0-10.9 s | 0.31-0.34 |
+
+Only the tie-break was built. Every drive now shares two to four chains with every other server, which also spreads a dead server's readers evenly. We took
+back `306124c` as well, so that no scrub starts during a repair; on a busy machine its own effect was lost in the noise (6.2-9.1 s against 7.8-8.2, with 384 MiB a server).
+
+On a quiet machine, `scripts/measure-resync rebuild --drive-mibps 4` then took 8.1-9.2 s on 24 servers (nine runs) and 29.2-35.2 s on 6 (six runs): **0.26** by the medians,
+and 0.32 for the worst over the best. In traces, a rebuild now mostly lasts as long as its largest chain takes to write, and two chunks more. On a busy machine
+`idle` gave 84, 85 and 86%, and `loaded` kept 99 and 100% of its reads.
 
 ## Under load
 

@@ -60,7 +60,7 @@ the third plan was not run again.
 ## Outages
 
 `scripts/outages CATENA DIR CASE`, at `34d5b07`. With a server frozen, the longest read of clean chunks took 63-64 ms in three runs. A minute with both
-managers frozen, or two etcd members, stalled calls for that minute; none failed, and no chain changed.
+managers frozen, or two etcd members, stalled calls for that minute; none failed, and no chain changed. Again at `32a3ac5`, on a busy machine: 70 ms, and the same.
 
 ## A saturated processor
 
@@ -73,6 +73,7 @@ Ten minutes of the main job beside four spinning processes for each core. No cha
 | `aa73ae9` | One server lost its lease, after 2.1 s in which its heartbeat did not get through | The heartbeat and the control connections' threads run at a higher priority, where privileges allow |
 | With that | No lease lost and no false cut. But one healthy drive was demoted as slow in the first seconds, and returned, so the test still fails | [A probe is excused its wait for a processor](slow-disks.md#a-starved-server). Meta's threads, and those that urgent ones start, are back at the usual priority |
 | With that, under `taskset -c 28-31` on a shared machine at a load of 90 to 220 | Passed in one run: no chain changed. Drives were in doubt 358 times | |
+| `32a3ac5`, likewise on four cores | Passed in one run: no chain changed, and the longest read took 0.69 s | |
 
 ## Chaos, and Linux 7.3
 
