@@ -77,3 +77,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The same: a restore fetched each byte three times | A reader that was waiting counted as idle | It does not | `what_is_slow_to_arrive_is_kept_for_its_reader` |
 | 240 servers: a frozen rack stalled a write for 3.002 s | Its 7,700 chains take four commits, in no useful order | Those that calls are stuck on go first | `a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits` |
 | Chaos: a cut of 2 s stalled a write for 3.3 s | It healed before any eviction, and TCP's next retransmission was due then | [TCP's wait is capped](one-machine.md#a-cut-that-ends-too-soon) | None: it is the kernel's timer, and tests judge no stalls |
+| Review: an append could stay inside a range that `ZERO_RANGE` had zeroed past the end | The range was cleared, and only then was the file grown over it | It grows first | `no_append_stays_inside_a_range_that_was_zeroed_past_the_end` |

@@ -308,3 +308,17 @@ fn an_owner_never_reads_a_later_write_beside_bytes_that_it_has_punched_out() {
         }
     });
 }
+
+#[test]
+fn no_append_stays_inside_a_range_that_was_zeroed_past_the_end() {
+    let cluster = Cluster::up();
+    let [appender, zeroer] = cluster.clients().map(|client| File::open(&client, "file"));
+    let append = || _ = appender.client.append(appender.handle, &[7; 8]).unwrap();
+    while_watching(vec![Box::new(append)], || {
+        for _ in 0..20 {
+            let end = zeroer.size();
+            zeroer.client.fallocate(zeroer.handle, end as u64, 4096, libc::FALLOC_FL_ZERO_RANGE).unwrap();
+            assert_same(&zeroer.read(end, 4096), &[0; 4096]);
+        }
+    });
+}
