@@ -46,8 +46,11 @@ All six came within the first minute of their target. Nothing that a *client* ca
 | A cookie stated twice with different names | The volume's size went below zero | Replacing an entry takes the old one out | `an_entry_that_comes_back_under_another_name_leaves_no_trace_of_the_first` |
 | A vast limit in a volume's usage | The count of free files wrapped | It saturates | `room_beyond_counting_does_not_wrap_around` |
 
-Three more alarms were the harness's own. `connections` died without a word, as libFuzzer's `main` does not ignore `SIGPIPE`. `fuse` timed out twice on a crowded machine,
-apparently in several copies of 256 MiB; the inputs were not kept. Its ten-minute pass drew copies of under 5 MiB only. That cap weakened it and is gone; without it, five minutes (29,403 inputs) found nothing. Its first version also ran only 17,344 tiny inputs, so arguments now follow each opcode's shape.
+One more alarm was the harness's own: `connections` died without a word, as libFuzzer's `main` does not ignore `SIGPIPE`.
+
+`fuse` timed out twice, and we blamed large copies on a crowded machine. That was wrong. It timed out again, after 57,281 inputs, and the input alone did nothing. Four runs that were stopped at the alarm and shown
+to a debugger were all inside one copy, which followed the end of a file that it was itself extending ([the fix](bugs-found.md)). With no cap on copies, `scripts/fuzz fuse` has since passed its ten minutes twice
+(22,000 and 19,414 inputs, 27,559 edges). Its first version also ran only 17,344 tiny inputs, so arguments now follow each opcode's shape.
 
 ## Left out
 
