@@ -78,3 +78,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | 240 servers: a frozen rack stalled a write for 3.002 s | Its 7,700 chains take four commits, in no useful order | Those that calls are stuck on go first | `a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits` |
 | Chaos: a cut of 2 s stalled a write for 3.3 s | It healed before any eviction, and TCP's next retransmission was due then | [TCP's wait is capped](one-machine.md#a-cut-that-ends-too-soon) | None: it is the kernel's timer, and tests judge no stalls |
 | Review: an append could stay inside a range that `ZERO_RANGE` had zeroed past the end | The range was cleared, and only then was the file grown over it | It grows first | `no_append_stays_inside_a_range_that_was_zeroed_past_the_end` |
+| The independent check: **an `io_submit` append overwrote two records**, once in 175,000 | A `stat` raised the kernel's size between two steps, so its caller did not wait | [A write at a size just passed is doubted](unmarked-appends.md#a-wrong-proof) | `a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_but_only_where_appends_are_made` |
+| Fuzzing: `copy_file_range` ran for minutes, deaf to signals | It went on after a short read, and so followed a source that it was itself extending, a few bytes at a time. The kernel refuses such an overlap only within one node | It stops at the source's end, and refuses the overlap itself | `copy_file_range_refuses_ranges_of_one_file_that_overlap` |

@@ -16,7 +16,7 @@ that the kernel last saw, and `fuse_write_flags` passes on the descriptor's flag
 | Refuse only where the bytes had been appended | If every host appends this way, none is known to have |
 | **Read the caller's request; refuse only if it is gone and the write would destroy something** | Chosen |
 
-It rests on two lines of `fuse_direct_IO`. A write that grows the file is never asynchronous, and an append always grows it as far as the kernel knows. So the
+It rests on two lines of `fuse_direct_IO`. A write that grows the file is never asynchronous, and an append grows it as far as the kernel knows (but [see below](#a-wrong-proof)). So the
 caller is still inside `io_submit`, with its control blocks in place. A ring's entries are mapped in the caller, and `/proc/PID/mem` can read them. An entry that has the
 flag, the request's length and all its bytes makes it an append, unless another without the flag explains it too.
 
@@ -36,11 +36,26 @@ Four threads on two mounts, 320 records each, all with `RWF_APPEND` (one run, a 
 Four `fio` processes on four mounts, each writing and verifying its own unaligned slice of one growing file with 16 in flight, met no error: libaio or
 io_uring, direct or not.
 
+## A wrong proof
+
+"An append always keeps its caller waiting" was wrong, and the independent check lost two records to it, once in 175,000 appends. The kernel reads its size twice: to aim,
+and to decide whether the write grows the file. A `stat` takes no lock, and can raise the size in between. The append is then let go like any overwrite, and its control block is gone.
+
+| Option | Verdict |
+|---|---|
+| Decline `FUSE_ASYNC_DIO`, so that every caller waits | It closes this for good, and makes every queue depth 1, for reads too |
+| Doubt every asynchronous write at a size that was just passed | Refuses hosts that extend a file and rewrite its recent blocks |
+| **The same, unless the descriptor has so far made only plain writes** | Chosen. Nearly all of an appender's writes are seen, so it is soon known for one |
+
+The doubt lasts two seconds, and ends as above: in place over zeros, else `EAGAIN`. A ring's entry is still there to be read, so it gets the right answer.
+The checker's load (five threads in `stat`, seven appending, three mounts, 90 s) let one append go in each run: before, two records of 218,684 were damaged; after, that append
+got `EAGAIN` and none of 201,648 was. Through io_uring all 204,271 landed.
+
 ## What stays open
 
 A caller in another process namespace arrives as process 0, and one that the mount may not trace shows nothing. Its flagged write and its plain `pwrite` are then the same
 in every byte that reaches us, and in every lock that the kernel takes. Refusing both would fail plain writes from every container whenever two hosts
 extend a file, which is promised to work. So that append can still overwrite. A 32-bit caller has other numbers and layouts, which we do not read.
-The cure is one line in `fuse_write_flags`.
+So can an append that is let go, if it is its descriptor's first after plain writes, or takes over two seconds to reach us. The cure is one line in `fuse_write_flags`.
 
 `RWF_NOAPPEND` inside the file is truly asynchronous, so its caller may be gone. It is appended, which destroys nothing.

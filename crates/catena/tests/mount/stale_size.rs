@@ -116,6 +116,32 @@ fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_pla
     }
 }
 
+/// A `stat` between two steps of `io_submit` makes the kernel let go of an append. That is too brief to arrange, but what
+/// then arrives is a write at the old size whose caller has moved on, as here.
+#[test]
+fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_but_only_where_appends_are_made() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, "").unwrap();
+    let (appender, plain, far) = (open_direct(&here), open_direct(&here), open(&there));
+    let write = |file, bytes: &[u8], offset, flags| {
+        with_flags(flags, AIO_WRITE, file, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
+    };
+    let overtake = |bytes, offset| far.write_all_at(bytes, offset).and_then(|()| plain.metadata()).unwrap();
+    far.write_all_at(b"11", 0).unwrap();
+    assert_eq!([write(&appender, b"22", 0, libc::RWF_APPEND), write(&plain, b"0", 0, 0)], [2, 1]);
+    plain.metadata().unwrap();
+    overtake(b"33", 4);
+    assert_eq!(write(&plain, b"4", 4, 0), 1);
+    let began = std::time::Instant::now();
+    overtake(b"55", 6);
+    let outcome = write(&appender, b"6", 6, 0);
+    if lacks(began.elapsed().as_secs() < 2, "a machine that is less busy") {
+        return;
+    }
+    assert_eq!([outcome, write(&appender, b"7", 6, 0)], [-i64::from(libc::EAGAIN), 1]);
+    assert_eq!(fs::read(&there).unwrap(), b"01224375");
+}
+
 fn kernel_is_at_least(major: u32, minor: u32) -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let numbers = release.split(|letter: char| !letter.is_ascii_digit()).take(2);

@@ -2,10 +2,11 @@
 //!
 //! The kernel turns a write with `RWF_APPEND` into one at the size that it last saw, with no mark on it. Nor does it
 //! mark `RWF_NOAPPEND`. Only the caller's own words tell. An append grows the file as the kernel knows it, and such a
-//! write always keeps its thread waiting, even an asynchronous one. So the arguments of `pwritev2` and `io_submit` are
-//! there to be read. A ring's entry usually is, but may have been written over: then the answer is "unknown".
+//! write keeps its thread waiting, even an asynchronous one. So the arguments of `pwritev2` and `io_submit` are there to
+//! be read. The answer is "unknown" if a ring's entry has been written over, or if the thread may have been let go
+//! because its offset was [overtaken](super::sizes).
 
-use catena_client::{InodeId, Meaning};
+use catena_client::{Handle, InodeId, Meaning};
 
 use super::Adapter;
 use super::sizes::Sizes;
@@ -20,10 +21,23 @@ pub struct Received<'request> {
     pub header: InHeader,
     pub request: TransferIn,
     pub bytes: &'request [u8],
+    pub is_overtaken: bool,
 }
 
 impl Adapter {
     pub(super) fn meaning(&self, write: Received) -> Meaning {
+        let meaning = self.look_into(write);
+        if meaning != Meaning::Unknown && write.request.flags & libc::O_APPEND == 0 {
+            self.note_habit(
+                InodeId(write.header.node),
+                Handle(write.request.handle),
+                meaning == Meaning::Append,
+            );
+        }
+        meaning
+    }
+
+    fn look_into(&self, write: Received) -> Meaning {
         let (thread, is_appender) = (write.header.pid, write.request.flags & libc::O_APPEND != 0);
         let by_default = if is_appender { Meaning::Append } else { Meaning::Offset };
         let Some(call) = caller::system_call(thread) else { return by_default };
@@ -32,25 +46,41 @@ impl Adapter {
         {
             return if is_appender { Meaning::Offset } else { Meaning::Append };
         }
+        if !is_appender && self.may_be_let_go(write) {
+            return let_go(write, call).unwrap_or(Meaning::Unknown);
+        }
         let sizes = self.files.sizes(write.node);
         if is_appender || !sizes.may_have_reached(write.request.offset) {
             return by_default;
         }
         let (memory, unexplained) = (|| CallerMemory::open(thread).ok(), unexplained(write, sizes));
-        let in_rings =
-            || memory().and_then(|memory| Some(judge(write, &memory, &memory.in_rings()?, unexplained)));
+        let in_rings = |unexplained| {
+            memory().and_then(|memory| Some(judge(write, &memory, &memory.in_rings()?, unexplained)))
+        };
         match call {
             SystemCall::IoSubmit { list_address, count } => memory()
                 .and_then(|memory| submitted(write, &memory, list_address, count))
                 .unwrap_or(unexplained),
             _ if call == SystemCall::IoUringEnter || caller::works_for_ring(thread) => {
-                in_rings().unwrap_or(unexplained)
+                in_rings(unexplained).unwrap_or(unexplained)
             }
             // A ring may also send a direct write from its own thread, on the way out of any other call.
             _ if write.request.flags & libc::O_DIRECT == 0 || unexplained == Meaning::Offset => by_default,
             SystemCall::Write(asked) if is_to(write.header, &asked) => by_default,
-            _ => in_rings().unwrap_or(by_default),
+            // More likely it is left over from `io_submit`, in a process that happens to have a ring.
+            _ if self.has_appended(InodeId(write.header.node), Handle(write.request.handle))
+                == Some(false) =>
+            {
+                in_rings(by_default).unwrap_or(by_default)
+            }
+            _ => in_rings(unexplained).unwrap_or(by_default),
         }
+    }
+
+    /// A handle that has only ever made plain writes is believed, or hosts that extend a file and rewrite it would be refused.
+    fn may_be_let_go(&self, Received { header, request, is_overtaken, .. }: Received) -> bool {
+        let has_appended = || self.has_appended(InodeId(header.node), Handle(request.handle));
+        is_overtaken && has_appended().unwrap_or(request.flags & libc::O_DIRECT != 0)
     }
 
     /// Whether the write is part of the call that its thread is in, and that has a flag against the descriptor's.
@@ -73,6 +103,21 @@ fn is_to(header: InHeader, asked: &AskedWrite) -> bool {
 /// What to make of a write when nothing that its caller asked for fits it.
 fn unexplained(write: Received, sizes: Sizes) -> Meaning {
     if sizes.may_have_been(write.request.offset) { Meaning::Unknown } else { Meaning::Offset }
+}
+
+/// The thread may be in any call by now, so only a write that fits says anything.
+fn let_go(write: Received, call: SystemCall) -> Option<Meaning> {
+    let memory = CallerMemory::open(write.header.pid).ok()?;
+    let asked = match call {
+        SystemCall::Write(asked)
+            if is_to(write.header, &asked) && memory.begins_with(&asked, write.bytes).ok()? =>
+        {
+            return Some(Meaning::Offset);
+        }
+        SystemCall::IoSubmit { list_address, count } => memory.submitted(list_address, count).ok()?,
+        _ => memory.in_rings()?,
+    };
+    Some(judge(write, &memory, &asked, Meaning::Unknown))
 }
 
 /// An append would be among these. Any other write may be left over from an earlier call.

@@ -31,7 +31,7 @@ impl Adapter {
         if self.files.may_have_misjudged(node, header.uid) {
             return Err(Errno::STALE);
         }
-        self.files.settle(node, || !self.client.is_open_for_writing(inode));
+        self.files.settle(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
         if request.flags & libc::O_TRUNC != 0 {
             self.note_truncating_open(header);
@@ -51,7 +51,7 @@ impl Adapter {
     pub(super) fn release(&self, inode: InodeId, handle: Handle) -> Result<()> {
         self.unprivileged.note_release(handle);
         let outcome = self.client.release(handle).errno();
-        self.forget_signs(inode);
+        self.forget_signs(inode, handle);
         outcome
     }
 
@@ -102,10 +102,13 @@ impl Adapter {
             // A mapping never extends its file, but the kernel may not know that another host has shortened it.
             self.client.write_inside(handle, request.offset, bytes).errno()?;
         } else {
+            let is_overtaken = self.files.was_overtaken(node, request.offset);
             let aim = Aim {
                 offset: request.offset,
-                may_append_inside: request.flags & libc::O_APPEND != 0 || self.files.has_had_twin(node),
-                meaning: &|| self.meaning(Received { node, header, request, bytes }),
+                may_append_inside: request.flags & libc::O_APPEND != 0
+                    || is_overtaken
+                    || self.files.has_had_twin(node),
+                meaning: &|| self.meaning(Received { node, header, request, bytes, is_overtaken }),
             };
             let accepted = || {
                 if request.flags & libc::O_DSYNC == 0 && bytes.len() >= LEAST_EARLY_REPLY_BYTES {
@@ -115,7 +118,7 @@ impl Adapter {
             let shortcuts = Shortcuts { accepted: Some(&accepted), gift };
             let outcome = self.client.write_for_kernel(handle, aim, bytes, shortcuts).errno();
             if outcome == Err(Errno::AGAIN) {
-                self.prepare_for_retry(node, header)?;
+                self.prepare_for_retry(node, header, request.offset)?;
             }
             outcome?;
         }
@@ -128,9 +131,9 @@ impl Adapter {
 
     /// After a write of unknown meaning was refused. With the true size in the kernel, an append will come at another
     /// offset, so whatever comes at the same one is meant for it.
-    fn prepare_for_retry(&self, node: u64, header: InHeader) -> Result<()> {
+    fn prepare_for_retry(&self, node: u64, header: InHeader, offset: u64) -> Result<()> {
         self.files.report(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
-        self.files.settle(node, || true);
+        self.files.rule_out(node, offset);
         Ok(())
     }
 

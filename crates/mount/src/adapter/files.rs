@@ -21,7 +21,7 @@ use rustix::io::Result;
 
 use super::access::Access;
 use super::nodes::Nodes;
-use super::sizes::Sizes;
+use super::sizes::{Overtaken, Sizes};
 use crate::fuse::{Device, caller};
 
 /// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
@@ -33,6 +33,8 @@ pub struct Files {
     /// By node. Locked before `nodes`.
     table: Mutex<HashMap<u64, Remembered>>,
     imposed: Condvar,
+    /// Locked after `table`.
+    overtaken: Mutex<Overtaken>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,6 +44,8 @@ struct Remembered {
     /// The kernel's size, unless it ignored an answer.
     latest: u64,
     sizes: Sizes,
+    /// No write that is still to come was aimed before this.
+    aimed_after: Option<Instant>,
     /// Counts the times that `least` fell.
     falls: u64,
     impositions_begun: u64,
@@ -88,7 +92,7 @@ impl Remembered {
 
 impl Files {
     pub fn new(device: Arc<Device>, nodes: Arc<Nodes>) -> Self {
-        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new() }
+        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new(), overtaken: Mutex::default() }
     }
 
     /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
@@ -102,7 +106,9 @@ impl Files {
             chosen = chosen.or(file.suits(user).then_some(node));
         }
         let node = self.nodes.show_file(inode, chosen);
-        files.entry(node).or_insert_with(|| Remembered::new(attributes)).tell(attributes.size);
+        let file = files.entry(node).or_insert_with(|| Remembered::new(attributes));
+        self.before_news(node, file, attributes.size);
+        file.tell(attributes.size);
         if chosen.is_none() && !known.is_empty() {
             for twin in known.iter().chain([&node]) {
                 files.entry(*twin).and_modify(|file| file.has_had_twin = true);
@@ -120,11 +126,32 @@ impl Files {
         self.get(node).unwrap_or_default().sizes
     }
 
-    /// Call where the kernel `is_unable` to have aimed a write that has not been served.
-    pub fn settle(&self, node: u64, is_unable: impl FnOnce() -> bool) {
-        let Some(Remembered { least, .. }) = self.get(node) else { return };
-        if is_unable() {
-            self.change(node, |file| file.sizes.settle(least.min(file.least)));
+    /// Call before a file is opened. Unless it `is_writable` already, no write to it can be on its way.
+    pub fn settle(&self, node: u64, is_writable: impl FnOnce() -> bool) {
+        let (Some(Remembered { least, .. }), now) = (self.get(node), Instant::now()) else { return };
+        if !is_writable() {
+            self.change(node, |file| {
+                file.sizes.settle(least.min(file.least));
+                file.aimed_after = Some(now);
+            });
+        }
+    }
+
+    /// Call once the kernel has the true size, when a write at `offset` was refused.
+    pub fn rule_out(&self, node: u64, offset: u64) {
+        self.change(node, |file| file.sizes.settle(file.least));
+        self.overtaken.lock().forget(node, offset);
+    }
+
+    /// Whether an append may have been aimed at `offset`, and then let go of by the kernel.
+    pub fn was_overtaken(&self, node: u64, offset: u64) -> bool {
+        let time = self.overtaken.lock().lately(node, offset);
+        time.is_some() && self.get(node).is_some_and(|file| file.aimed_after < time)
+    }
+
+    fn before_news(&self, node: u64, file: &Remembered, size: u64) {
+        if file.least < size {
+            self.overtaken.lock().note(node, file.sizes, size);
         }
     }
 
@@ -210,6 +237,7 @@ impl Files {
         let attributes = fetch()?;
         let size = attributes.size;
         let now = self.get(node).unwrap_or(before);
+        self.before_news(node, &now, size);
         if before.least.max(now.least) < size {
             before.imposer.filter(|&imposer| imposer != thread).into_iter().for_each(caller::await_progress);
             self.device.raise_size(node, size);

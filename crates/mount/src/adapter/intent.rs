@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use catena_client::InodeId;
+use catena_client::{Handle, InodeId};
 use parking_lot::{Condvar, Mutex};
 
 use super::Adapter;
@@ -54,6 +54,8 @@ struct Signs {
     is_unreliable: bool,
     /// When a hidden thread last opened it with `O_TRUNC`.
     hidden_open: Option<Instant>,
+    /// For each handle whose writes have been looked into, whether any was a flagged append.
+    has_appended: HashMap<Handle, bool>,
     /// Where the next request would begin, if the last flagged call was cut into several.
     continues_at: Option<u64>,
 }
@@ -110,8 +112,9 @@ impl Adapter {
         self.client.is_open_for_writing(inode).then(|| act(table.entry(inode).or_default()))
     }
 
-    pub(super) fn forget_signs(&self, inode: InodeId) {
+    pub(super) fn forget_signs(&self, inode: InodeId, closed: Handle) {
         let mut table = self.intents.table.lock();
+        table.entry(inode).and_modify(|signs| _ = signs.has_appended.remove(&closed));
         if table.contains_key(&inode) && !self.client.is_open_for_writing(inode) {
             table.remove(&inode);
         }
@@ -144,6 +147,14 @@ impl Adapter {
         let (is_announced, is_unreliable) =
             self.intents.take_announcement(InodeId(header.node), header.pid, may_be_clean_up);
         may_be_clean_up && is_clean_up(header.pid, is_announced, is_unreliable)
+    }
+
+    pub(super) fn note_habit(&self, inode: InodeId, handle: Handle, is_append: bool) {
+        self.with_signs(inode, |signs| *signs.has_appended.entry(handle).or_default() |= is_append);
+    }
+
+    pub(super) fn has_appended(&self, inode: InodeId, handle: Handle) -> Option<bool> {
+        self.with_signs(inode, |signs| signs.has_appended.get(&handle).copied()).flatten()
     }
 
     /// Whether a write is part of a flagged call: it `begins` one, or goes on where the last part ended.

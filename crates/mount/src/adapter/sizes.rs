@@ -3,6 +3,42 @@
 //! An append holds the file's lock in the kernel from that choice until its answer. So once a write or a truncate has
 //! been answered, no later append can have a smaller offset than its end. Other news of the size takes no lock, and
 //! may have come before the choice or after.
+//!
+//! There is one exception. If such news raises the size just after the choice, an asynchronous append no longer seems to
+//! grow the file, and the kernel lets go of it at once. So a size that news has [`Overtaken`] stays possible for a while.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+/// From the kernel's choice of an offset to the arrival of the write. It takes microseconds, unless a thread is held up.
+const LONGEST_WAY_HERE: Duration = Duration::from_secs(2);
+
+/// When each node and size was.
+#[derive(Default)]
+pub struct Overtaken {
+    times: HashMap<(u64, u64), Instant>,
+    pruned: Option<Instant>,
+}
+
+impl Overtaken {
+    pub fn note(&mut self, node: u64, sizes: Sizes, news: u64) {
+        if self.pruned.is_none_or(|pruned| pruned.elapsed() > LONGEST_WAY_HERE) {
+            self.times.retain(|_, time| time.elapsed() < LONGEST_WAY_HERE);
+            self.pruned = Some(Instant::now());
+        }
+        let passed =
+            sizes.heard.into_iter().chain([sizes.lowest]).filter(|size| (sizes.lowest..news).contains(size));
+        self.times.extend(passed.map(|size| ((node, size), Instant::now())));
+    }
+
+    pub fn lately(&self, node: u64, size: u64) -> Option<Instant> {
+        self.times.get(&(node, size)).copied().filter(|time| time.elapsed() < LONGEST_WAY_HERE)
+    }
+
+    pub fn forget(&mut self, node: u64, size: u64) {
+        self.times.remove(&(node, size));
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Sizes {
