@@ -72,7 +72,7 @@ impl Server {
         });
         let answer = answers.try_recv().or_else(|_| {
             meter.count(|counters| counters.dirty_reads += 1);
-            wait(lane, &answers, &self.congestion)
+            wait(lane, &answers, &self.congestion, || ())
         })?;
         let (version, pinned, as_tail) = match answer {
             Answer::Serve { version, pinned, as_tail } => (version, pinned, as_tail),
@@ -150,13 +150,16 @@ impl Server {
             write,
             payload,
         });
-        let transit = errands.run(&slot);
-        let outcome = wait(lane, &answers, &self.congestion).and_then(|answer| match answer {
-            Answer::Written(version) => lane.send(&Response::Written { version }),
-            Answer::Refused(refusal) => self.refuse(lane, refusal),
-            Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
-        });
-        transit.into_iter().for_each(|transit| transit.finish_within(Duration::ZERO));
+        let mut transit = errands.run(&slot);
+        // A late answer may mean that the parcel was lost, and it is not sent again while its transit is kept here.
+        let mut end_transit = || transit.take().into_iter().for_each(|it| it.finish_within(Duration::ZERO));
+        let outcome =
+            wait(lane, &answers, &self.congestion, &mut end_transit).and_then(|answer| match answer {
+                Answer::Written(version) => lane.send(&Response::Written { version }),
+                Answer::Refused(refusal) => self.refuse(lane, refusal),
+                Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
+            });
+        end_transit();
         outcome
     }
 
@@ -248,7 +251,12 @@ fn relay(
 }
 
 /// Gives up if the client hangs up, so that abandoned requests do not hold threads.
-fn wait(lane: &mut Lane, answers: &Receiver<Answer>, congestion: &Congestion) -> io::Result<Answer> {
+fn wait(
+    lane: &mut Lane,
+    answers: &Receiver<Answer>,
+    congestion: &Congestion,
+    mut when_late: impl FnMut(),
+) -> io::Result<Answer> {
     let began = Instant::now();
     let answer = loop {
         match answers.recv_timeout(PATIENCE) {
@@ -256,7 +264,9 @@ fn wait(lane: &mut Lane, answers: &Receiver<Answer>, congestion: &Congestion) ->
             Err(_) if lane.readable_within(Duration::ZERO) => {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.stretch(LONGEST_WAIT) => {}
+            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.stretch(LONGEST_WAIT) => {
+                when_late()
+            }
             Err(_) => break Answer::Refused(Refusal::Unavailable),
         }
     };

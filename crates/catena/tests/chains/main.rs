@@ -4,5 +4,6 @@ mod checker;
 mod cluster;
 mod faults;
 mod intruders;
+mod lanes;
 mod replicas;
 mod workload;
