@@ -80,3 +80,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: an append could stay inside a range that `ZERO_RANGE` had zeroed past the end | The range was cleared, and only then was the file grown over it | It grows first | `no_append_stays_inside_a_range_that_was_zeroed_past_the_end` |
 | The independent check: **an `io_submit` append overwrote two records**, once in 175,000 | A `stat` raised the kernel's size between two steps, so its caller did not wait | [A write at a size just passed is doubted](unmarked-appends.md#a-wrong-proof) | `a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_but_only_where_appends_are_made` |
 | Fuzzing: `copy_file_range` ran for minutes, deaf to signals | It went on after a short read, and so followed a source that it was itself extending, a few bytes at a time. The kernel refuses such an overlap only within one node | It stops at the source's end, and refuses the overlap itself | `copy_file_range_refuses_ranges_of_one_file_that_overlap` |
+| Review: a small write stalled for 30 s if one lane broke | The head kept the parcel as under way while it waited for the answer, and so never sent it again | It looks for the receipt as soon as the answer is late | `a_small_write_that_is_lost_on_its_way_from_the_head_is_sent_again` |
+| Review: **a rename inside a directory that had just been renamed unmounted what was below it**, and `getcwd` there failed | The directory's two names, in two calls, passed for one call's, so it got a stand-in | Only the last name of the call's new path gets one | `a_directory_that_has_just_moved_stays_known_through_a_rename_inside_it` |

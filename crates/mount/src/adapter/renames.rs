@@ -3,6 +3,9 @@
 //! It looks up both names, and if they lead to one node it reports success and tells us nothing. But another host
 //! may have made that very move between the two lookups, and then both would believe that they had claimed the
 //! file. So a thread that is renaming is never shown one inode under two names: the second gets a stand-in.
+//!
+//! Only the name that the call ends in may get one. The kernel drops what it had under that name, and for a directory
+//! on the way there that would unmount all that is mounted below it.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -10,6 +13,7 @@ use std::hash::{BuildHasher, RandomState};
 use catena_client::InodeId;
 use parking_lot::Mutex;
 
+use crate::fuse::asked::CallerMemory;
 use crate::fuse::caller::{self, SystemCall};
 
 /// A thread is remembered until at least this many others have looked something up.
@@ -34,7 +38,7 @@ struct Trail {
 impl Lookups {
     /// Notes a lookup, and returns whether it found the file that its thread is renaming, under another name.
     pub fn meets_itself(&self, thread: u32, parent: u64, name: &[u8], found: InodeId) -> bool {
-        self.note(thread, parent, name, found) && caller::system_call(thread) == Some(SystemCall::Rename)
+        self.note(thread, parent, name, found) && is_renaming_to(thread, name)
     }
 
     /// Returns whether the name before led to the same inode.
@@ -50,6 +54,11 @@ impl Lookups {
         }
         trail.before == Some(found)
     }
+}
+
+fn is_renaming_to(thread: u32, name: &[u8]) -> bool {
+    let Some(SystemCall::Rename { new_path_address }) = caller::system_call(thread) else { return false };
+    CallerMemory::open(thread).and_then(|memory| memory.path_ends_in(new_path_address, name)).unwrap_or(true)
 }
 
 #[cfg(test)]
