@@ -37,7 +37,9 @@ impl Planner {
     /// Each drive has one chain turning at a time, and none while another awaits a member that will change the shares.
     fn is_calm(&self, chain: &ChainRecord) -> bool {
         let mut usages = chain.members.iter().map(|seat| &self.fleet.targets[&seat.target].usage);
-        self.now - self.last_arrival >= self.settings.turn_after
+        // A server that has only just come back from a cut may not last, and its connections may still be dead.
+        let returns = chain.members.iter().filter_map(|seat| self.fleet.host(seat.target).revived_at);
+        self.now - returns.fold(self.last_arrival, Ord::max) >= self.settings.turn_after
             && usages
                 .all(|usage| usage.turning == 0 && usage.repair_bytes == 0 && usage.load == usage.memberships)
     }
