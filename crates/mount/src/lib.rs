@@ -11,6 +11,7 @@
 
 mod adapter;
 mod calls;
+mod escort;
 mod fuse;
 #[cfg(fuzzing)]
 pub mod fuzzing;
