@@ -11,7 +11,6 @@
 
 mod adapter;
 mod calls;
-mod escort;
 mod fuse;
 #[cfg(fuzzing)]
 pub mod fuzzing;

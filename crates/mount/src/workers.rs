@@ -8,7 +8,6 @@
 //! A path is several small requests in a row, and waking a receiver for each would cost more than serving it. So
 //! after one of them a receiver *watches* for the next, without sleeping. That helps only if no receiver is
 //! asleep in the kernel, which would wake it all the same: during such a run, they are used up and not replaced.
-//! The same goes for a run of short writes, which has an [escort](crate::escort).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -21,7 +20,6 @@ use rustix::io::{Errno, Result};
 use crate::Ending;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::escort::Runs;
 use crate::fuse::abi::{InHeader, InterruptIn, opcode};
 use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
@@ -44,7 +42,6 @@ pub struct Workers {
     readers: AtomicUsize,
     /// The last request was a step along a path, and there are cores to spare.
     expects_more: AtomicBool,
-    runs: Runs,
     end: SyncSender<Ending>,
 }
 
@@ -64,9 +61,9 @@ impl Workers {
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
         let called = Condvar::new();
-        let (readers, expects_more, runs) = Default::default();
+        let (readers, expects_more) = Default::default();
         let workers =
-            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, expects_more, runs, end });
+            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, expects_more, end });
         workers.spawn().map(|()| workers)
     }
 
@@ -86,23 +83,17 @@ impl Workers {
     }
 
     fn work(self: &Arc<Self>) -> Result<Option<Ending>> {
-        let mut is_escort = false;
-        while self.await_request(is_escort) {
+        while self.await_request() {
             let mut inbox = self.memory.inboxes.take()?;
             let received = self.device.receive(&mut inbox);
-            let was_alone = self.readers.fetch_sub(1, SeqCst) == 1;
+            self.readers.fetch_sub(1, SeqCst);
             let Some(length) = received? else { return Ok(Some(Ending::Unmounted)) };
             let header = Request::parse(&inbox[..length])?.header;
             let is_on_path = matches!(header.opcode, opcode::LOOKUP | opcode::GETATTR);
             self.expects_more.store(is_on_path && has_spare_cores(), SeqCst);
-            let is_of_run = self.runs.note(&header, length);
             let held = self.memory.hold(inbox, length);
             self.stop_receiving();
-            is_escort = false;
-            self.serve(header, held, |answer| match is_of_run {
-                true => is_escort = self.runs.reply(&self.device, header.unique, answer, was_alone),
-                false => self.device.reply(header.unique, Ok(answer)),
-            });
+            self.serve(header, held);
             if !self.await_turn() {
                 break;
             }
@@ -111,10 +102,7 @@ impl Workers {
     }
 
     /// Returns once this receiver is among the readers, or false if it has rested until it may exit.
-    fn await_request(&self, is_escort: bool) -> bool {
-        if !is_escort && !self.leave_run_to_escort() {
-            return false;
-        }
+    fn await_request(&self) -> bool {
         while self.expects_more.load(SeqCst) {
             if self.watch() {
                 return true;
@@ -129,23 +117,6 @@ impl Workers {
             }
         }
         self.readers.fetch_add(1, SeqCst);
-        true
-    }
-
-    /// One receiver stands by beside the escort, and the others rest. Returns false if this one may exit.
-    fn leave_run_to_escort(&self) -> bool {
-        while self.runs.is_on() {
-            let mut crew = self.crew.lock();
-            if crew.receivers <= 2 {
-                drop(crew);
-                self.runs.stand_by();
-            } else {
-                crew.receivers -= 1;
-                if !self.rest(&mut crew) {
-                    return false;
-                }
-            }
-        }
         true
     }
 
@@ -166,7 +137,7 @@ impl Workers {
         true
     }
 
-    fn serve(&self, header: InHeader, held: Held, reply: impl FnOnce(&[u8])) {
+    fn serve(&self, header: InHeader, held: Held) {
         let Some(mut call) = self.calls.begin(header) else {
             return self.device.reply(header.unique, Err(Errno::NOTCONN));
         };
@@ -184,7 +155,7 @@ impl Workers {
             if found { Ok(None) } else { Err(Errno::AGAIN) }
         });
         match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
-            Ok(Some(answer)) => reply(answer.bytes()),
+            Ok(Some(answer)) => self.device.reply(header.unique, Ok(answer.bytes())),
             Ok(None) => {}
             Err(errno) => self.device.reply(header.unique, Err(errno)),
         }

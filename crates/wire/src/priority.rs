@@ -80,7 +80,7 @@ fn ask_for_slices(nanoseconds: u64) {
 
 /// The core that some thread was running on.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Processor(pub usize);
+pub struct Processor(usize);
 
 impl Processor {
     pub fn current() -> Self {
@@ -90,32 +90,13 @@ impl Processor {
     /// Moves the calling thread to another, if it is on this one and may run elsewhere. A virtual machine's kernel
     /// would sooner wake a thread beside its waker than rouse an idle core, however much work both have.
     pub fn vacate(self) {
-        if self == Self::current() {
-            let others = |mut allowed: CpuSet| {
-                allowed.unset(self.0);
-                allowed
-            };
-            self.run_within(others, || ());
+        if self == Self::current()
+            && self.0 < CpuSet::MAX_CPU
+            && let Ok(allowed) = sched_getaffinity(None)
+        {
+            let mut others = allowed;
+            others.unset(self.0);
+            let _ = sched_setaffinity(None, &others).and_then(|()| sched_setaffinity(None, &allowed));
         }
-    }
-
-    /// Keeps the calling thread here during `work`, if it may run here.
-    pub fn run(self, work: impl FnOnce()) {
-        let only = |allowed: CpuSet| {
-            let mut only = CpuSet::new();
-            if allowed.is_set(self.0) {
-                only.set(self.0);
-            }
-            only
-        };
-        self.run_within(only, work);
-    }
-
-    /// The kernel refuses an empty set, and the thread then stays as free as it was.
-    fn run_within(self, narrow: impl FnOnce(CpuSet) -> CpuSet, work: impl FnOnce()) {
-        let allowed = sched_getaffinity(None).ok().filter(|_| self.0 < CpuSet::MAX_CPU);
-        let allowed = allowed.filter(|&allowed| sched_setaffinity(None, &narrow(allowed)).is_ok());
-        work();
-        allowed.inspect(|allowed| _ = sched_setaffinity(None, allowed));
     }
 }

@@ -2,10 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::str::FromStr;
 use std::time::Duration;
-
-use catena_wire::Processor;
 
 use super::asked::{AskedWrite, Source};
 
@@ -24,17 +21,14 @@ pub fn is_dying(thread: u32) -> bool {
 
 /// The kernel's workers for io_uring make no system calls, so what they show for one means nothing.
 pub fn works_for_ring(thread: u32) -> bool {
-    stat_field(thread, 9).is_some_and(|flags: u32| flags & libc::PF_IO_WORKER as u32 != 0)
+    state_and_flags(thread).is_some_and(|(_, flags)| flags & libc::PF_IO_WORKER as u32 != 0)
 }
 
-/// Where it last ran.
-pub fn processor(thread: u32) -> Option<Processor> {
-    stat_field(thread, 39).map(Processor)
-}
-
-/// As proc_pid_stat(5) numbers them. The second is the thread's name, which may hold anything.
-fn stat_field<T: FromStr>(thread: u32, number: usize) -> Option<T> {
-    read(thread, "stat").rsplit_once(')')?.1.split_whitespace().nth(number - 3)?.parse().ok()
+fn state_and_flags(thread: u32) -> Option<(char, u32)> {
+    let stat = read(thread, "stat");
+    // They follow the thread's name, which may hold anything.
+    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
+    Some((fields.next()?.parse().ok()?, fields.nth(5)?.parse().ok()?))
 }
 
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
@@ -43,7 +37,7 @@ pub fn await_progress(thread: u32) {
     const AMPLE: Duration = Duration::from_micros(500);
     let Some(first) = run_time(thread) else { return };
     for _ in 0..2000 {
-        let is_runnable = stat_field(thread, 3) == Some('R');
+        let is_runnable = state_and_flags(thread).is_some_and(|(state, _)| state == 'R');
         if !is_runnable || run_time(thread).is_none_or(|time| time > first + AMPLE) {
             return;
         }
