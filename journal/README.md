@@ -67,7 +67,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 |---|---|
 | [New data](new-data.md) | Caching one copy of a data set as it is loaded, but never a checkpoint beside a running job |
 | [Large writes](large-writes.md) | Where a checkpoint's processor time went, and a slow disk that passed for a cut |
-| [A checkpoint's cost](checkpoint-cost.md) | One copy and twenty wake-ups fewer, a disk that tires, and four ways not to speed up a 64 KiB write |
+| [A checkpoint's cost](checkpoint-cost.md) | One copy and twenty wake-ups fewer, a disk that tires, and several ways not to speed up a 64 KiB write |
 | [Write-behind](write-behind.md) | Buffering whole calls, answering before copying, and going around a dead server |
 
 ## Running it

@@ -26,7 +26,10 @@ Commits and acknowledgements had meanwhile come to be [handled by the thread tha
 | One thread on tmpfs, second file of 1 GiB, 4 MiB calls, GiB/s | 1.52, 2.21, 2.13 | **2.20, 2.33, 2.31** |
 | The same in 64 KiB calls | 0.67, 0.62, 0.70 | 0.72, 0.71, 0.69 |
 
-For one thread, dropping the copy alone gave 1.82 and 1.87 GiB/s, and moving the sender as well 2.49 and 2.21, on a busier host.
+For one thread, dropping the copy alone gave 1.82 and 1.87 GiB/s, and moving the sender as well 2.49 and 2.21, on a busier host. **On a third, slower host the new code made 1.30, 1.72 and 2.03.**
+
+Beside sixteen readers (`scripts/checkpoints readers --mib 1024`) a checkpoint made 0.64, 0.60 and 0.57 GiB/s, 122 to 123% of a third of what the bare disk took beside them, and the readers kept 90, 90 and 86%. Two hosts
+writing one file (`catena bench checkpoint --one-file --data 512M --seconds 2`, straight after that) made 0.61, 0.19 and 0.56: such writes are not buffered, and we changed nothing for them.
 
 **A fresh cluster misses the aim.** It touches its buffers for the first time, shakes hands for its lanes, and [caches one copy](new-data.md). Where the hypervisor must first find the memory, that
 dwarfs the rest: 14 CPU-s/GiB on another VM, 8 of them in first touches.
@@ -72,5 +75,10 @@ would need a mean of about 50. **We reach 30%.**
 | Spinning for the next write, with and without an early reply | 0.46 to 0.53 | 0.57 to 0.67 |
 | Threads that move chunks run under `SCHED_IDLE` | 0.62, 0.60 | 0.57 to 0.67 |
 | An *escort*: the last row above, for a run of one thread's short writes | 0.59, 0.57, 0.54 | 0.72, 0.71, 0.69 |
+| The escort bound to that core while it replies (`4cbe092`), on a slower host | 0.57, 0.56, 0.55 | 0.51, 0.54, 0.58 |
+
+We had guessed that idle cores were pulling the escort away, and binding it only took back the loss. By `/proc/PID/schedstat`, the mount's threads run for 50 to 61 µs for each call and wait 64 to 73 µs to
+run (45 to 53 with the escort), on a machine that is mostly idle. The calls just after a chunk has left are the slowest. So the kernel seems to put the chains' threads on the few cores that are awake, the writer's among them.
+A host that runs no storage server may do better; we have not measured one.
 
 FUSE over io_uring would also serve a request on its caller's core. It is off unless the whole machine turns it on, and its reply wakes the caller in the same way, so we did not build it.
