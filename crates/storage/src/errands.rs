@@ -14,7 +14,7 @@ use catena_chunks::Reservation;
 use catena_types::Patch;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::peers::{Forward, Transit};
+use crate::forward::{Forward, Transit};
 use crate::slot::{DiskWork, Slot};
 use crate::target::Target;
 

@@ -3,17 +3,19 @@
 //! The protocol is all in `catena-chain`. This crate feeds its replicas events and performs their actions.
 //!
 //! ```text
-//!  clients ── lanes ──▶ requests ─┐                      ┌─▶ drive (the target's disk workers)
-//!  peers ── lanes, control ──▶ peers ─┼─▶ slot: one replica ─┼─▶ peers
-//!  manager ◀──▶ heartbeat ────────┘      under one lock   └─▶ the thread that waits for the answer
+//!  clients ─────▶ requests ──┐                        ┌─▶ the drive
+//!  servers ─────▶ peers ─────┼─▶ slot: one replica ───┼─▶ forward ──▶ the next member
+//!  manager ◀────▶ heartbeat ─┘   under one lock       └─▶ the thread that waits for the answer
 //! ```
 //!
-//! A read stays on its lane's thread from the request to the last byte. Nothing that one drive can block
-//! is shared with another drive or with the heartbeat, so a hung drive takes out only its own target.
+//! A read stays on its lane's thread from the request to the last byte, and so does a small write (`errands`). A large
+//! one goes to the target's pools. Nothing that one drive can block is shared with the heartbeat, and it can hold only a
+//! few of the threads that other drives use, so a hung drive takes out only its own target.
 
 mod budget;
 mod congestion;
 mod errands;
+mod forward;
 mod heartbeat;
 mod inspect;
 mod lineage;

@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Event, Message, Scope};
 use catena_chunks::{Error, Pinned};
-use catena_types::{CHUNK_BYTES, ChainId, ChainVersion, ChunkId, Payload, TargetId, Version};
-use catena_wire::storage::Request;
+use catena_types::{CHUNK_BYTES, ChainVersion, ChunkId, Payload, Version};
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::budget::{self, COPY_HOP};
 use crate::errands::Errands;
+use crate::forward::{Forward, Shipment, UnderWay};
 use crate::parcel::{Parcel, Receipt};
 use crate::repair::Salvage;
 use crate::server::Server;
@@ -32,9 +32,6 @@ const SENDER_THREADS: usize = 8192;
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
 /// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
 const PATIENCE: Duration = Duration::from_millis(50);
-/// The protocol sends no quicker one again in any case.
-const SLOW_PARCEL: Duration = Duration::from_millis(400);
-const LONGEST_LINGER: Duration = Duration::from_secs(2);
 /// A successor's receipt is usually one hop behind our own sync. It is not worth holding a lane for longer.
 const RECEIPT_WAIT: Duration = Duration::from_millis(1);
 
@@ -63,27 +60,12 @@ impl Handler<ChainService> for Server {
     }
 }
 
-/// The protocol repeats itself when an answer is slow. Bytes that are still on their way are not sent again.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Shipment {
-    to: TargetId,
-    chain: (ChainId, ChainVersion),
-    version: Version,
-    is_background: bool,
-}
-
-/// Keeps a shipment from being sent again.
-struct UnderWay {
-    slot: Arc<Slot>,
-    shipment: Shipment,
-}
-
 pub struct Peers {
     pub lanes: LanePool,
     endpoint: Endpoint,
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
-    senders: Workers,
-    under_way: Mutex<HashSet<Shipment>>,
+    pub senders: Workers,
+    pub under_way: Mutex<HashSet<Shipment>>,
 }
 
 impl Peers {
@@ -140,7 +122,7 @@ impl Slot {
             let Some(payload) = slot.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
             drop(turn);
             let parcel = Parcel::new(envelope, COPY_HOP, is_background, &payload);
-            Forward { under_way, to, parcel, payload }.ship();
+            Forward::ship_copy(under_way, to, parcel, payload);
         });
     }
 
@@ -188,7 +170,7 @@ impl Slot {
     }
 
     /// Sends what is left of an exchange, and waits for the reply.
-    fn conclude<R: DeserializeOwned>(
+    pub fn conclude<R: DeserializeOwned>(
         &self,
         mut lane: Lane,
         mut bytes: &[u8],
@@ -224,104 +206,6 @@ impl Slot {
     }
 }
 
-/// A parcel that is to be sent.
-pub struct Forward {
-    under_way: UnderWay,
-    to: SocketAddr,
-    parcel: Parcel,
-    payload: Payload,
-}
-
-impl Forward {
-    /// For a staged write that goes on to the successor. Nothing, if it is on its way already.
-    pub fn new(
-        slot: &Arc<Slot>,
-        to: SocketAddr,
-        hop: u8,
-        envelope: Envelope,
-        payload: Payload,
-    ) -> Option<Self> {
-        let Message::Stage(stage) = &envelope.message else { return None };
-        let under_way = UnderWay::new(slot, &envelope, stage.state.version, false)?;
-        Some(Self { under_way, to, parcel: Parcel::new(envelope, hop, false, &payload), payload })
-    }
-
-    pub fn hand_over(self) {
-        self.peers().clone().senders.run(move || UnderWay::linger(|| self.ship()));
-    }
-
-    /// Sends it from this thread if that takes no waiting. Otherwise it is handed over.
-    pub fn start(self) -> Option<Transit> {
-        let Some(mut lane) = self.peers().lanes.take_idle(self.to) else {
-            self.hand_over();
-            return None;
-        };
-        let mut unsent = &self.payload.bytes()[..];
-        let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_lend(&mut unsent));
-        let is_sent = outcome.inspect_err(|error| self.note_loss(error)).ok()?;
-        let transit = Transit { lane, unsent_bytes: unsent.len(), forward: self };
-        if !is_sent {
-            transit.hand_over();
-            return None;
-        }
-        Some(transit)
-    }
-
-    /// Gives back its mark if the parcel was received.
-    fn ship(self) -> Option<UnderWay> {
-        let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
-        let (slot, version) = (&self.under_way.slot, self.parcel.envelope.version);
-        let headers = |lane: &mut Lane| self.queue_headers(lane);
-        let receipt = slot.exchange(self.to, version, headers, &self.payload);
-        self.end(receipt)
-    }
-
-    fn end(self, receipt: io::Result<Receipt>) -> Option<UnderWay> {
-        receipt.inspect_err(|error| self.note_loss(error)).ok().map(|_| self.under_way)
-    }
-
-    fn queue_headers(&self, lane: &mut Lane) -> io::Result<()> {
-        lane.queue(&Request::Peer).and_then(|()| lane.queue(&self.parcel))
-    }
-
-    fn note_loss(&self, error: &io::Error) {
-        tracing::debug!(to = %self.to, %error, chain = %self.under_way.slot.id, "a parcel was lost");
-        self.peers().lanes.close_idle(self.to);
-    }
-
-    fn peers(&self) -> &Arc<Peers> {
-        &self.under_way.slot.target.peers
-    }
-}
-
-/// A parcel that has a lane, and no receipt yet.
-#[must_use]
-pub struct Transit {
-    forward: Forward,
-    lane: Lane,
-    unsent_bytes: usize,
-}
-
-impl Transit {
-    /// Takes the receipt if it comes in time. Otherwise another thread waits for it.
-    pub fn finish_within(mut self, limit: Duration) {
-        if self.lane.readable_within(limit) { drop(self.finish()) } else { self.hand_over() }
-    }
-
-    fn hand_over(self) {
-        self.forward.peers().clone().senders.run(move || UnderWay::linger(|| self.finish()));
-    }
-
-    fn finish(self) -> Option<UnderWay> {
-        let Self { forward, lane, unsent_bytes } = self;
-        let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
-        let (bytes, version) = (forward.payload.bytes(), forward.parcel.envelope.version);
-        let unsent = &bytes[bytes.len() - unsent_bytes..];
-        let receipt = forward.under_way.slot.conclude(lane, unsent, version);
-        forward.end(receipt)
-    }
-}
-
 fn read_end_to_end(pinned: &Pinned, ranges: &[Range<u32>]) -> Result<Payload, Error> {
     if ranges.first() == Some(&(0..pinned.length())) {
         return pinned.read(0..pinned.length());
@@ -354,36 +238,5 @@ impl Server {
         errands.run(&slot).into_iter().for_each(|transit| transit.finish_within(RECEIPT_WAIT));
         lane.set_deadline(Instant::now() + LONGEST_STANDSTILL);
         lane.send(&Receipt::Received)
-    }
-}
-
-impl Parcel {
-    fn new(envelope: Envelope, hop: u8, is_background: bool, payload: &Payload) -> Self {
-        let (offset, length) = (payload.offset(), payload.bytes().len() as u32);
-        Self { envelope, hop, is_background, offset, length, checksums: payload.checksums().to_vec() }
-    }
-}
-
-impl UnderWay {
-    fn new(slot: &Arc<Slot>, envelope: &Envelope, version: Version, is_background: bool) -> Option<Self> {
-        let chain = (envelope.chain, envelope.version);
-        let shipment = Shipment { to: envelope.to, chain, version, is_background };
-        let is_new = slot.target.peers.under_way.lock().insert(shipment.clone());
-        is_new.then(|| Self { slot: slot.clone(), shipment })
-    }
-
-    /// All the while that a slow parcel travelled, the receiver called it missing, and the last such words can
-    /// arrive after its receipt. So it counts as under way for a while longer, or it would be sent again.
-    fn linger(send: impl FnOnce() -> Option<Self>) {
-        let began = Instant::now();
-        if let Some(_received) = send().filter(|_| began.elapsed() >= SLOW_PARCEL) {
-            std::thread::sleep(began.elapsed().min(LONGEST_LINGER));
-        }
-    }
-}
-
-impl Drop for UnderWay {
-    fn drop(&mut self) {
-        self.slot.target.peers.under_way.lock().remove(&self.shipment);
     }
 }

@@ -18,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::budget::Budget;
 use crate::errands::Errands;
-use crate::peers::Forward;
+use crate::forward::Forward;
 use crate::target::{Target, names};
 
 pub enum Answer {
