@@ -1,8 +1,7 @@
 //! A meta server's metrics. Only the leader describes the volume.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_monitor::{Histogram, Labels, Sheet, Timer};
 use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};

@@ -9,9 +9,10 @@
 //! after. The claim fails if there has been a later renewal, and renewals fail after the claim. So it is
 //! enough that no clock runs more than a seventh faster than another.
 //!
-//! A leader may hand out leases that outlast its term. It times them from its [anchor](Tenure::anchor), the moment at which it
-//! asked for its last renewal. Each pulse carries the leader's clock, and replaces only an earlier one. So a standby
-//! can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last pulse seconds late.
+//! A leader may hand out leases that outlast its term. It times them from its [anchor](Tenure::anchor), the moment
+//! at which it asked for its last renewal. Each pulse carries the leader's clock, and replaces only an earlier one.
+//! So a standby can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last pulse
+//! seconds late.
 
 use std::time::Duration;
 

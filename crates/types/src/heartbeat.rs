@@ -31,8 +31,8 @@ pub struct Heartbeat {
     pub replaces: Option<u64>,
     /// The last grant that this process applied.
     pub applied: Option<GrantId>,
-    /// How long its recent heartbeats took to be answered, the slower ones counting most. They share its link and its processors
-    /// with everything else, so this is how late any of its messages may be.
+    /// How long its recent heartbeats took to be answered, the slower ones counting most. They share its link and
+    /// its processors with everything else, so this is how late any of its messages may be.
     pub delay: Duration,
     pub targets: Vec<TargetReport>,
 }

@@ -1,7 +1,7 @@
 //! The opening of every connection.
 //!
-//! 1. In the clear, each side names its protocol version, its cluster and its messages. No trust rests on this: it is there
-//!    so that a mistake gets a better explanation than a failed signature.
+//! 1. In the clear, each side names its protocol version, its cluster and its messages. No trust rests on this: it
+//!    is there so that a mistake gets a better explanation than a failed signature.
 //! 2. Mutual TLS. The listener must hold the cluster's server credentials.
 //! 3. Inside TLS, the dialer states its [`Purpose`], and the listener gives its [`Verdict`].
 //!

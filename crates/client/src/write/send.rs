@@ -101,11 +101,11 @@ impl Core {
     }
 
     fn queue(self: &Arc<Self>, send: Send) {
-        let (core, writers) = (self.clone(), Processor::current());
+        let (core, writers_processor) = (self.clone(), Processor::current());
         self.senders.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // The writer has its next call to make there.
-            bulk.iter().for_each(|_| writers.vacate());
+            bulk.iter().for_each(|_| writers_processor.vacate());
             core.transfer(send);
         });
     }

@@ -1,8 +1,9 @@
 //! Shares out the duties of head and tail again, after restarts have left the returning servers at the ends.
 //!
-//! Members are in order of what they know, so they may change places only when all know the same. A chain *turns* in two
-//! versions. Under the first its head holds new writes back. Once every member has said that nothing is pending, the second
-//! puts them in any order. Nobody leaves, so the chain never has fewer copies, and reads go on throughout.
+//! Members are in order of what they know, so they may change places only when all know the same. A chain *turns*
+//! in two versions. Under the first its head holds new writes back. Once every member has said that nothing is
+//! pending, the second puts them in any order. Nobody leaves, so the chain never has fewer copies, and reads go on
+//! throughout.
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;

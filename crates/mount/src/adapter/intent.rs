@@ -29,8 +29,9 @@ pub struct Intents {
 }
 
 impl Intents {
-    /// Whether the change was announced, and whether announcements may have stopped. A hidden thread's announcement may have been
-    /// put down to another's truncating `open`, whose own is then still to come: a truncate waits for it.
+    /// Whether the change was announced, and whether announcements may have stopped. A hidden thread's announcement
+    /// may have been put down to another's truncating `open`, whose own is then still to come: a truncate waits for
+    /// it.
     fn take_announcement(&self, inode: InodeId, thread: u32, may_wait: bool) -> (bool, bool) {
         let mut table = self.table.lock();
         while let Some(signs) = table.get_mut(&inode) {
