@@ -38,7 +38,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: **a mount that ran through a restore said `ENOENT` of restored names** | It kept a roster of a directory that it had emptied and begun to fill again. Rosters rely on cookies only rising, and a restore brings old ones back | Rosters, and cached grafts, end with the session | `files/backups.rs` |
 | Review: from the 32nd restore on, a mount could have taken one file for another | Eras reached the bit by which a mount marks its own names for the kernel | There are 31 restores | A constant assertion in `adapter/nodes.rs` |
 | Review: after a power cut, a chain with two good copies served nothing for ten minutes | Its third holder was up but cut off from the others, or out of room, and was waited for | Once two agree, only those that can join are | `a_witness_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree` |
-| Review: a drive that still worked could erase itself and leave one copy | With a bad sector in its index it started over if each chain had a second member. So two could go in a row, and writes stopped | Each chain must keep its least number of copies | `a_drive_that_still_works_never_takes_a_chain_below_its_least_copies` |
+| Review: a drive that still worked could erase itself and leave one copy | With a bad sector in its index it started over if each chain had a second member. So two could go in a row, and writes stopped | Each chain must keep its least number of copies | `drives_that_find_damage_together_give_up_their_copies_one_at_a_time`, since the manager decides |
 | Review: a gap among one host's appends | It was silent through one failover and back after a second. Its first record had been passed over, but the next was still awaited | A writer that loses one record loses the rest | `a_writer_that_has_lost_one_append_loses_its_later_ones_too` |
 | The same, by another way | An append was lost after it had returned, and its writer came to own the file before it had heard | An owner buffers nothing until its earlier appends are accounted for | `an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file` |
 | Review: **`RWF_APPEND` overwrote data** after another host's `chmod` | The kernel then has two nodes for the file, each with its own size. An owner took any offset inside what it had written for an overwrite | Not once a node has had a twin | `an_append_asked_of_one_call_ignores_the_size_of_either_node` |
@@ -51,7 +51,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Chaos with mismatched builds: calls hung for ever | Messages had changed under one protocol version, and an answer that could not be read was waited out like an outage | The version is raised, and such an answer fails its call. A *request* that cannot be read still only ends its connection, with a warning in the server's log | `an_answer_from_a_build_with_other_messages_is_an_error_even_if_its_beginning_can_be_read` |
 | A test of eight appenders hung, about one run in twenty | After a batch had stalled, its repair recalled a tailing reader's lease. But the backlog took its turn after the waiting calls, so the reader always got the lease back first | The backlog goes first | `a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair` |
 | 3,010 mounts in a checkpoint: **`EIO` on a shared log, with no fault on that host** | A control connection was dropped after 1.25 s of silence, and on a full uplink no handshake could finish, so the session lapsed | [It is kept until another gets through](scale.md#full-links) | `a_connection_that_is_only_late_is_kept_while_no_other_gets_through` |
-| Capped links: healthy servers were parted as cut off | A few lost packets in a row look like a second of silence | A complaint waits while parcels to several servers need resending | `losses_towards_several_servers_delay_a_complaint_but_do_not_silence_it` |
+| Capped links: healthy servers were parted as cut off | A few lost packets in a row look like a second of silence | A complaint waited while parcels to several servers needed resending; [since replaced](full-links.md#neighbours) | `a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it` |
 | The same: a checkpoint sent much of its data two or three times | With no finished write to compare with, each was hedged after 750 ms | A burst is compared with itself, and nothing is hedged on suspicion while links are full | `a_burst_that_is_slow_all_over_is_not_hedged`, `a_lone_write_is_hedged_unless_links_are_full` |
 | 120 servers: a dead rack stalled calls for 7.5 s | A stuck call heard of its chain only with all the others, behind every other client | It asks for its own chain | `a_stuck_read_hears_of_its_chain_ahead_of_the_table` |
 | The last independent check: **two hosts held one `flock`**, in 74 of 10,551 rounds of close, reopen and lock, with no fault | The kernel tells of a close late, and names the new holder as it did the old. The old one's unlock overtook the new lock | A lock waits for the unlocks that are on their way | `a_close_does_not_undo_the_lock_that_follows_it`. Three tests through a mount passed on the old code; this one freezes meta between a close's two unlocks |

@@ -15,7 +15,7 @@ near the top: each wake-up runs on cold caches, so there was no function to tune
 | Its sender looks around every 40 ms from the start; a drive's window wakes a waiter only when it has room | Wake-ups that found nothing to do |
 | A sender leaves the core of the writer that woke it | The kernel puts it there rather than rouse an idle virtual core, and it then has a millisecond of work |
 
-Commits and acknowledgements had meanwhile come to be [handled by the thread that receives them](small-operations.md), which is part of the gain. `2338d52` and the new code in turn, 2 GiB:
+Commits and acknowledgements had meanwhile come to be [handled by the thread that receives them](small-files.md#fewer-hand-overs), which is part of the gain. `2338d52` and the new code in turn, 2 GiB:
 
 | | Before | After |
 |---|---|---|

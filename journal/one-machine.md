@@ -41,4 +41,4 @@ Of 49 single faults in a later run (`--overlap 1 --seconds 330 --seed 4`, ten of
 That cut had lasted 2 s and healed just before the eviction, so no new chain version made anyone send afresh. One server's bytes for the next were
 left to TCP, which tries again after 0.2, 0.4, 0.8, 1.7 and then 3.3 s. We made it happen at will by cutting two servers apart for 1.7 to 1.9 s, with the managers paused so that
 they could not part them: 3.33, 3.33, 3.35 and 3.34 s. With TCP's wait capped at a second it is 2.70-2.71 s. Linux has that cap from 6.15. Abandoning the lane
-instead would work on any kernel, but it is what made transfers on [full links](scale.md) start over for ever.
+instead would work on any kernel, but it is what made transfers on [full links](full-links.md#a-collapse) start over for ever.

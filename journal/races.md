@@ -60,6 +60,8 @@ hard links. Another host had made that very move between the two lookups. Worker
 | **Show a stand-in node, to a renaming thread that has just been shown that inode under another name** | Chosen. The kernel then sends the rename, and meta decides. `/proc` is read only when a thread meets one inode twice in a row. [Hidden processes](../docs/semantics.md#hidden-processes) keep the flaw |
 
 The first fix remembered only a thread's last lookup, and a longer run broke it: the kernel asks twice for a name that it had cached, and another host had changed the answer in between.
+The second did not know where one call ended and the next began. After `rename("tmp", "d")`, a `rename("d/a", "d/b")` gave `d` itself a stand-in, and the kernel unmounted what was below it.
+A review found that; now only the last name of the call's new path gets one.
 
 **An owner read a state that never was.** It fetches a chunk and lays its buffered writes over it, and sends wait for such readers. But a punch goes straight to the chain. So a read could fetch before the punch, and be
 overlaid with a write from after it. It now reads the piece again.

@@ -31,7 +31,10 @@ A trace of every system call of one create (`perf record -e raw_syscalls:*`) sho
   so that a stalled one cannot take them all.
 - **Two on the way back.** A commit or an acknowledgement is taken in by the network's thread, if the replica's lock is free and the step needs no index.
 
-That gave 1,825, 1,797 and 1,512 creates a second against 1,408, 1,462 and 1,490; on tmpfs, 2,798, 2,801 and 2,239 against 1,902, 2,124 and 1,759.
+The head's thread at first kept its lane until the write was answered. So if that lane broke, the write still counted as on its way, and was not sent again for 30 s.
+It now gives the lane up after 100 ms.
+
+Fewer hand-overs gave 1,825, 1,797 and 1,512 creates a second against 1,408, 1,462 and 1,490; on tmpfs, 2,798, 2,801 and 2,239 against 1,902, 2,124 and 1,759.
 The trace also had 165 to 350 µs with no system call in it, in which the client rated 64 chains to place one chunk. It now rates twelve.
 
 ## The size beside the bytes

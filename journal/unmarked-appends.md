@@ -48,7 +48,7 @@ and to decide whether the write grows the file. A `stat` takes no lock, and can 
 | **The same, unless the descriptor has so far made only plain writes** | Chosen. Nearly all of an appender's writes are seen, so it is soon known for one |
 
 The doubt lasts two seconds, and ends as above: in place over zeros, else `EAGAIN`. A ring's entry is still there to be read, so it gets the right answer.
-The checker's load (five threads in `stat`, seven appending, three mounts, 90 s) let one append go in each run: before, two records of 218,684 were damaged; after, that append
+That check's load (five threads in `stat`, seven appending, three mounts, 90 s) let one append go in each run: before, two records of 218,684 were damaged; after, that append
 got `EAGAIN` and none of 201,648 was. Through io_uring all 204,271 landed.
 
 ## What stays open
