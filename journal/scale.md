@@ -27,26 +27,32 @@ heard of its chain only with all the rest.
 Smaller things: clients no longer ask a standby 25 times a second while it takes over; a host keeps its last lane to each server for ten minutes; a server closes its oldest idle lanes
 before it runs out of descriptors; and pools end idle threads after a second, since Linux allows 32,768 by default and this takes 28,000.
 
-**The full size**, `catena lab fleet /dev/shm/fleet --seconds 5`, beside a few other busy cores. Its 30,720 chains were ready in 6.9 s, and every byte was right.
+**The full size**, `catena lab fleet /dev/shm/fleet --seconds 5`, on a quiet machine of 32 cores: three runs in a row of `a85b21e`, and one of `0c28fb0` with `--freeze`, in which the victims fall silent
+and close nothing. The 30,720 chains were ready in 6.3 to 9.3 s. Every byte was right, and no healthy server was evicted.
 
-| Phase | Seconds | Longest read, write, ms | The manager: cores | MiB sent | Most chains to a client | Healthy servers evicted |
+| Phase | Seconds | Longest call, ms: killed | Frozen | The manager: cores | MiB sent | Most chains to a client |
 |---|---|---|---|---|---|---|
-| 3,000 clients connect at once | 19.1 | | 1.49 | 5,625 | 30,720 | 0 |
-| Idle | 5.1 | | 0.51 | 1.5 | 0 | 0 |
-| At work | 5.1 | 75, 56 | 0.53 | 1.5 | 0 | 0 |
-| A server is killed, until it is rebuilt | 15.6 | 53, 2,012 | 0.57 | 130 | 858 | 0 |
-| A rack of 20, likewise | 26.4 | 410, 2,698 | 0.99 | 2,694 | 19,648 | 0 |
-| The manager's leader | 5.2 | 86, 49 | 0.75 | 1.1 | 1,674 | 0 |
+| 3,000 clients connect at once | 16-21 | | | 1.9-2.1 | 5,366-5,712 | All |
+| Idle | 5 | | | 0.60-0.78 | 1.5 | 0 |
+| At work | 5 | 181, 58, 131 | 109 | 0.64-0.82 | 1.5 | 0 |
+| A server, until it is rebuilt | 15-16 | 2,100, 1,405, 1,672 | 2,081 | 0.74-0.87 | 126-136 | 877 |
+| A rack of 20, likewise | 26-33 | 2,710, 2,676, 2,640 | 2,497 | 1.2-1.3 | 2,607-3,126 | 20,174 |
+| The manager's leader | 5 | 204, 50, 73 | 318 | 0.82-1.07 | 1.1-1.4 | 5,117 |
 
 | Each | Own memory, MiB | Connections | Threads |
 |---|---|---|---|
-| Client | 4.0 | 214 | 3 |
-| Server | 22 | 2,804 | 66 |
-| Manager; meta | 117; 194 | 3,255; 6,250 | 9; 11 |
+| Client | 4.0 | 215 | 3 |
+| Server | 22 | 2,600-2,900 | 66 |
+| Manager; meta | 124-142; 214 | 3,495; 6,250 | 9; 12 |
 
-Nobody fetches the table again, but a rack's changes add up to two thirds of one. That is the only run that passed, of four. The first had a load of 400 to 1,000 and still paid for P-384 in each of its
-690,000 handshakes ([we thought that we had fixed that](large-writes.md)): calls stalled for up to 21 s, 43 healthy servers lost their leases, and every byte was right. The second was quiet, and ended at our time limit before its first fault;
-its manager idled at 0.79 of a core. The third ran out of threads under a limit of 27,000. `--freeze` was not run at this size.
+Nobody fetches the table again, but a rack's changes add up to two thirds of one. Our own limit of 185 s ended two of the three runs after their verdict, while the lab was being taken down.
+
+**The first frozen run failed**, by 2 ms: a write stalled for 3.002 s. A rack's 7,700 chains take four commits after the lease, and a call waited for whichever held its chain. Clients already ask for the chains that
+they are stuck on, so those now go in the first (`142d2ec`). A job that is stuck on more than a thousand chains at once would still wait for the later commits.
+
+Three of four earlier runs had failed, on a shared machine. One had a load of 400 to 1,000 and still paid for P-384 in each of its 690,000 handshakes ([we thought that we had fixed that](large-writes.md)): calls stalled for up to 21 s,
+and 43 healthy servers lost their leases. We could not make that happen again: 40 servers and 600 clients squeezed onto two cores stalled for up to 30 s, but lost no lease in four runs, two of them on the old heartbeat.
+One ended at our time limit, and one ran out of threads under a limit of 27,000; a run needs up to 28,800.
 
 ## Full links
 
@@ -60,10 +66,10 @@ the bytes again. Rates are shares of the links' limit, one run each.
 | Servers seemed silent, and their chunks were hedged | A ping queues behind data, or is dropped | The limits grow with what other pings have lately taken | 59%, 68% |
 | Drives were doubted for half a second at a time, and 87% of chunks hedged | A busy core looks like a slow drive | No hedge on suspicion while pings are slow | 42%, 77%, with packets twice as large too |
 | 400 hosts with two chunks each sent most of them three times | Each was alone on its host | Nor any hedge without peers | 1,202 hedges, 42 |
-| Healthy servers were parted as cut off | A few losses in a row are a second of silence | A complaint waits 3 s more while parcels to several servers need resending | 1 or 2 in a run, then none at 8 or 32, with a smaller MTU too |
+| Healthy servers were parted as cut off | A few losses in a row are a second of silence | A complaint waits 3 s more while parcels to several servers need resending | 1 or 2 in a run, then none at 8 or 32. [Since replaced](full-links.md#neighbours) |
 | **`EIO`**, below | A silent control connection was dropped, and no handshake could finish | It is kept until another gets through | |
 
-Giving servers less memory for writes, so that fewer flows would compete, made it worse: 56% for 73%.
+Giving servers less memory for writes, so that fewer flows would compete, made it worse: 56% for 73%. [A second entry](full-links.md) has what was still wrong after all these.
 
 ## Separate machines
 
