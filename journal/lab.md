@@ -96,3 +96,27 @@ a later commit). The cores are about 90% busy again, over half of it compiling. 
 
 Four labs on two cores failed one test, before its fault: it expected a third of a file's chunks on a given server, and found one in 900. New chunks go
 around a disk that lags, as they should. Stalling that disk gave the same failure, so the test now kills whichever server holds most.
+
+### A third time
+
+At 800 s the cores were full throughout, so only processor time counts: about 650 s of compiling and linting, 86 for the conformance tools, 130 of unit tests and over 500 in labs.
+What the labs take cannot be cut without giving their checks fewer calls. CPU-seconds, one run each, on a busy machine:
+
+| Tried | Effect | |
+|---|---|---|
+| Level 2, `s` or `z` in place of 1 | Compiling takes 752 at 2, 575 at 1 and 551 at `s`. `z` saves 60 more, and its tests lose 57 | `s` |
+| Level 0 for the tests' own code | 140 less to compile, but meta's simulation goes from 35 to 183, and the crash tests double | All but five programs |
+| Lint each crate as it is compiled, against the dependencies just built | Saves checking them again, about 55 | Kept: `scripts/compile-and-lint`. A lint planted in a library, a test, an example and the binary failed each |
+| Let clippy be the compiler | About 40 more | No: it switches off the debug checks of null and unaligned pointers |
+| The two conformance tools in one build | 86 to 56 | Kept |
+| Huge pages for the compiler | 552 to 528 | Kept |
+
+Old and new side by side on two pairs of cores, with the rest of the machine at a load over 100: **801 s and 724 s** (1,499 and 1,346 CPU-seconds, the same 569 tests). We had aimed at two minutes.
+In ten seconds of chaos on two cores the old binary made 37,730 and 35,256 calls, and the new 41,532 and 32,934. Splitting the unit tests once more gained nothing (800 and 726), and was not kept.
+
+**In that last run one fault test failed, and we do not know why.** In `the_meta_leader_dying_or_freezing_causes_no_error_no_stale_answer_and_no_repeat` a write and an append gave `EIO`, as for a host that was
+silent past its lease. Its two cores were shared with chaos, and a sampling script on them ran up to five seconds late, so starvation is likely. It is not proven: the test keeps no client's log. In 35 runs beside chaos
+on two cores, with every step of the sessions logged, none lapsed, and the longest renewal took 3.9 s. The test is unchanged.
+
+On a Debian 12 from `debootstrap --variant=minbase`, `.ci/run` first failed: without the security updates among its sources, Debian's Rust is too old. `scripts/provide` now adds them for that one
+installation. Then it passed, in 406 s on eight cores, installing included.
