@@ -48,11 +48,23 @@ on ext4 on a virtual disk, which its host may have cached:
 | Peak memory | 7 MiB | 185 MiB |
 | Find a random chunk, index in the page cache | 6 µs | 19 µs |
 | The same, just after opening | 16 µs | 289 µs |
-| Then read and verify 1 MiB from the page cache | 342 µs | 262 µs |
 | Checkpoint of 400 random changes | 45 ms | 54 ms |
 
-So a full drive reads as fast as an empty one while the kernel keeps its index, and otherwise a read costs a small one from the device
-first. Memory grows with the number of free runs, so twice this fragmentation would pass 256 MiB.
+The same command then reads real bytes from the device, 1 to 3 MiB of a chunk as a sample does, from the two drives in turn. Three quiet VMs made five rounds each; these are medians and ranges, in MiB/s.
+There a full drive opened in 0.5 s, and finding a chunk just afterwards took 120 µs.
+
+| Readers | The large index is | 1,000 chunks | 10 million | Ratio |
+|---|---|---|---|---|
+| 8 | On the device, but for its inner pages | 4,458 (3,430-5,256) | 4,971 (2,407-5,256) | 1.12 |
+| 8 | In the page cache | 4,579 (3,582-5,534) | 4,779 (3,346-5,075) | 1.04 |
+| 1 | On the device, but for its inner pages | 2,530 (2,189-2,681) | 2,230 (1,159-2,594) | **0.88** |
+| 1 | In the page cache | 2,431 (1,956-2,618) | 2,573 (2,098-2,643) | 1.06 |
+
+So a full drive's throughput is within the noise of an empty one's. A lone reader pays a tenth of a millisecond for each chunk whose leaf is not cached, since the leaf says where the bytes are. Some rounds were much worse, and on a smaller VM two of ten with eight readers
+fell to a third. We suspected the kernel's read-ahead on the index, but turning it off on three more VMs changed nothing (0.90 and 1.00). Our first comparison made the cached index look five times *slower*; that went once both drives were read with the
+page cache equally full.
+
+Memory grows with the number of free runs, so twice this fragmentation would pass 256 MiB.
 
 ## Wrong guesses and limits
 

@@ -21,7 +21,7 @@ that took over 400 ms was thrown away, though it held most of a lease, and the n
 | Take late answers, and have the kernel resend at even intervals (`TCP_THIN_LINEAR_TIMEOUTS`) | Not enough: two of 40 servers were evicted in six minutes, at the same moment |
 | **Also send a late heartbeat on a second connection** (`wire/src/control/race.rs`) | Chosen. No healthy server was evicted in the 20 minutes that followed, on the same 40 |
 
-A lease is timed from the request that won. The manager has two connections from each server, in place of one.
+With all that follows, 240 servers and up to 3,000 hosts then ran for 20 minutes with none evicted or parted, though on links that drop less. A lease is timed from the request that won. The manager has two connections from each server, in place of one.
 
 ## Neighbours
 

@@ -73,51 +73,71 @@ Giving servers less memory for writes, so that fewer flows would compete, made i
 
 ## Separate machines
 
-Servers had one core, two drives on one virtual disk, and a capped link with an MTU of 18,000. Hosts were real mounts, two for each server, on 2 or 14 machines of 8 cores whose links were **not** capped.
-Of the 240 servers, two shared one machine with twice the cap. Traffic went through tunnels that used the machines' own cores. Data was in the servers' memory or their hosts'. One run each, of `8503ae0` or just before it; every byte was verified.
+Every server and every host, a real mount, had a link of 80 Mbit/s each way (`tc tbf`, 100 ms of queue, MTU 18,000); only the machine of the manager, meta and etcd had none. There were two hosts for each
+server, 32 to a machine of 8 cores. At 8 and 32, each server had a machine of 4 cores to itself. **The 240 shared 32 such machines**, each behind its own link, because we could not get 256 that day.
+Traffic went through tunnels that used the machines' own cores, and data was in the servers' memory or their hosts'. One run each, of `1977129`. Every byte was verified, and no healthy server was evicted or parted.
 
-| Servers | Link, Mbit/s | Training, GiB/s | Of the links | Accelerators busy | All reads, of the links | p99.9 | Busiest server; host machine |
+| Servers | Seconds | Training, GiB/s | Of the servers' links | Accelerators busy | All reads, of the links | p99.9 | Busiest machine: of servers; of hosts |
 |---|---|---|---|---|---|---|---|
-| 8 | 200 | 0.166 | 89% | 97.6% | 98% | 3.3 s | 30%; 14% |
-| 32 | 200 | 0.641 | 86% | 89.7%, at a higher demand | 94% | 3.8 s | 35%; 41% |
-| 240 | 200 | 2.60 | **47%** | 50.6% | 58% | 5.6 s | 26%; 36% |
-| 240 | 80 | 1.92 | 86% | 93.9% | 93% | 8.4 s | 31%; 37% |
+| 8 | 150 | 0.068 | 91.5% | 99.1% | 98% | 4.7 s | 5%; 10% |
+| 32 | 150 | 0.270 | 90.5% | 97.8% | 97% | 5.0 s | 5%; 18% |
+| 240 | 150 | 1.99 | 88.9% | 96.7% | 95% | 5.4 s | 17%; 22% |
+| 240 | 60 | 1.87 | **83.7%** | 90.6% | 94% | 5.6 s | 20%; 21% |
 
-At 200 Mbit/s all 240 links were evenly 60% used. Bare TCP streams between the same machines then carried 3.0 GiB/s in all, less than our 3.2: the network between them was the limit (a quarter of an hour later it carried 4). So we lowered the cap, which
-makes the last row's links differ from the first's. As a share of its link, a server at 240 did 97% of what it did at 8. Waits are long because a sample is up to 8 MiB, and six share each link.
+A server at 240 did 97% of what it did at 8. The short run came first, and we lengthened the others because of it: the links were as full in both, but hosts start with nothing read ahead and end with up to 16 s of it, which does not count.
+Waits are long because a sample is up to 8 MiB, and six share each link.
 
-| Servers, at 200 Mbit/s | Checkpoint | Seconds | Of a third of the links | p99.9 of a write | Busiest server |
-|---|---|---|---|---|---|
-| 8 | 4 GiB | 78.0 | 83% | 7.2 s | 47% |
-| 32 | 16 GiB | 78.6 | 82% | 7.1 s | 57% |
-| 240 | 120 GiB | 85.4 | 75% | 10.2 s | 63% |
+| Servers | Checkpoint | Seconds | Of a third of the links | p99.9 of a write | Restore, of the links | Busiest machine: of servers; of hosts |
+|---|---|---|---|---|---|---|
+| 8 | 2 GiB | 87.6 | 92% | 38 s | 78% | 12%; 5% |
+| 32 | 8 GiB | 97.4 | 83% | 39 s | 73% | 11%; 10% |
+| 240 | 60 GiB | 105.4 | 76% | 44 s | 72% | 45%; 11% |
 
-**Not solved.** At 240, two pairs of healthy servers were parted for a while at 200 Mbit/s, and at 80 two more pairs, and five servers lost their leases for under a second. Heartbeats share the link with data. The servers
-ran without the last change in the table, which should help and which also puts control connections first in a host's own queue; that was not measured.
+### With a machine of one core for each server
+
+Here the servers' links were capped outside the machines, where a full one drops up to a tenth of its packets. These are earlier runs, of code that changed between them.
+
+| Servers | Link, Mbit/s | Hosts' links | Code | Training for 60 s, of the links | p99.9 | Checkpoint, of a third |
+|---|---|---|---|---|---|---|
+| 8 | 80 | Alike | `c034f1e` to `f8b2b37` | 86, 89, 90% | 7.4-8.4 s | [67 to 75%](full-links.md#a-collapse) |
+| 32 | 80 | Alike | `995095b`, `443b7b4` | 86, 86% | 7.8, 8.7 s | [55, then 75%](full-links.md#a-collapse) |
+| 240, on 239 machines | 80 | Not capped | `8503ae0` | 86% | 8.4 s | |
+| 8 | 200 | Not capped | `8503ae0` | 89% | 3.3 s | 83% |
+| 32 | 200 | Not capped | `8503ae0` | 86%, with accelerators 89.7% busy | 3.8 s | 82% |
+| 240, on 239 machines | 200 | Not capped | `8503ae0` | **47%** | 5.6 s | 75% |
+
+In the last row all 240 links were evenly 60% used. Bare TCP streams between the same machines then carried 3.0 GiB/s in all, less than our 3.2: the network between them was the limit. That is why we went down to 80 Mbit/s.
+In those runs at 240, five healthy servers lost their leases for a moment and four pairs were parted, which led to [the next entry](full-links.md). Its changes have met links that drop so much only at 8 and 32 servers.
 
 ## A server dies in a checkpoint
 
-240 servers at 200 Mbit/s, and 3,010 mounts asking for 3 GiB/s, about all that the network had carried. Each wrote 8 MiB of a checkpoint.
-
-**The first run failed**, though no server died during it. The 215 mounts on each machine filled its uplink. They dropped their connections to meta as silent, could not make new ones, and were taken for dead after ten seconds; so appends to the
-shared log gave `EIO`. With the first part of that change (`d27e5bd`) on the mounts, the same job ran through:
+The same 240 servers on 32 machines, and 3,000 mounts on 15, each behind its own link, asking for 92% of what the servers' links carry. Each wrote 8 MiB of a checkpoint.
 
 ![Rates through a kill](../docs/kill-at-scale.svg)
 
-There was no error and no wrong byte, every part was restored on another machine, no other server was evicted, and all 5,120 chains were whole 24 s after the kill, of which 10 are a set wait. Over 412 s the job made 2.51 GiB/s,
-with accelerators 84% busy. [The rates](../docs/kill-at-scale.csv) are the hosts' link counters, headers and all, because our time limit ended the benchmark as it cleaned up, and its own timeline and waits were lost.
-The dips come before the kill too: with one sample a step, all hosts wait for the slowest read. Most of the run went on deleting the previous checkpoint, 13 files a second from one thread over that network.
+There was no error and no wrong byte, and each part was restored through another host than wrote it. No other server was evicted or parted. All 5,120 chains were whole 67 s after the kill, of which 10 are a set wait, and the checkpoint was
+published after 122 s. Over 191 s the job made 1.63 GiB/s, with accelerators 79% busy; p99.9 of a read was 19.6 s. The busiest machine was the manager's, at 56%.
+
+In [the rates](../docs/kill-at-scale.csv), the fall comes with the checkpoint, whose copies share the servers' links, and the kill hardly shows. The later spikes are whole samples finishing in step. Hosts sent 31 GiB for a checkpoint of 23.
+
+**Not solved: appends.** Each host appended to one log every ten seconds. Half took under 0.2 s, but the slowest waited 182 s, and 146 s in a rehearsal with 400 hosts. Without a checkpoint the slowest took 2.6 s at 240, and 11 s on the links that drop more.
+We suspect that meta's batches, once they are over 128 KiB, queue for memory behind the checkpoint's chunks, each of which waits most of a minute on such links. We did not confirm it.
+
+**An earlier attempt gave `EIO`**, though no server died during it. The 215 mounts on each machine filled its uplink. They dropped their connections to meta as silent, could not make new ones, and were taken for dead after ten seconds. `d27e5bd` keeps
+such a connection until another gets through. Another attempt ended before it measured anything, because the benchmark had more shards open than its 20,000 descriptors allowed.
 
 ## Repeating it
 
-With `m="scripts/machines catena CREDENTIALS DIR"`, and `tc` or the like to cap each server:
+`scripts/full-links` does all of this on one machine, as far as its cores go. On several, with `m="scripts/machines catena CREDENTIALS DIR"`:
 
     $m control $CONTROL 240                     # on one machine
-    $m storage $CONTROL $IP 2; $m gauge eth0    # on each server
-    $m mounts $CONTROL 34 --write-behind-mib 32 --call-memory-mib 48 --read-ahead-mib 16    # on each of 14; 215 for the kill
+    $m storage $CONTROL $IP 2; $m gauge eth0    # on each server, whose link `tc` or the like has capped
+    LINK_MBIT=80 $m mounts $CONTROL 32 --write-behind-mib 32 --call-memory-mib 48 --read-ahead-mib 16    # on each of 15; 200 for the kill
 
-    bench() { catena bench "$@" --ranks 14 --rank $RANK --rendezvous $FIRST:7100 DIR/mnt/*; }
-    bench train --data 30G --shards 240 --hosts 34 --loaders 3 --batch 2 --seconds 60 --checkpoint-size 0 --append-every 10 --gibps 2.056
-    bench checkpoint --checkpoint-size 120G --writers 17 --seconds 1
-    bench train --data 20G --shards 80 --hosts 215 --loaders 1 --batch 1 --prefetch 4 --seconds 110 --checkpoint-every 110 \
-        --checkpoint-size 24080M --append-every 10 --gibps 3
+    bench() { catena bench "$@" --ranks 15 --rank $RANK --rendezvous $FIRST:7300 DIR/mnt/*; }
+    bench train --data 15G --shards 240 --hosts 32 --loaders 3 --batch 2 --seconds 150 --checkpoint-size 0 --append-every 10 --gibps 2.056
+    bench checkpoint --checkpoint-size 60G --writers 32 --seconds 1
+    bench train --data 7680M --shards 80 --hosts 200 --loaders 1 --batch 1 --prefetch 4 --seconds 90 --checkpoint-every 90 \
+        --checkpoint-size 24000M --append-every 10 --gibps 2.056
+
+Servers that share a machine take `LINK_MBIT` too, and addresses of their own, which we forwarded to ports of their machine. In the last run, each host deleted its own part of the warm-up's checkpoint, which one thread would take minutes over.
