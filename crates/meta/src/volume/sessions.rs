@@ -294,6 +294,7 @@ impl Volume {
     }
 
     fn lapse(&mut self, client: ClientId) {
+        tracing::warn!(%client, "a client has been silent past its lease, and loses any file that another wants");
         let floor = self.next_serial();
         let session = self.session(client);
         session.floor = floor;
