@@ -53,3 +53,18 @@ on a machine that was busy with other work:
 
 The second row hedged 205 times for 128 chunks on a healthy cluster, but only in a mount's first checkpoint, so we blame the first handshakes.
 The 100 ms that suit the choice of a replica are too hasty for a decision that doubles the load.
+
+## A write across the end
+
+An owner patches published chunks in place, and commits the size later. When it is lost, meta cuts the last chunk back to the size that it knows. So a write that began inside the file and ended past it could survive
+as its first part alone. We had put that in the semantics as a limit of unsynced writes. Then a checker that knew only the promise of atomic calls met it: 72,960 bytes of an `O_SYNC` write were there after its host was killed, and 1,840 were not.
+
+| | Verdict |
+|---|---|
+| Let the repair keep all that the chunk holds | An append that ran on into the next chunk would be left as half a record |
+| The same, only after the owner has told meta that it is crossing | Right if appends also commit at the chunk's end, but a new record in the log, and a new answer from the repair |
+| Commit the larger size first | The zeros are then the half that survives |
+| **Copy the last chunk to a new generation, which the commit publishes with the size** | Chosen. Only the client changes |
+
+The price is a read and a write of up to 4 MiB for the first such write after each commit. A chunk that this very ownership made needs a new generation too, so the owner first gives the file up and asks again.
+A program that rewrites a partial last block and syncs it, over and over, pays that each time. Appends, and writes that stop at the end, pay nothing.

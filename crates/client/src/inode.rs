@@ -337,6 +337,7 @@ impl State {
         self.expires = sent + DIRECTORY_LEASE;
         if let Mode::Owned(epoch) = mode {
             self.owner = Some(Box::new(Owner::new(epoch, node.allowance)));
+            self.note_ending();
         }
     }
 

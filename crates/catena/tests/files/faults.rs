@@ -250,6 +250,17 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     let closed = File::open(&silent, "closed");
     closed.write(0, b"only proposed");
     silent.flush_for_kernel(closed.handle, 0).unwrap();
+    // Writes across an end that another host, a commit, or a proposal made durable. The punch sends them, and commits nothing.
+    store(&other, "stored", b"old");
+    let crossed = ["stored", "synced", "proposed"].map(|name| (name, File::open(&silent, name)));
+    crossed[1..].iter().for_each(|(_, file)| file.write(0, b"old"));
+    crossed[1].1.sync();
+    silent.flush_for_kernel(crossed[2].1.handle, 0).unwrap();
+    for (_, file) in &crossed {
+        file.write(1, b"verwritten");
+        silent.fallocate(file.handle, 99, 1, libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE).unwrap();
+        assert_eq!(file.contents(), b"overwritten");
+    }
 
     cluster.cut(Cut::off(neighbour)).unwrap();
     wanted.write(0, &pattern(2, CHUNK));
@@ -257,6 +268,8 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     store(&other, "wanted", &pattern(3, CHUNK));
     store(&other, "read", b"new");
     assert_eq!(load(&other, "closed"), b"only proposed");
+    let found = crossed.each_ref().map(|(name, _)| String::from_utf8(load(&other, name)).unwrap());
+    assert!(found.iter().all(|text| text == "old" || text == "overwritten"), "{found:?}");
     other.unlink(ROOT, b"deleted").unwrap();
     let chains = Chains::of(&cluster);
     eventually("the deleted file is collected", || chains.chunks_of(deleted.inode).is_empty());

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod appends;
+mod crossing;
 mod dirty;
 mod gift;
 mod holes;
@@ -299,9 +300,15 @@ impl Core {
             allowance::ask(inode, state, allocated_bytes)?;
             return Ok(None);
         }
-        let uncopied = write.shortcuts.gift.and_then(|gift| gift.uncopied(state, &range));
-        let surplus_bytes = uncopied.as_ref().map_or(0, Uncopied::surplus_bytes);
+        let crosses = state.crossed_chunk(&range).is_some();
+        let uncopied =
+            write.shortcuts.gift.filter(|_| !crosses).and_then(|gift| gift.uncopied(state, &range));
+        let surplus_bytes =
+            if crosses { CHUNK as usize } else { uncopied.as_ref().map_or(0, Uncopied::surplus_bytes) };
         let Some(mut credit) = self.credit_for(state, write, &range, surplus_bytes)? else { return Ok(None) };
+        if crosses && !self.prepare_to_cross(inode, state, &range, &mut credit)? {
+            return Ok(None);
+        }
         write.shortcuts.accepted.inspect(|accepted| accepted());
         if let Position::At(_) | Position::Aimed(_) | Position::Blank { .. } = write.position {
             state.note_reached(range.end);

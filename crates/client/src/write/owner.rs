@@ -43,6 +43,8 @@ pub(crate) struct Owner {
     pub has_failed: bool,
     /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
     pub(super) clearings: u64,
+    /// The sizes inside a chunk that the file may be [cut back to](super::crossing): two while a commit is on its way.
+    pub(super) endings: Vec<u64>,
 }
 
 /// What an owner's sends share without the inode's lock.
@@ -73,6 +75,7 @@ impl Owner {
             is_draining: false,
             has_failed: false,
             clearings: 0,
+            endings: Vec::new(),
         }
     }
 
@@ -294,9 +297,14 @@ impl Core {
         };
         let (commit, epoch) = (owner.cut(inode, &attributes, Tenure::Keep), owner.epoch);
         owner.is_draining = false;
+        let outdated = owner.endings.len();
+        state.note_ending();
         inode.changed.notify_all();
-        if let Err(error) = send_commit(inode, state, commit) {
-            self.fail_owner(inode, state, epoch, error);
+        match send_commit(inode, state, commit) {
+            Ok(()) => {
+                state.owner_at(epoch).into_iter().for_each(|owner| drop(owner.endings.drain(..outdated)))
+            }
+            Err(error) => self.fail_owner(inode, state, epoch, error),
         }
     }
 

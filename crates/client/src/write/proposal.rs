@@ -20,6 +20,7 @@ impl Core {
             || interrupt::shielded(|| inode.session.call(Operation::Propose { inode: inode.id, proposal }));
         // The chunk may have gone to another chain instead, and the file may have been given up meanwhile.
         let holds = |state: &mut Guard<'_>, is_recorded| {
+            state.note_ending();
             is_recorded && !state.is_in_flux() && state.layout.place(0) == Some(proposal.place())
         };
         let outcome =

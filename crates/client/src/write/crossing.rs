@@ -1,0 +1,88 @@
+//! Keeps whole a write that crosses the end of the file as meta knows it.
+//!
+//! If an owner is lost, meta cuts the last chunk back to the size that was last made durable. Had such a write been sent to
+//! that chunk, its first part would stay and the rest would go. So the chunk is first copied to one that nobody sees,
+//! and the next commit publishes the copy and the size together.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use catena_types::{Buffer, Epoch};
+
+use crate::Result;
+use crate::budget::Credit;
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+use crate::piece::{CHUNK, piece_of};
+
+impl State {
+    /// For when meta has the owner's present size, or is about to be told it.
+    pub fn note_ending(&mut self) {
+        let size = self.attributes.size;
+        let is_inside_chunk = !size.is_multiple_of(CHUNK) && self.layout.place(size / CHUNK).is_some();
+        if let Some(owner) = self.owner.as_mut().filter(|_| is_inside_chunk) {
+            owner.endings.push(size);
+        }
+    }
+
+    /// The index of a chunk in which the loss of this host could cut a write to `range` in two.
+    pub(super) fn crossed_chunk(&self, range: &Range<u64>) -> Option<u64> {
+        let mut endings = self.owner.iter().flat_map(|owner| &owner.endings);
+        endings.find(|&&ending| range.start < ending && ending < range.end).map(|ending| ending / CHUNK)
+    }
+}
+
+impl Core {
+    /// Takes at most a chunk's worth from `credit`. Returns whether `range` may be buffered now, before the lock is let go.
+    /// Otherwise the write must look at its lease again.
+    pub(super) fn prepare_to_cross(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        range: &Range<u64>,
+        credit: &mut Credit,
+    ) -> Result<bool> {
+        let (tenure, epoch) = (state.tenure, state.mode.epoch().expect("the caller owns the file"));
+        let copy = |state: &mut Guard<'_>| match state.crossed_chunk(range) {
+            Some(index) if state.tenure == tenure => self.copy_chunk(inode, state, epoch, index, credit),
+            _ => Ok(true),
+        };
+        let outcome = self.with_drained(inode, state, copy)?;
+        if state.tenure != tenure {
+            return Ok(false);
+        }
+        let is_ready = outcome.transpose()? == Some(true);
+        if !is_ready {
+            self.step_down(inode, state)?;
+        }
+        Ok(is_ready && inode.session.is_valid())
+    }
+
+    /// False if this ownership made the chunk, so that a copy would have its name. The next ownership's will not.
+    fn copy_chunk(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        epoch: Epoch,
+        index: u64,
+        credit: &mut Credit,
+    ) -> Result<bool> {
+        let (tenure, place) = (state.tenure, state.layout.place(index));
+        if place.is_some_and(|place| place.generation == epoch.0) {
+            return Ok(false);
+        }
+        let piece = piece_of(&(0..state.attributes.size), index);
+        let mut bytes = Buffer::new(piece.length as usize);
+        Guard::unlocked(state, || self.fetch(inode.id, &[(piece, place)], &mut bytes))?;
+        if state.tenure != tenure {
+            return Ok(false);
+        }
+        // The copy is no new chunk to the file.
+        let allocated_bytes = state.attributes.allocated_bytes;
+        state.layout.unbind(index..index + 1);
+        state.owner.iter_mut().for_each(|owner| owner.endings.clear());
+        self.buffer(inode, state, piece, &bytes, credit);
+        state.attributes.allocated_bytes = allocated_bytes;
+        Ok(true)
+    }
+}
