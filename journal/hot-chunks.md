@@ -120,7 +120,16 @@ quiet machine. Reads are compared with the readers alone before the writers star
 **Each whole-chunk row misses in two runs of three, by up to three points.** On mounts, rewriting makes 3.4 GiB/s cross the network that
 otherwise would not, and the same processors pay for it. The 500 separate clients share one process with the writers.
 
-The busy machine, at a load of 20 to 130, was worse for separate clients:
+After writes [lost some of their hand-overs](checkpoint-cost.md), `scripts/hot-chunks --seconds 12` at `7d01a3c` gave this. Writers now keep their half everywhere, and one row's readers miss by more.
+
+| | Reads keep, % | Writers keep, % | Tails, % |
+|---|---|---|---|
+| mounts, 64 KiB | 97, 100, 98 | 77, 70, 69 | 29-32 |
+| clients, 64 KiB | 89, 85, 90 | 79, 77, 81 | 34-35 |
+| mounts, 4 MiB | **75, 74, 74** | 54, 61, 54 | 28-33 |
+| clients, 4 MiB | 89, 93, 95 | 70, 74, 53 | 32-35 |
+
+Before that, the busy machine, at a load of 20 to 130, was worse for separate clients:
 
 | | Reads keep, % | Writers keep, % |
 |---|---|---|
