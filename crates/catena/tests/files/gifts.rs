@@ -21,6 +21,8 @@ fn a_gift_is_kept_and_paid_for_only_while_new_chunks_in_it_are_being_sent() {
     let [writer, reader] = cluster.clients();
     let (file, mut expected) = (File::open(&writer, "file"), pattern(1, 3 * CHUNK));
     cluster.slow(Kind::Storage.node(0), 0, Some(0)).unwrap();
+    // A drive looks at its throttle every 100 ms. A chunk that slipped through would be read from a stalled drive.
+    std::thread::sleep(std::time::Duration::from_millis(150));
     file.write(0, &expected[..100]);
     let kept = give(&file, 100, &expected[100..], 4 * CHUNK);
     assert!(!kept.is_unique());
