@@ -97,6 +97,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Races](races.md) | Finding in seconds a bug that chaos met once in twenty million calls; what planted bugs showed of its limits; and two hosts that both won a rename |
 | [Fuzzing](fuzzing.md) | Eleven targets on a stable compiler, one generator for every type, and six findings |
 | [Separate machines](separate-machines.md) | Power cuts, a lock held twice, long outages, a saturated processor, and a newer kernel that gave a wrong size |
+| [The last check](last-check.md) | An independent check of the final code: two wrong answers, both fixed, and a stall of 3.13 s |
 | [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |
 | [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
