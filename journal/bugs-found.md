@@ -83,3 +83,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a small write stalled for 30 s if one lane broke | The head kept the parcel as under way while it waited for the answer, and so never sent it again | It looks for the receipt as soon as the answer is late | `a_small_write_that_is_lost_on_its_way_from_the_head_is_sent_again` |
 | Review: **a rename inside a directory that had just been renamed unmounted what was below it**, and `getcwd` there failed | The directory's two names, in two calls, passed for one call's, so it got a stand-in | Only the last name of the call's new path gets one | `a_directory_that_has_just_moved_stays_known_through_a_rename_inside_it` |
 | The last independent check, on separate machines: **half of a write survived its killed host** | It crossed the end of the file. Its bytes went into the published chunk, and the repair cut that back to the old size. We had known, and had only documented it | [The chunk is copied first](write-behind.md#a-write-across-the-end) | `a_silent_owner_loses_only_the_file_that_another_host_wanted` |
+| A test on two crowded cores: `fsck` gave up on chains that were only slow | It waited ten seconds for each | [A minute](lab.md#ten-times-running-and-two-cores) | `writes_deletes_and_a_repair_raise_no_alarm`, when starved |

@@ -185,4 +185,5 @@ during the second checkpoint. The 32-core VM, 1 GiB from memory; the lost server
 |---|---|---|---|---|---|---|
 | Killed | 13.1 | 9.17 | 99.7% | 9.18 | 55, 95 | 0.59 |
 | Killed | 12.9 | 9.05 | 100% | 9.04 | 29, 63 | 0.60 |
+| Killed, at `cf58ae8`, three runs | 13.4, 14.3, 14.0 | 9.3-10.0 | 99.9-100% | 9.4, 9.8, 9.6 | 39, 82; 26, 68; 28, 56 | 0.62 |
 | Frozen | 13.1 | 9.17 | 100% | 9.31 | 45, 103 | 0.90 |

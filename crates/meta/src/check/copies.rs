@@ -13,8 +13,8 @@ use catena_wire::storage::{ChunkCopy, Condition, Inspection};
 
 use super::Flaw;
 
-/// Longer than a chain's failover.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// Far longer than a chain's failover: a server that is short of processors must not pass for one that is down.
+const PATIENCE: Duration = Duration::from_secs(60);
 /// Reading the data yields to clients.
 const PATIENCE_FOR_DATA: Duration = Duration::from_secs(120);
 
