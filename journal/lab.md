@@ -125,7 +125,7 @@ installation. Then it passed, in 406 s on eight cores, installing included.
 
 ## Ten times running, and two cores
 
-`.ci/run` passed ten times running at `511f423`, in 179 to 255 s, on a machine with a load of 35 to 500. From a fresh checkout on two cores of a quiet VM it passed in 674 s (`cf58ae8`). On two cores of the crowded machine it **failed**, in two ways.
+`.ci/run` passed ten times running at `511f423`, and again at `d247b10`, in 179 to 266 s, on a machine with a load of up to 500. From a fresh checkout on two cores of a quiet VM it passed in 674 s (`cf58ae8`). On two cores of the crowded machine it **failed**, in two ways.
 
 - The test of gifts hung. A drive reads its throttle every 100 ms, so chunks slipped past the stall, and the test then read them from the drive that it had stopped. It now waits for the stall to begin.
 - `writes_deletes_and_a_repair_raise_no_alarm` failed. With six copies of it and six spinning processes on two cores, 18 runs of 18 did: `fsck` found no damage, but said that it had not checked everything, as it gave each chain ten seconds.
