@@ -40,3 +40,32 @@ On tmpfs (`train --seconds 2 --hosts 2 --data 1G`), demands of 26.2, 29.3, 32.8,
 `hot` on tmpfs saw 159 torn reads in 104,804 (`--seconds 1 --readers 4`): Linux's own file systems do not make reads
 atomic, and the benchmark must run on any. So each word of a hot piece encodes the version that wrote it. A mix of
 real versions is counted, or fails with `--strict`; a word that nobody wrote always fails.
+
+## Real loaders and a cold corpus
+
+**Summary.** `train` used to read whole samples with `O_DIRECT`, through descriptors that it kept open, from a corpus that
+fitted in the servers' memory. Real loaders do none of that. It now mixes four kinds of read, and `scripts/from-drives` runs
+it on a corpus that comes from the drives. On the same code that gave 14 GiB/s before, it gives about 6.
+
+Each loader thread takes the four kinds in turn, one sample each, so they make up equal parts of the bytes:
+
+| Kind | What the thread does for a sample | Who reads like this |
+|---|---|---|
+| whole | One `pread` with `O_DIRECT` on a shared descriptor | A loader written for speed |
+| reopened | `open`, one `pread`, `close` | Python's `open(...).read()` |
+| small calls | `open`, consecutive `pread` calls of 32 to 256 KiB, `close` | tar, TFRecord and HDF5 readers |
+| mapped | `open`, `mmap` of the whole shard, touch the sample, `munmap`, `close` | `numpy.memmap`, Arrow |
+
+We could have given each thread one kind. But a host's threads draw from one queue, so the quick kinds would have taken
+most of the samples and hidden the slow ones. `--access direct` gives the old load, and the fault scripts keep to it so that
+their figures stay comparable.
+
+**Bytes fetched for each byte used.** The benchmark must run on any file system, so it cannot ask the mount. It reads the
+machine's count of IP bytes received instead. Checkpoints would be counted too, so after the main run each kind runs alone
+for a fifth of the time, and that gives both its own rate and its ratio. The first run showed 1.01 for whole reads, 2.15 for
+small calls and 2.28 for mappings. A ratio below 1 means that the host's caches served part of the load.
+
+**Keeping the host cold.** A corpus of a few GiB fits in the host's page cache, and 40 PB do not. So a mixed run drops each
+sample's pages after use, with `posix_fadvise`, and counts that time as part of the read. It also drops 4 MiB on each side.
+Otherwise pages that were read ahead in vain would stay until a later sample used them, and any amount of waste would
+show as a ratio of 1.

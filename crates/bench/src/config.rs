@@ -49,10 +49,49 @@ pub enum Workload {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
 pub enum Access {
-    /// O_DIRECT, so that a data set smaller than memory still measures the file system
+    /// Equal parts of direct, buffered with --reopen, calls, and mmap with --reopen; implies --cold
+    Mixed,
+    /// One call with O_DIRECT, so that a data set smaller than memory still measures the file system
     Direct,
+    /// One ordinary call
     Buffered,
+    /// Consecutive calls of --call-size; implies --reopen
+    Calls,
+    /// Through a mapping of the whole shard
     Mmap,
+}
+
+/// One way in which a data loader reads a sample.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Method {
+    /// Never [`Access::Mixed`].
+    pub access: Access,
+    /// The shard is opened for each sample. Otherwise all threads on a mount share one descriptor or mapping.
+    pub reopens: bool,
+}
+
+impl Method {
+    fn all_of(access: Access, reopens: bool) -> Vec<Self> {
+        let method = |access| Self { access, reopens: reopens || access == Access::Calls };
+        match access {
+            Access::Mixed => {
+                let reopening = [Access::Buffered, Access::Calls, Access::Mmap];
+                let reopening = reopening.map(|access| Self { access, reopens: true });
+                [method(Access::Direct)].into_iter().chain(reopening).collect()
+            }
+            _ => vec![method(access)],
+        }
+    }
+
+    /// Its name in the report of a mixed run.
+    pub fn name(self) -> &'static str {
+        match self.access {
+            Access::Mixed | Access::Direct => "whole",
+            Access::Buffered => "reopened",
+            Access::Calls => "small calls",
+            Access::Mmap => "mapped",
+        }
+    }
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -79,12 +118,18 @@ pub struct Options {
     /// Skew of the choice of what to read; 0 is uniform [default: 0; 0.99 for hot]
     #[arg(long)]
     zipf: Option<f64>,
-    /// How samples are read
-    #[arg(long, default_value = "direct")]
-    pub access: Access,
+    /// How samples are read [default: mixed for train, otherwise direct]
+    #[arg(long)]
+    access: Option<Access>,
     /// Open and close the shard for each sample
     #[arg(long)]
-    pub reopen: bool,
+    reopen: bool,
+    /// Size of the calls with --access calls; each sample picks one size
+    #[arg(long, default_value = "32K-256K")]
+    pub call_size: Sizes,
+    /// Drop each sample from the host's page cache after use, as a data set larger than memory would
+    #[arg(long)]
+    cold: bool,
     /// Read each shard from start to end
     #[arg(long, conflicts_with = "zipf")]
     pub sequential: bool,
@@ -170,6 +215,9 @@ pub struct Plan {
     pub writers: usize,
     pub hosts: usize,
     pub sizes: Sizes,
+    /// Each reader uses these in turn.
+    pub methods: Vec<Method>,
+    pub is_cold: bool,
     pub zipf: f64,
     pub data_bytes: u64,
     pub checkpoint_bytes: u64,
@@ -184,8 +232,12 @@ impl Plan {
         let mounts = config.mounts.len();
         let data_bytes = options.data.unwrap_or_else(|| default_data_bytes(&config.mounts[0], cores));
         let checkpoint_share = if workload == Workload::Train { 4 } else { 2 };
+        let usual_access = if workload == Workload::Train { Access::Mixed } else { Access::Direct };
+        let access = options.access.unwrap_or(usual_access);
         Self {
             workload,
+            methods: Method::all_of(access, options.reopen),
+            is_cold: options.cold || access == Access::Mixed,
             seed: rand::random(),
             duration: Duration::from_secs_f64(options.seconds),
             readers: threads(options.readers, (2 * cores).min(16).max(mounts) * if hot { 4 } else { 1 }),

@@ -17,26 +17,27 @@ use rustix::fs::OFlags;
 use crate::config::{Access, MIB};
 use crate::job::{Job, On};
 use crate::pattern::Pattern;
-use crate::tally::Meter;
 
 /// Popularity belongs to stretches of this size, and a sample starts anywhere in its stretch.
-const STRETCH_BYTES: u64 = 4 * MIB;
+pub const STRETCH_BYTES: u64 = 4 * MIB;
 const WRITE_BYTES: usize = 4 << 20;
 const WRITERS: usize = 8;
-const PAGE_BYTES: u64 = 4096;
+pub const PAGE_BYTES: u64 = 4096;
 
 pub struct Corpus<'job> {
-    job: &'job Job,
-    shard_bytes: u64,
-    pub direct: Direct,
-    /// Every shard through every mount, unless each sample opens its own.
-    opened: Vec<Vec<Shard>>,
-    stretches: Popularity,
+    pub job: &'job Job,
+    pub shard_bytes: u64,
+    direct: Direct,
+    /// By mount and then by shard, for the method that does not reopen. Empty if there is no such method.
+    pub opened: Vec<Vec<Shard>>,
+    pub stretches: Popularity,
 }
 
-enum Shard {
-    File(File),
-    Mapped(Mmap),
+/// An open shard.
+pub struct Shard {
+    pub file: File,
+    /// Present if it was opened for [`Access::Mmap`].
+    pub mapping: Option<Mmap>,
 }
 
 impl<'job> Corpus<'job> {
@@ -54,8 +55,9 @@ impl<'job> Corpus<'job> {
         let direct = Direct::probe(job, &shard_path(&job.directories[0], 0));
         let stretches = Popularity::new(shards as u64 * shard_bytes.div_ceil(STRETCH_BYTES), plan.zipf)?;
         let mut corpus = Self { job, shard_bytes, direct, opened: Vec::new(), stretches };
-        if !plan.options.reopen {
-            let open_all = |mount| (0..shards).map(|shard| corpus.open(mount, shard)).collect();
+        if let Some(method) = plan.methods.iter().find(|method| !method.reopens) {
+            let open_all =
+                |mount| (0..shards).map(|shard| corpus.open(mount, shard, method.access)).collect();
             corpus.opened = job.threads(job.directories.len(), open_all)?;
         }
         Ok(corpus)
@@ -63,8 +65,10 @@ impl<'job> Corpus<'job> {
 
     pub fn describe(&self) -> String {
         let plan = &self.job.plan;
-        let access = match (plan.options.access, self.direct) {
+        let access = match (plan.methods[0].access, self.direct) {
+            _ if plan.methods.len() > 1 => "mixed",
             (Access::Mmap, _) => "mapped",
+            (Access::Calls, _) => "piecewise",
             (_, Direct::Off) => "buffered",
             (_, Direct::Aligned) => "aligned direct",
             (_, Direct::Unaligned) => "direct",
@@ -73,27 +77,25 @@ impl<'job> Corpus<'job> {
         format!("{access} reads of {} from {total}", plan.sizes)
     }
 
-    fn open(&self, mount: usize, shard: usize) -> Result<Shard> {
-        let path = shard_path(&self.job.directories[mount], shard);
-        let file = self.direct.options().read(true).open(&path).on("open", &path)?;
-        if self.job.plan.options.access != Access::Mmap {
-            return Ok(Shard::File(file));
-        }
-        // SAFETY: the shard is in this run's own directory, and the run never changes it.
-        Ok(Shard::Mapped(unsafe { Mmap::map(&file) }.on("map", &path)?))
+    /// Whether, and with what alignment, this kind of access uses O_DIRECT.
+    pub fn direct(&self, access: Access) -> Direct {
+        if access == Access::Direct { self.direct } else { Direct::Off }
     }
 
-    pub fn sampler(&self, mount: usize) -> Sampler<'_> {
-        let buffer = Buffer::new(self.job.plan.sizes.most.next_multiple_of(PAGE_BYTES) as usize);
-        Sampler { corpus: self, mount, random: rand::make_rng(), buffer, previous: None }
+    pub fn open(&self, mount: usize, shard: usize, access: Access) -> Result<Shard> {
+        let path = shard_path(&self.job.directories[mount], shard);
+        let file = self.direct(access).options().read(true).open(&path).on("open", &path)?;
+        // SAFETY: the shard is in this run's own directory, and the run never changes it.
+        let mapping = (access == Access::Mmap).then(|| unsafe { Mmap::map(&file) });
+        Ok(Shard { mapping: mapping.transpose().on("map", &path)?, file })
     }
 }
 
-fn shard_path(directory: &Path, shard: usize) -> PathBuf {
+pub fn shard_path(directory: &Path, shard: usize) -> PathBuf {
     directory.join(format!("shard-{shard}"))
 }
 
-fn shard_pattern(job: &Job, shard: usize) -> Pattern {
+pub fn shard_pattern(job: &Job, shard: usize) -> Pattern {
     job.pattern("shard").child(shard as u64)
 }
 
@@ -109,63 +111,6 @@ fn write_shard(job: &Job, directory: &Path, shard: usize, length: u64) -> Result
         job.progress.moved(buffer.len());
     }
     file.sync_all().on("fsync", &path)
-}
-
-/// One thread's source of samples.
-pub struct Sampler<'corpus> {
-    corpus: &'corpus Corpus<'corpus>,
-    mount: usize,
-    random: SmallRng,
-    buffer: Buffer,
-    /// The last sample's shard and end.
-    previous: Option<(usize, u64)>,
-}
-
-impl Sampler<'_> {
-    /// Reads and verifies a sample, and returns its length.
-    pub fn read(&mut self, meter: &mut Meter) -> Result<usize> {
-        let (corpus, mount) = (self.corpus, self.mount);
-        let (shard, offset, length) = self.choose();
-        let pattern = shard_pattern(corpus.job, shard);
-        let path = || shard_path(&corpus.job.directories[mount], shard);
-        let buffer = &mut self.buffer[..length];
-        // A mapping is read by touching it, so there the wait includes the check.
-        let mut fetch = |shard: &Shard| match shard {
-            Shard::File(file) => read_whole(file, buffer, offset).map(|()| None),
-            Shard::Mapped(map) => {
-                let bytes =
-                    map.get(offset as usize..offset as usize + length).context("the file is short")?;
-                Ok(Some(pattern.check(offset, bytes)))
-            }
-        };
-        let checked = meter.time(length, || match corpus.opened.get(mount) {
-            Some(shards) => fetch(&shards[shard]),
-            None => fetch(&corpus.open(mount, shard)?),
-        });
-        let checked = checked.with_context(|| format!("cannot read {}", path().display()))?;
-        checked
-            .unwrap_or_else(|| pattern.check(offset, buffer))
-            .with_context(|| path().display().to_string())?;
-        Ok(length)
-    }
-
-    fn choose(&mut self) -> (usize, u64, usize) {
-        let Corpus { job, shard_bytes, direct, ref stretches, .. } = *self.corpus;
-        let shards = u64::from(job.plan.options.shards);
-        let length = (job.plan.sizes.pick(self.random.random()) as u64).next_multiple_of(direct.alignment());
-        let (shard, offset) = match self.previous.filter(|_| job.plan.options.sequential) {
-            Some((shard, end)) if end + length <= shard_bytes => (shard, end),
-            Some((shard, _)) => ((shard + 1) % shards as usize, 0),
-            None => {
-                let stretch = stretches.pick(&mut self.random);
-                let offset = stretch / shards * STRETCH_BYTES + self.random.random_range(0..STRETCH_BYTES);
-                ((stretch % shards) as usize, offset % (shard_bytes - length + 1))
-            }
-        };
-        let offset = offset - offset % direct.alignment();
-        self.previous = Some((shard, offset + length));
-        (shard, offset, length as usize)
-    }
 }
 
 /// Reads with one call: within a regular file, a short read is a wrong answer.
@@ -186,7 +131,7 @@ pub enum Direct {
 
 impl Direct {
     pub fn probe(job: &Job, path: &Path) -> Self {
-        if job.plan.options.access != Access::Direct {
+        if job.plan.methods.iter().all(|method| method.access != Access::Direct) {
             return Self::Off;
         }
         match Self::Aligned.options().read(true).open(path).map(|file| file.read_at(&mut [0], 1)) {

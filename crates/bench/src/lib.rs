@@ -11,6 +11,7 @@ mod job;
 mod pattern;
 mod progress;
 mod report;
+mod sampler;
 mod tally;
 mod workload;
 

@@ -132,19 +132,40 @@ fn timeline(tally: &Tally) -> Value {
 pub struct Cost {
     pub started_unix_seconds: f64,
     pub cpu_seconds: f64,
+    /// Received over IP, with headers.
+    pub received_bytes: u64,
 }
 
 impl Cost {
     pub(crate) fn of<T>(job: &Job, work: impl FnOnce() -> Result<T>) -> Result<(T, Self)> {
         let started_unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let before = busy_seconds();
+        let before = (busy_seconds(), received_bytes());
         let result = work()?;
         // Ranks that share a machine count it once.
         let machine = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let machines = job.group.concatenate(vec![(machine, busy_seconds() - before)])?;
-        let cpu_seconds = BTreeMap::from_iter(machines).into_values().sum();
-        Ok((result, Self { started_unix_seconds, cpu_seconds }))
+        let used = (busy_seconds() - before.0, received_bytes().saturating_sub(before.1));
+        let machines = BTreeMap::from_iter(job.group.concatenate(vec![(machine, used)])?);
+        let cpu_seconds = machines.values().map(|used| used.0).sum();
+        let received_bytes = machines.values().map(|used| used.1).sum();
+        Ok((result, Self { started_unix_seconds, cpu_seconds, received_bytes }))
     }
+
+    /// Above 1 if the file system fetched bytes that nobody used, and below 1 if the host's caches served some.
+    pub(crate) fn fetched_per_byte(&self, used_bytes: u64) -> f64 {
+        self.received_bytes as f64 / used_bytes.max(1) as f64
+    }
+}
+
+/// The bytes that this network namespace has received over IPv4 and IPv6 since it was made.
+fn received_bytes() -> u64 {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let (ipv4, ipv6) = (read("/proc/net/netstat"), read("/proc/net/snmp6"));
+    // One line names the counters, and the next has their values.
+    let mut lines = ipv4.lines().filter(|line| line.starts_with("IpExt:")).map(str::split_whitespace);
+    let ipv4 = lines.next().zip(lines.next()).into_iter().flat_map(|(names, values)| names.zip(values));
+    let counters = ipv4.chain(ipv6.lines().filter_map(|line| line.split_once(char::is_whitespace)));
+    let octets = counters.filter(|(name, _)| ["InOctets", "Ip6InOctets"].contains(name));
+    octets.filter_map(|(_, value)| value.trim().parse::<u64>().ok()).sum()
 }
 
 /// The processor time that this machine has spent since it started.

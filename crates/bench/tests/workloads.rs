@@ -39,7 +39,9 @@ fn every_workload_measures_something_and_cleans_up() {
     for arguments in [
         "train --size 10K-90K",
         "train --size 10K-90K --gibps 0.01 --zipf 0.99 --checkpoint-every 0.1",
+        "train --size 10K-90K --access direct",
         "read",
+        "read --access calls --call-size 1K-9K --size 10K-90K --cold",
         "read --access mmap --reopen",
         "read --access buffered --sequential --size 100000",
         "checkpoint",
@@ -82,6 +84,7 @@ fn a_wrong_byte_fails_every_workload() {
         ("train --seconds 0.5 --size 64K", "log"),
         ("read --seconds 60", "shard"),
         ("read --seconds 60 --access mmap", "shard"),
+        ("read --seconds 60 --access calls", "shard"),
         ("checkpoint --seconds 60", "part"),
         ("hot --seconds 60", "hot"),
         ("append --seconds 0.2", "log"),
@@ -112,6 +115,20 @@ fn accelerators_that_ask_too_much_are_reported_idle() {
     let result = bench(directory.path(), "train --seconds 0.3 --gibps 100000").unwrap();
     assert_eq!(result["sustained"], false);
     assert!(result["accelerator_use_percent"].as_f64().unwrap() < 10.0);
+}
+
+#[test]
+fn training_uses_each_kind_of_read_equally_often() {
+    let directory = tempfile::tempdir().unwrap();
+    let result = bench(directory.path(), "train --seconds 0.3 --size 64K").unwrap();
+    let count = |kind: &str| result["operations"][kind]["count"].as_u64().unwrap();
+    let kinds = ["whole", "reopened", "small_calls", "mapped"];
+    assert_eq!(kinds.map(count).iter().sum::<u64>(), count("read"));
+    for kind in kinds {
+        // Each of the four loader threads may stop partway through its round of kinds.
+        assert!(count(kind).abs_diff(count("whole")) <= 4, "{kind}");
+        assert!(result["alone"][kind]["fetched_per_byte"].is_f64(), "{kind}");
+    }
 }
 
 fn three_ranks(directory: &Path, arguments: &str, stopped: Option<usize>) -> Vec<anyhow::Result<Value>> {

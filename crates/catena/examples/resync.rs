@@ -183,7 +183,7 @@ impl Rig<'_> {
     /// Runs the main job, and `meanwhile` once its measured part has begun.
     fn train<T>(&self, flags: &[String], meanwhile: impl FnOnce() -> Result<T>) -> Result<(Value, T)> {
         let mut bench = Command::new(&self.arguments.binary);
-        bench.args(["bench", "train", "--json"]).args(self.lab.mounts()).args(flags);
+        bench.args(["bench", "train", "--access=direct", "--json"]).args(self.lab.mounts()).args(flags);
         bench.arg(format!("--data={}M", self.data_mib()));
         bench.arg(format!("--checkpoint-size={}M", self.data_mib() / 16));
         let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;

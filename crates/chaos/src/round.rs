@@ -105,6 +105,7 @@ impl Round<'_> {
     fn main_job(&self) -> Result<Helper> {
         let mut command = Command::new(self.binary);
         command.args(["bench", "train", "--data=256M", "--checkpoint-size=64M", "--hosts=2", "--timeline"]);
+        command.arg("--access=direct");
         command.args([format!("--gibps={}", self.gibps), format!("--seconds={}", self.length.as_secs())]);
         command.args(&self.script.roots[..usize::from(self.script.spared)]);
         let mut job = Helper::spawn("main-job", command, self.directory)?;

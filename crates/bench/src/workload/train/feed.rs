@@ -6,8 +6,8 @@ use std::time::Instant;
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 
-use crate::corpus::Sampler;
 use crate::job::{Job, POLL};
+use crate::sampler::Sampler;
 use crate::tally::Meter;
 
 pub struct Feed<'job> {
@@ -40,10 +40,10 @@ impl<'job> Feed<'job> {
         Self { job, state, room: Condvar::new(), filled: Condvar::new() }
     }
 
-    /// The life of one loader thread.
-    pub fn load(&self, mut sampler: Sampler, meter: &mut Meter) -> Result<()> {
+    /// The life of one loader thread. There is a meter for each of the sampler's methods.
+    pub fn load(&self, mut sampler: Sampler, meters: &mut [Meter]) -> Result<()> {
         while let Some(batch) = self.claim()? {
-            let bytes = sampler.read(meter)?;
+            let bytes = sampler.read(&mut meters[sampler.next_method()])?;
             self.deliver(batch, bytes);
         }
         Ok(())

@@ -17,6 +17,7 @@ use self::search::{LEAST_USE, Next, Search, retreat};
 use crate::corpus::Corpus;
 use crate::job::Job;
 use crate::report::Report;
+use crate::tally::Tally;
 
 const TRIAL_SCALE: f64 = 0.25;
 const MOST_CONFIRMATIONS: usize = 5;
@@ -44,6 +45,9 @@ pub fn run(job: &Job) -> Result<Report> {
         report.line("peak", format!("{peak:.2} GiB/s")).field("peak_gib_per_second", peak);
     }
     summarise(job, outcome, &mut report);
+    if options.gibps.is_none() {
+        super::read::report_each_method(&corpus, job.plan.hosts * options.loaders as usize, &mut report)?;
+    }
     Ok(report)
 }
 
@@ -111,7 +115,12 @@ fn summarise(job: &Job, outcome: Outcome, report: &mut Report) {
         report.line("meanwhile", format!("reads went on at {gibps:.2} GiB/s"));
         report.field("gib_per_second_during_checkpoints", gibps);
     }
-    report.cost(&outcome.cost, outcome.reads.totals().bytes);
-    report.operation("read", outcome.reads).operation("step stall", outcome.steps);
-    report.operation("append", outcome.appends);
+    let reads = Tally::sum(outcome.reads.iter().cloned());
+    report.cost(&outcome.cost, reads.totals().bytes).operation("read", reads);
+    if job.plan.methods.len() > 1 {
+        for (method, reads) in job.plan.methods.iter().zip(outcome.reads) {
+            report.operation(method.name(), reads);
+        }
+    }
+    report.operation("step stall", outcome.steps).operation("append", outcome.appends);
 }

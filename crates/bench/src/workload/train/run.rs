@@ -15,7 +15,8 @@ use crate::config::{GIB, Sizes};
 use crate::corpus::Corpus;
 use crate::job::Job;
 use crate::report::Cost;
-use crate::tally::{Tally, gibps};
+use crate::sampler::Sampler;
+use crate::tally::{Meter, Tally, gibps};
 use crate::workload::append::Log;
 use crate::workload::checkpoint::{Series, Times};
 
@@ -33,7 +34,8 @@ pub struct Outcome {
     /// Each step's stall, and the bytes that all hosts consumed in it.
     pub steps: Tally,
     computing: Duration,
-    pub reads: Tally,
+    /// One for each of the plan's methods.
+    pub reads: Vec<Tally>,
     pub appends: Tally,
     pub checkpoints: Times,
     pub gibps_while_saving: Option<f64>,
@@ -87,7 +89,7 @@ impl<'job> Training<'job> {
             computing: compute * steps.len() as u32,
             gibps_while_saving: gibps_during(&steps, &saves),
             steps: tally(job, &steps, compute)?,
-            reads: job.group.combine(reads, Tally::merge)?,
+            reads: job.group.combine(reads, merge_each)?,
             appends,
             checkpoints,
             cost,
@@ -95,14 +97,19 @@ impl<'job> Training<'job> {
     }
 }
 
-fn load(job: &Job, corpus: &Corpus, feeds: &[Feed]) -> Result<Tally> {
-    let start = Instant::now();
+fn load(job: &Job, corpus: &Corpus, feeds: &[Feed]) -> Result<Vec<Tally>> {
+    let (start, methods) = (Instant::now(), &job.plan.methods);
     let tallies = job.threads(feeds.len() * job.plan.options.loaders as usize, |loader| {
-        let (host, mut meter) = (loader % feeds.len(), job.meter(start));
-        feeds[host].load(corpus.sampler(job.worker(host, feeds.len()).mount), &mut meter)?;
-        Ok(meter.finish())
-    });
-    tallies.map(Tally::sum)
+        let host = loader % feeds.len();
+        let mut meters: Vec<Meter> = methods.iter().map(|_| job.meter(start)).collect();
+        feeds[host].load(Sampler::new(corpus, job.worker(host, feeds.len()).mount, methods), &mut meters)?;
+        Ok(meters.into_iter().map(Meter::finish).collect())
+    })?;
+    Ok(tallies.into_iter().reduce(merge_each).unwrap_or_default())
+}
+
+fn merge_each(one: Vec<Tally>, other: Vec<Tally>) -> Vec<Tally> {
+    one.into_iter().zip(other).map(|(one, other)| one.merge(other)).collect()
 }
 
 /// Steps until the time is up and no checkpoint is under way. The wait for the first batch does not count.
