@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use catena_client::{Client, Config, ROOT, VolumeId};
-use catena_lab::{Cut, Goal, Kind, Lab, Node, Options};
+use catena_lab::{Cut, Drops, Goal, Kind, Lab, Node, Options};
 use catena_wire::Role;
 
 use crate::terminal::{Output, Step, plural, say};
@@ -43,6 +43,12 @@ pub enum Command {
         /// Drop only what it sends
         #[arg(long)]
         one_way: bool,
+        /// Drop only this percentage of the packets, at random
+        #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
+        loss: Option<u8>,
+        /// Drop only the packets beyond this rate in Mbit/s, each way
+        #[arg(long, value_name = "N", conflicts_with = "loss", value_parser = clap::value_parser!(u32).range(1..))]
+        mbit: Option<u32>,
     },
     /// End every cut that names a node
     Heal {
@@ -147,8 +153,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Pause(subject) => subject.apply(Lab::pause),
         Command::Resume(subject) => subject.apply(Lab::resume),
         Command::Wipe(subject) => subject.apply(Lab::wipe),
-        Command::Cut { subject, from, one_way } => {
-            subject.apply(|lab, node| lab.cut(Cut { node, from, one_way }))
+        Command::Cut { subject, from, one_way, loss, mbit } => {
+            let drops = loss.map(Drops::Percent).or(mbit.map(Drops::OverMbit)).unwrap_or_default();
+            subject.apply(|lab, node| lab.cut(Cut { node, from, one_way, drops }))
         }
         Command::Heal { subject, from } => subject.apply(|lab, node| lab.heal(node, from)),
         Command::Slow { subject, drive, mibps } => subject.apply(|lab, node| lab.slow(node, drive, mibps)),

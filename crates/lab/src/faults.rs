@@ -65,7 +65,7 @@ impl Lab {
 
     /// Ends every cut that names the node, or only those between it and `from`.
     pub fn heal(&self, node: Node, from: Option<Node>) -> Result<()> {
-        let named = Cut { node, from, one_way: false };
+        let named = Cut { from, ..Cut::off(node) };
         named.ends().try_for_each(|node| self.plan().check_has(node))?;
         let _lock = self.directory.lock()?;
         self.change_cuts(|cuts| {

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 pub use directory::Directory;
 pub use lab::Lab;
-pub use network::{Cut, RELAY_MARK, isolate};
+pub use network::{Cut, Drops, RELAY_MARK, isolate};
 pub use node::{Kind, Node};
 pub use plan::{Flag, Options, Plan};
 pub use scratch::ScratchLab;

@@ -30,15 +30,41 @@ pub struct Cut {
     pub from: Option<Node>,
     /// Only what `node` sends is lost.
     pub one_way: bool,
+    #[serde(default)]
+    pub drops: Drops,
+}
+
+/// Which packets a [`Cut`] drops, in each direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Drops {
+    #[default]
+    All,
+    /// This many in a hundred, at random, as a bad cable does.
+    Percent(u8),
+    /// Those beyond this rate in Mbit/s, as a link that has fallen back to a low speed does.
+    OverMbit(u32),
+}
+
+impl Drops {
+    fn verdict(self) -> String {
+        match self {
+            Self::All | Self::Percent(100..) => "drop".into(),
+            Self::Percent(percent) => format!("numgen random mod 100 < {percent} drop"),
+            // The burst must hold the largest packet on loopback, which is 64 KiB.
+            Self::OverMbit(mbit) => {
+                format!("limit rate over {} bytes/second burst 256 kbytes drop", u64::from(mbit) * 125_000)
+            }
+        }
+    }
 }
 
 impl Cut {
     pub fn off(node: Node) -> Self {
-        Self { node, from: None, one_way: false }
+        Self { node, from: None, one_way: false, drops: Drops::All }
     }
 
     pub fn between(node: Node, other: Node) -> Self {
-        Self { node, from: Some(other), one_way: false }
+        Self { from: Some(other), ..Self::off(node) }
     }
 
     pub(crate) fn ends(self) -> impl Iterator<Item = Node> {
@@ -111,9 +137,9 @@ fn script(plan: &Plan, cuts: &[Cut]) -> String {
         lines.extend(marks(plan, cuts));
         lines.push("}\nchain cut { type filter hook input priority 0;".into());
         for cut in cuts {
-            lines.extend(drops(plan, Some(cut.node), cut.from));
+            lines.extend(drops(plan, Some(cut.node), cut.from, cut.drops));
             if !cut.one_way {
-                lines.extend(drops(plan, cut.from, Some(cut.node)));
+                lines.extend(drops(plan, cut.from, Some(cut.node), cut.drops));
             }
         }
         lines.push("}\n}".into());
@@ -133,9 +159,9 @@ fn marks(plan: &Plan, cuts: &[Cut]) -> impl Iterator<Item = String> {
     })
 }
 
-fn drops(plan: &Plan, sender: Option<Node>, receiver: Option<Node>) -> Vec<String> {
-    let receivers = matches(plan, "daddr", receiver);
-    let rules = |from: String| receivers.iter().map(move |to| format!("{from} {to} drop"));
+fn drops(plan: &Plan, sender: Option<Node>, receiver: Option<Node>, which: Drops) -> Vec<String> {
+    let (receivers, verdict) = (matches(plan, "daddr", receiver), &which.verdict());
+    let rules = |from: String| receivers.iter().map(move |to| format!("{from} {to} {verdict}"));
     matches(plan, "saddr", sender).into_iter().flat_map(rules).collect()
 }
 

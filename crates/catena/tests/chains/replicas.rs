@@ -106,7 +106,7 @@ fn a_writer_cut_off_from_the_head_alone_gets_through_by_another_member() {
     let host = plan.nodes(Kind::Storage).into_iter().find(is_outside).unwrap();
     let endpoint = cluster.endpoint(Role::Client).unwrap().with_source_ip(Some(plan.address(host).ip()));
     let client = ChunkClient::new(&endpoint, &plan.managers());
-    cluster.cut(Cut { node: cluster.node_of(chain.members[0]), from: Some(host), one_way: false }).unwrap();
+    cluster.cut(Cut::between(cluster.node_of(chain.members[0]), host)).unwrap();
 
     let bytes = vec![7; 1 << 20];
     let operation = Operation::Patch { patch: Patch::replace(1 << 20), create: true };

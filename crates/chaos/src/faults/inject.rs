@@ -305,5 +305,5 @@ impl<'a> Injector<'a> {
 }
 
 fn cut(fault: &Fault) -> Cut {
-    Cut { node: fault.node, from: fault.neighbour, one_way: fault.action == Action::Mute }
+    Cut { from: fault.neighbour, one_way: fault.action == Action::Mute, ..Cut::off(fault.node) }
 }
