@@ -3,13 +3,19 @@
 //! A write holds its memory at each member until it is acknowledged. With one budget for all, two servers
 //! could fill theirs as heads and then each wait for room at the other. So each hop down a chain has a
 //! budget of its own, and a write only ever waits for a later one.
+//!
+//! A client decides how fast its bytes arrive, and a slow link looks like a client that trickles them on purpose. So
+//! no rate is required. Instead, the writes that are still arriving may hold a third of a budget for one set of
+//! limited credentials, and three quarters for all such sets. Unlimited credentials are trusted with every volume.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Payload};
-use catena_wire::{Lane, runtime};
+use catena_wire::{CredentialsId, Lane, Peer, runtime};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::congestion::Congestion;
@@ -27,43 +33,116 @@ pub const RELAY_HOP: u8 = COPY_HOP - 1;
 /// Charged for even the smallest write, which bounds their number too.
 const LEAST_CHARGE_BYTES: u32 = 128 << 10;
 const EXPRESS_WRITES: usize = 8;
+const EXPRESS_BYTES: usize = EXPRESS_WRITES * LEAST_CHARGE_BYTES as usize;
+/// A chunk each for two sets of limited credentials and for everyone else, beside their small writes.
+const LEAST_CLIENT_BUDGET_BYTES: usize = 3 * CHUNK_BYTES as usize + 2 * EXPRESS_BYTES;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A sender that freezes halfway must not keep others out of the budget.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 
-pub struct Budget {
+/// Bytes that are handed out in the order in which they were asked for.
+#[derive(Clone)]
+struct Pool {
     common: Arc<Semaphore>,
     /// For small writes that find the common part taken, so that an append does not queue behind a checkpoint.
     express: Arc<Semaphore>,
 }
 
-impl Budget {
-    pub fn new(bytes: usize) -> Self {
-        let common = Semaphore::new(bytes.max(CHUNK_BYTES as usize)).into();
-        Self { common, express: Semaphore::new(EXPRESS_WRITES * LEAST_CHARGE_BYTES as usize).into() }
+impl Pool {
+    fn new(bytes: usize, express_writes: usize) -> Self {
+        let express = Semaphore::new(express_writes * LEAST_CHARGE_BYTES as usize).into();
+        Self { common: Semaphore::new(bytes).into(), express }
     }
 
-    /// Shares a drive's memory out.
-    pub fn for_each_hop(bytes: usize) -> [Self; HOPS] {
-        SHARES.map(|share| Self::new(bytes / SHARES.iter().sum::<usize>() * share))
-    }
-
-    /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
-    pub fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
+    fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
         let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
         let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
-            let part = if bytes == LEAST_CHARGE_BYTES { &self.express } else { &self.common };
-            let turn = part.clone().acquire_many_owned(bytes);
+            let is_small = bytes == LEAST_CHARGE_BYTES;
             runtime().block_on(async {
-                tokio::time::timeout(congestion.stretch(LONGEST_WAIT), turn).await.ok()?.ok()
+                tokio::select! {
+                    biased;
+                    permit = self.express.clone().acquire_many_owned(bytes), if is_small => permit.ok(),
+                    permit = self.common.clone().acquire_many_owned(bytes) => permit.ok(),
+                    () = tokio::time::sleep(congestion.stretch(LONGEST_WAIT)) => None,
+                }
             })
         });
         Some(Charge { _permit: permit? })
     }
+
+    /// Every charge and every waiter holds a reference to one of the parts.
+    fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.common) > 1 || Arc::strong_count(&self.express) > 1
+    }
 }
 
+/// The memory for the writes of one hop, or of one chain.
+pub struct Budget {
+    bytes: usize,
+    memory: Pool,
+    /// Bounds the unreceived writes of all limited credentials together.
+    all_limited: Pool,
+    /// Bounds the unreceived writes of each.
+    each_limited: Mutex<BTreeMap<CredentialsId, Pool>>,
+}
+
+impl Budget {
+    fn new(bytes: usize) -> Self {
+        let bytes = bytes.max(CHUNK_BYTES as usize);
+        // Small writes that pass by the express part may land in the common part, so they count here.
+        let left_over = (bytes / 4).max(CHUNK_BYTES as usize + EXPRESS_BYTES);
+        Self {
+            bytes,
+            memory: Pool::new(bytes, EXPRESS_WRITES),
+            all_limited: Pool::new(bytes.saturating_sub(left_over), EXPRESS_WRITES * 3 / 4),
+            each_limited: Mutex::default(),
+        }
+    }
+
+    /// A budget that is large enough for [`Self::take_for`] to share it out.
+    pub fn for_clients(bytes: usize) -> Self {
+        Self::new(bytes.max(LEAST_CLIENT_BUDGET_BYTES))
+    }
+
+    /// Shares a drive's memory out.
+    pub fn for_each_hop(bytes: usize) -> [Self; HOPS] {
+        std::array::from_fn(|hop| {
+            let bytes = bytes / SHARES.iter().sum::<usize>() * SHARES[hop];
+            if [0, RELAY_HOP].contains(&(hop as u8)) { Self::for_clients(bytes) } else { Self::new(bytes) }
+        })
+    }
+
+    /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
+    pub fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
+        self.memory.take(bytes, congestion)
+    }
+
+    /// Like [`Self::take`], for a client's write. Drop the [`Arrival`] once all its bytes have been received.
+    pub fn take_for(&self, sender: &Peer, bytes: u32, congestion: &Congestion) -> Option<(Charge, Arrival)> {
+        let mut shares = Vec::new();
+        if sender.scope.is_limited() {
+            shares.push(self.share_of(sender.id).take(bytes, congestion)?);
+            shares.push(self.all_limited.take(bytes, congestion)?);
+        }
+        Some((self.take(bytes, congestion)?, Arrival { _shares: shares }))
+    }
+
+    fn share_of(&self, sender: CredentialsId) -> Pool {
+        let mut shares = self.each_limited.lock();
+        shares.retain(|&id, share| id == sender || share.is_in_use());
+        let new = || Pool::new((self.bytes / 3).max(CHUNK_BYTES as usize), EXPRESS_WRITES / 4);
+        shares.entry(sender).or_insert_with(new).clone()
+    }
+}
+
+/// Memory that has been taken from a budget. Dropping it gives the memory back.
 pub struct Charge {
     _permit: OwnedSemaphorePermit,
+}
+
+/// Counts a write against its sender's share of a budget, while the write is being received.
+pub struct Arrival {
+    _shares: Vec<Charge>,
 }
 
 struct Charged<C> {

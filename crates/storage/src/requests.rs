@@ -125,22 +125,22 @@ impl Server {
             let chain = slot.chain();
             let head = chain.head().filter(|head| head.target != route.target);
             let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
-            let charges = slot
-                .budget
-                .take(length, &self.congestion)
-                .and_then(|own| Some((own, slot.target.budget(hop).take(length, &self.congestion)?)));
+            let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
+            let charges = take(&slot.budget).and_then(|own| Some((own, take(slot.target.budget(hop))?)));
             Ok((slot, head, charges.ok_or(Refusal::Unavailable)?))
         });
-        let (slot, other_head, charges) = match admitted {
+        let (slot, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
         };
-        let Ok(payload) = budget::receive(lane, (offset, length), checksums, charges, &self.congestion)?
-        else {
-            return self.refuse(lane, Refusal::Corrupt);
-        };
+        let received =
+            budget::receive(lane, (offset, length), checksums, (of_chain, of_hop), &self.congestion)?;
+        drop((chain_arrival, hop_arrival));
+        // The credentials may have been revoked while the write waited for memory.
+        lane.check_credentials()?;
+        let Ok(payload) = received else { return self.refuse(lane, Refusal::Corrupt) };
         if let Some(head) = other_head {
-            return relay(lane, &slot, head, route, write, &payload);
+            return relay(lane, &slot, head, route, write, payload);
         }
         slot.target.meter.count_ordered(write.chunk.inode, length.into());
         let mut errands = slot.prepare(write.chunk, patch);
@@ -238,14 +238,16 @@ fn relay(
     head: Member,
     route: Route,
     write: Write,
-    payload: &Payload,
+    payload: Payload,
 ) -> io::Result<()> {
     let request = Request::Write {
         route: Route { target: head.target, ..route },
         write,
         checksums: payload.checksums().to_vec(),
     };
-    let response = slot.exchange(head.address, route.version, |lane| lane.queue(&request), payload);
+    let response = slot.exchange(head.address, route.version, |lane| lane.queue(&request), &payload);
+    // A client that does not read its answer must not keep the memory.
+    drop(payload);
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
     lane.send(&response.unwrap_or(Response::Refused(Refusal::Unavailable)))
 }

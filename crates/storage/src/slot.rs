@@ -67,7 +67,7 @@ impl Slot {
         Arc::new(Self {
             target,
             id,
-            budget: Budget::new(budget_bytes),
+            budget: Budget::for_clients(budget_bytes),
             repair_turn: Mutex::default(),
             door: Mutex::default(),
             room: room.into(),

@@ -162,6 +162,61 @@ fn whole(route: storage::Route, chunk: ChunkId) -> storage::Read {
     storage::Read { route, chunk, offset: 0, length: 100, known: None, verify: false, is_hot: false }
 }
 
+/// Sends the header of a write that replaces `chunk` with `payload`.
+fn begin_write(raw: &Raw, chain: &Chain, chunk: ChunkId, payload: &Payload) -> Lane {
+    let (mut lane, route) = raw.lane(chain, 0);
+    let patch = Patch::replace(payload.bytes().len() as u32);
+    let operation = catena_types::Operation::Patch { patch, create: true };
+    let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
+    let write = Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
+    lane.send(&storage::Request::Write { route, write, checksums: payload.checksums().into() }).unwrap();
+    lane
+}
+
+fn is_written(lane: &mut Lane, rest: &[u8]) -> bool {
+    lane.send_bytes(rest).is_ok() && matches!(lane.receive(), Ok(storage::Response::Written { .. }))
+}
+
+#[test]
+fn a_client_that_trickles_its_writes_holds_up_no_other_volume_and_commits_nothing_once_revoked() {
+    let site = Site::up();
+    let (attacker, chunks) = (site.raw(&["--write=2"]), site.chunks());
+    let payloads = [4 << 20, 128 << 10].map(|bytes| Payload::seal(0, vec![9; bytes].into()));
+    let (chain, chunk) = (&chunks[2].0, |volume: usize, index| ChunkId { index, ..chunks[volume].1 });
+    let begin = |index| {
+        let payload = &payloads[usize::from(index >= 30)];
+        (begin_write(&attacker, chain, chunk(2, index), payload), &payload.bytes()[..])
+    };
+    let mut open = Vec::from_iter((10..50).map(begin));
+    let mut trickle = || {
+        open.retain_mut(|(lane, rest)| lane.send_bytes(rest.split_off(..1).unwrap()).is_ok());
+        std::thread::sleep(Duration::from_millis(100));
+    };
+    (0..5).for_each(|_| trickle());
+
+    for (volume, limits) in [(0, "--write=all"), (1, "--write=1")] {
+        let honest = site.raw(&[limits]);
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                let write =
+                    |it| is_written(&mut begin_write(&honest, chain, chunk(volume, 9), it), it.bytes());
+                payloads.iter().all(write)
+            });
+            while !writer.is_finished() {
+                trickle();
+            }
+            assert!(writer.join().unwrap(), "a write to volume {volume} was refused");
+        });
+    }
+
+    site.credentials("revoke", &[&attacker.endpoint.credentials.claims().id.to_string()]);
+    eventually("the head knows of the revocation", || {
+        trickle();
+        LanePool::new(&attacker.endpoint).get(chain.members[0].address, Instant::now() + PATIENCE).is_err()
+    });
+    assert!(!open.iter_mut().any(|(lane, rest)| is_written(lane, rest)));
+}
+
 #[test]
 fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
     use catena_types::Operation::{Delete, Fence};

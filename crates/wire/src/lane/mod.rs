@@ -24,12 +24,14 @@ use transport::Transport;
 
 use crate::error::malformed;
 use crate::handshake::Established;
-use crate::{Error, Peer};
+use crate::{Credentials, Error, Peer};
 
 pub const MAX_HEADER_BYTES: usize = 4 << 20;
 const LENGTH_BYTES: usize = 4;
 /// How much of a file is encrypted at a time: little enough to stay in the processor's cache.
 const ENCRYPT_STEP_BYTES: usize = 256 << 10;
+/// How long a waiting lane may outlast the revocation of its peer's credentials.
+const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The methods named `try_` never block. The others fail with `TimedOut` at the lane's deadline.
 ///
@@ -38,6 +40,8 @@ const ENCRYPT_STEP_BYTES: usize = 256 << 10;
 pub struct Lane {
     transport: Transport,
     peer: Box<Peer>,
+    /// On a lane that is being served: the server's own credentials, which list those that are revoked.
+    served_by: Option<Credentials>,
     deadline: Instant,
     /// Encoded headers that have not been sent yet.
     queued: Vec<u8>,
@@ -51,11 +55,30 @@ impl Lane {
         let peer = Box::new(established.peer);
         let transport = Transport::new(established)?;
         let arriving = vec![0; LENGTH_BYTES];
-        Ok(Self { transport, peer, deadline: Instant::now(), queued: Vec::new(), arriving, arrived: 0 })
+        Ok(Self {
+            transport,
+            peer,
+            served_by: None,
+            deadline: Instant::now(),
+            queued: Vec::new(),
+            arriving,
+            arrived: 0,
+        })
     }
 
     pub fn peer(&self) -> Peer {
         *self.peer
+    }
+
+    /// Fails if the lane is being served and the peer's credentials have expired or been revoked. Every wait
+    /// checks this too, so that a peer cannot stay by keeping a request unfinished.
+    pub fn check_credentials(&self) -> io::Result<()> {
+        match &self.served_by {
+            Some(server) if !server.welcomes(&self.peer) => {
+                Err(io::Error::other("its credentials have expired, or have been revoked"))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -236,8 +259,9 @@ impl Lane {
 
     fn wait(&self, event: PollFlags) -> io::Result<()> {
         let left = self.deadline.saturating_duration_since(Instant::now());
-        if ready_within(self.as_fd(), event, left) || Instant::now() < self.deadline {
-            return Ok(());
+        let is_ready = ready_within(self.as_fd(), event, left.min(CREDENTIALS_CHECK_INTERVAL));
+        if is_ready || Instant::now() < self.deadline {
+            return self.check_credentials();
         }
         Err(Error::Timeout { address: self.peer.address }.into())
     }

@@ -188,10 +188,9 @@ impl Crew {
     }
 
     fn serve(&self, mut lane: Lane) -> io::Result<()> {
+        lane.served_by.get_or_insert_with(|| self.credentials.clone());
         loop {
-            if !self.credentials.welcomes(&lane.peer()) {
-                return Err(io::Error::other("its credentials have expired, or have been revoked"));
-            }
+            lane.check_credentials()?;
             lane.set_deadline(Instant::now() + REQUEST_TIMEOUT);
             self.handler.serve(&mut lane)?;
             let more = lane.transport.holds_received_bytes()
