@@ -102,3 +102,4 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |
+| [Hostile writers](hostile-writers.md) | Sharing write memory between credentials without demanding a rate, and keeping the index from filling a drive |

@@ -85,3 +85,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The last independent check, on separate machines: **half of a write survived its killed host** | It crossed the end of the file. Its bytes went into the published chunk, and the repair cut that back to the old size. We had known, and had only documented it | [The chunk is copied first](write-behind.md#a-write-across-the-end) | `a_silent_owner_loses_only_the_file_that_another_host_wanted` |
 | A test on two crowded cores: `fsck` gave up on chains that were only slow | It waited ten seconds for each | [A minute](lab.md#ten-times-running-and-two-cores) | `writes_deletes_and_a_repair_raise_no_alarm`, when starved |
 | Review: **a client limited to one volume stopped every volume's writes**, and its open writes committed after it was revoked | A write took its memory before its bytes arrived, and one byte a second kept it. Credentials were checked only between requests | [Each set of limited credentials gets a share](hostile-writers.md), and every wait on a lane checks them | `a_client_that_trickles_its_writes_holds_up_no_other_volume_and_commits_nothing_once_revoked` |
+| Review: **writes without bytes filled the file system, and the drives failed and could not be opened** | They reserved nothing, though each adds a record to the index | [The index is accounted for, and refuses in steps](hostile-writers.md#the-index) | `writes_without_bytes_are_refused_when_the_index_is_full_and_the_drive_still_deletes_and_reopens` |

@@ -34,7 +34,7 @@ const NO_CHAIN: ChainId = ChainId(u32::MAX);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// The most that chunks may take. By default, all that the host file system has.
+    /// The most that chunks and their index may take. By default, all that the host file system has.
     pub capacity_bytes: Option<u64>,
     /// Where the drive's mark is noted, off the drive. Without it, [`Drive::stamp`] changes at every opening.
     pub tally_directory: Option<PathBuf>,
@@ -134,6 +134,7 @@ impl Drive {
             Tally::open(directory, id, engine.mark()).inspect_err(complain).ok()
         });
         let token = engine.tally.as_ref().map_or_else(rand::random, |tally| tally.token);
+        engine.measure()?;
         let engine = Arc::new(engine);
         Ok(Self {
             mark_at_open: engine.mark(),
@@ -281,12 +282,13 @@ impl Drive {
         }))
     }
 
-    /// Sets aside the space for a patch. One without bytes needs none.
+    /// Sets aside the space for a patch. One without bytes still needs room in the index.
     pub fn reserve(&self, chain: ChainId, chunk: ChunkId, patch: Patch) -> Result<Reservation> {
         self.engine.health()?;
         if !patch.fits_chunk() {
             return Err(Error::Invalid("the patch reaches past the end of a chunk"));
         }
+        self.engine.admit_to_index((chain, chunk), patch)?;
         let bytes = most_bytes(patch);
         self.engine.promise(bytes)?;
         Ok(Reservation { engine: self.engine.clone(), key: (chain, chunk), patch, bytes, is_home: false })

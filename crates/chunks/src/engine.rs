@@ -238,6 +238,7 @@ impl Engine {
             drop(unfiled);
             self.vital(self.data.sync())?;
             self.vital(self.index.file(&changes, end))?;
+            self.measure()?;
             self.unfiled.lock().start = end;
             *filed += changes.len() as u64;
             self.catalog.lock().mark_filed(*filed);

@@ -6,6 +6,7 @@
 mod backend;
 
 use std::ops::Bound;
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{ChainId, ChunkId, ChunkState, InodeId};
@@ -38,6 +39,7 @@ pub struct Summary {
 
 pub struct Index {
     tree: Database,
+    file: DiskFile,
     write_failure: Arc<OnceLock<String>>,
 }
 
@@ -57,9 +59,14 @@ impl Index {
 
     fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
         let write_failure = Arc::default();
-        let file = backend::SealedFile::new(file, Arc::clone(&write_failure));
-        let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(file)?;
-        Ok(Self { tree, write_failure })
+        let sealed = backend::SealedFile::new(file.clone(), Arc::clone(&write_failure));
+        let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(sealed)?;
+        Ok(Self { tree, file, write_failure })
+    }
+
+    /// What the index takes in the host file system. The file is sparse, so its length says little.
+    pub fn stored_bytes(&self) -> std::io::Result<u64> {
+        Ok(self.file.handle().metadata()?.blocks() * 512)
     }
 
     /// The write or sync that failed, if one has. The tree tells other threads only that something did.

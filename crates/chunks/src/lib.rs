@@ -36,6 +36,7 @@ mod residence;
 mod runs;
 mod scrub;
 mod sector;
+mod slack;
 mod space;
 mod tally;
 mod throttle;

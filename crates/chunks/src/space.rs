@@ -8,12 +8,15 @@
 
 use crate::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
 use crate::runs::{Pool, Run, interior, length};
+use crate::slack::{Priority, Usage, slack_bytes};
 
 /// Space is taken from the host and given back in multiples of this.
 pub const GRAIN_BYTES: u64 = 1 << 20;
 /// Longer writes are not scattered over shorter runs than this while the host has room.
 const LONG_RUN_BYTES: u64 = 256 << 10;
 const MOST_HEADROOM_BYTES: u64 = 128 << 20;
+/// Like the log, an index of up to this size is a fixed overhead, and does not count against the capacity.
+const UNCOUNTED_INDEX_BYTES: u64 = 4 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shortage {
@@ -28,6 +31,7 @@ pub struct Space {
     capacity: u64,
     used: u64,
     promised: u64,
+    usage: Usage,
     spare: Pool,
     holes: Pool,
     /// Free when the drive was opened. The host may or may not still hold it.
@@ -72,12 +76,30 @@ impl Space {
 
     /// The capacity, and what is left of it if the host can give `host_bytes` more.
     pub fn report(&self, host_bytes: u64) -> (u64, u64) {
-        let allowed = self.capacity.saturating_sub(self.used + self.promised);
+        if !self.index_has_room(Priority::Write, 0) {
+            return (self.capacity, 0);
+        }
+        let allowed = self.capacity.saturating_sub(self.taken());
         (self.capacity, allowed.min(host_bytes.saturating_add(self.spare.bytes() - self.promised)))
     }
 
+    pub fn set_usage(&mut self, usage: Usage) {
+        self.usage = usage;
+    }
+
+    /// Whether both the host and the capacity allow such a change, after `unfiled` earlier ones.
+    pub fn index_has_room(&self, priority: Priority, unfiled: u64) -> bool {
+        let excess = self.taken().saturating_sub(self.capacity);
+        self.usage.allows(priority, unfiled) && priority.is_allowed(excess, slack_bytes(self.capacity))
+    }
+
+    /// What counts against the capacity.
+    fn taken(&self) -> u64 {
+        self.used + self.promised + self.usage.index_bytes.saturating_sub(UNCOUNTED_INDEX_BYTES)
+    }
+
     pub fn promise(&mut self, bytes: u64, may_scatter: bool) -> Result<(), Shortage> {
-        if self.used + self.promised + bytes > self.capacity {
+        if self.taken() + bytes > self.capacity {
             return Err(Shortage::Capacity);
         }
         let long = bytes >= LONG_RUN_BYTES;

@@ -7,10 +7,13 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use catena_types::Patch;
 use parking_lot::{Condvar, Mutex};
 
 use crate::engine::Engine;
+use crate::record::Key;
 use crate::runs::{Run, length};
+use crate::slack::{Priority, Usage, slack_bytes};
 use crate::space::{GRAIN_BYTES, Shortage};
 use crate::{Error, Result};
 
@@ -25,10 +28,6 @@ const PERIOD: Duration = Duration::from_secs(2);
 const STEP_BYTES: u64 = 64 << 20;
 /// Drives that share a host all see the same room in it, so each takes only a share at a time.
 const HOST_SHARES: u64 = 64;
-/// Left in the host for the index and the log, so that a full drive can still delete. The least is
-/// enough for a lab's dozen drives on one small file system.
-const MOST_SLACK_BYTES: u64 = 1 << 30;
-const LEAST_SLACK_BYTES: u64 = 160 << 20;
 
 #[derive(Default)]
 pub struct Alarm {
@@ -167,8 +166,39 @@ impl Engine {
 
     /// What the drive may still take from the host.
     pub fn host_bytes(&self) -> Result<u64> {
-        let (size, available) = self.vital(self.directory.host_space())?;
-        Ok(available.saturating_sub((size / 64).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES).min(size / 4)))
+        let usage = self.measure()?;
+        Ok(usage.host_available.saturating_sub(slack_bytes(usage.host_size)))
+    }
+
+    /// Looks at the host file system and the index's size, and remembers what it finds.
+    pub fn measure(&self) -> Result<Usage> {
+        let (host_size, host_available) = self.vital(self.directory.host_space())?;
+        let usage = Usage { host_size, host_available, index_bytes: self.vital(self.index.stored_bytes())? };
+        self.space.lock().set_usage(usage);
+        Ok(usage)
+    }
+
+    /// Refuses a patch whose record the index has no room for.
+    pub fn admit_to_index(&self, key: Key, patch: Patch) -> Result<()> {
+        if self.index_has_room(Priority::Write) {
+            return Ok(());
+        }
+        let committed = self.entry(key)?.1.committed;
+        let priority = Priority::of(patch, committed.as_deref());
+        self.measure()?;
+        if !self.index_has_room(priority) && self.space.lock().index_has_room(priority, 0) {
+            // Only the estimate for the unfiled changes is in the way. Filing them shows what they really take.
+            self.flush()?;
+            self.checkpoint_beyond(0)?;
+        }
+        if self.space.lock().index_has_room(priority, 0) { Ok(()) } else { Err(Error::NoSpace) }
+    }
+
+    fn index_has_room(&self, priority: Priority) -> bool {
+        let catalog = self.catalog.lock();
+        let unfiled = catalog.submitted - catalog.filed;
+        drop(catalog);
+        self.space.lock().index_has_room(priority, unfiled)
     }
 
     pub fn reclaim(&self, retired_before: Instant) {
@@ -194,6 +224,7 @@ impl Engine {
             return Ok(false);
         };
         let allocated = self.vital(self.data.allocate(&self.directory, &run))?;
+        self.measure()?;
         if allocated {
             self.space.lock().add_spare(run);
         } else {

@@ -110,6 +110,37 @@ fn a_full_drive_refuses_bytes_but_still_truncates_and_deletes() {
     assert_eq!(drive.failure(), None);
 }
 
+/// Makes writes without bytes until the drive refuses one, or they have taken several times its capacity.
+fn fill_index(drive: &Drive, first: u64, patch: Patch) -> Result<()> {
+    let request = catena_types::RequestId { client: catena_types::ClientId(u64::MAX), sequence: u64::MAX };
+    let writers = vec![catena_types::Writer { request, version: version(1) }; 128];
+    (first..first + 12_000).try_for_each(|index| {
+        let state = ChunkState { writers: writers.clone(), ..state(index, patch.length_after(0)) };
+        drive.stage(drive.reserve(CHAIN, chunk(index), patch)?, state, &Payload::default())?;
+        drive.commit(CHAIN, chunk(index), version(index));
+        Ok(())
+    })
+}
+
+#[test]
+fn writes_without_bytes_are_refused_when_the_index_is_full_and_the_drive_still_deletes_and_reopens() {
+    let directory = scratch();
+    let drive = open_with_capacity(directory.path(), 4 * CHUNK_BYTES);
+    (0..4).for_each(|index| write(&drive, index, index + 1, Patch::replace(CHUNK_BYTES)).unwrap());
+    let sparse = Patch { keep: 0, offset: CHUNK_BYTES, length: 0 };
+    assert_eq!(fill_index(&drive, 100_000, sparse), Err(Error::NoSpace));
+    assert_eq!(fill_index(&drive, 200_000, Patch::EMPTY), Err(Error::NoSpace));
+    drop(drive);
+
+    let drive = open_with_capacity(directory.path(), 4 * CHUNK_BYTES);
+    let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
+    assert_eq!(pinned.read(0..CHUNK_BYTES), Ok(payload(1, 0, CHUNK_BYTES)));
+    drop(pinned);
+    (0..4).for_each(|index| write(&drive, index, 300_000 + index, Patch::EMPTY).unwrap());
+    eventually("the space is free", || write(&drive, 5, 400_000, Patch::replace(CHUNK_BYTES)).is_ok());
+    assert_eq!(drive.failure(), None);
+}
+
 #[test]
 fn a_pin_holds_its_bytes_through_later_versions_and_holds_nothing_else() {
     let directory = scratch();

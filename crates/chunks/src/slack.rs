@@ -1,0 +1,70 @@
+//! Decides whether the index has room for another change. No I/O.
+//!
+//! Every write adds to the index, whether or not it has bytes, and a checkpoint that finds the file system full
+//! fails the drive. So data stops short of the end, and leaves some *slack*. The index may use the slack only in
+//! steps: new chunks are refused first, then fences and tombstones, and a deletion that frees data never is.
+
+use catena_types::Patch;
+
+use crate::record::Record;
+
+/// The least is enough for a lab's dozen drives on one small file system.
+const MOST_SLACK_BYTES: u64 = 1 << 30;
+const LEAST_SLACK_BYTES: u64 = 160 << 20;
+/// A checkpoint copies one stored page of the index for each change, and may split it.
+const GROWTH_PER_CHANGE_BYTES: u64 = 10 << 10;
+/// What the new records of one checkpoint can take, when they are packed into pages.
+const NEW_RECORDS_BYTES: u64 = 16 << 20;
+
+/// What data leaves free for the index and the log, in a file system or a capacity of `size` bytes.
+pub fn slack_bytes(size: u64) -> u64 {
+    (size / 64).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES).min(size / 4)
+}
+
+/// Kinds of change, in the order in which a filling drive refuses them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Writes bytes, or creates a chunk that is not empty.
+    Write,
+    /// Fences a file, leaves a tombstone, or changes a chunk's length. Removing a file can need these.
+    Bookkeeping,
+    /// Empties a chunk that holds data.
+    Deletion,
+}
+
+impl Priority {
+    pub fn of(patch: Patch, committed: Option<&Record>) -> Self {
+        match committed {
+            Some(record) if patch == Patch::EMPTY && !record.extents.is_empty() => Self::Deletion,
+            Some(_) if patch.length == 0 => Self::Bookkeeping,
+            None if patch == Patch::EMPTY => Self::Bookkeeping,
+            _ => Self::Write,
+        }
+    }
+
+    /// Whether it is taken when `spent` bytes of the `slack` are gone.
+    pub fn is_allowed(self, spent: u64, slack: u64) -> bool {
+        match self {
+            Self::Write => spent <= slack / 4,
+            Self::Bookkeeping => spent <= slack / 2,
+            Self::Deletion => true,
+        }
+    }
+}
+
+/// The host file system and the index, as they were last measured.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub host_size: u64,
+    pub host_available: u64,
+    pub index_bytes: u64,
+}
+
+impl Usage {
+    /// Whether the host has room for such a change, beside `unfiled` changes that the index has yet to take.
+    pub fn allows(self, priority: Priority, unfiled: u64) -> bool {
+        let growth = (unfiled * GROWTH_PER_CHANGE_BYTES).min(self.index_bytes + NEW_RECORDS_BYTES);
+        let slack = slack_bytes(self.host_size);
+        priority.is_allowed((slack + growth).saturating_sub(self.host_available), slack)
+    }
+}
