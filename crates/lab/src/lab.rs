@@ -208,7 +208,11 @@ impl Lab {
         self.prepare(node)?;
         let mut command = launch::command(self, node);
         command.args(extra_flags);
-        let process = Process::spawn(command, &self.directory.log(node));
+        let log = self.directory.log(node);
+        let process = match node.kind {
+            Kind::Mount => Process::spawn_confined(command, &log, self.plan().confine_mounts),
+            _ => Process::spawn(command, &log),
+        };
         self.directory.save_process(node, &process.with_context(|| format!("cannot start {node}"))?)
     }
 

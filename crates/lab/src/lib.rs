@@ -3,6 +3,7 @@
 //! Each node is a process of its own, started from the production binary with production's flags. No
 //! supervisor runs beside them: a [`Lab`] is only a handle on a directory, and any number may be open.
 
+mod confinement;
 mod directory;
 mod etcd;
 mod faults;
@@ -19,6 +20,7 @@ mod wait;
 
 use std::time::{Duration, Instant};
 
+pub use confinement::Confinement;
 pub use directory::Directory;
 pub use lab::Lab;
 pub use network::{Cut, Drops, RELAY_MARK, isolate};

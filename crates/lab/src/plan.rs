@@ -10,7 +10,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Kind, Node, sockets};
+use crate::{Confinement, Kind, Node, sockets};
 
 pub(crate) const SUBNET_PREFIX: u32 = 20;
 const MAX_SERVERS: u16 = 2048;
@@ -47,6 +47,10 @@ pub struct Options {
     /// Run only the chains: no meta and no mounts
     #[arg(long, conflicts_with = "mounts")]
     pub chains_only: bool,
+    /// Run the mounts as in a container, where they cannot inspect the programs that call them. Needs root
+    /// [default: $CATENA_LAB_CONFINE_MOUNTS]
+    #[arg(long, value_name = "HOW")]
+    pub confine_mounts: Option<Confinement>,
     /// Pass a flag to every node of a kind, as in storage=--encrypt-bulk; may be repeated
     #[arg(long = "flag", value_name = "KIND=FLAG")]
     pub flags: Vec<Flag>,
@@ -83,6 +87,8 @@ pub struct Plan {
     pub drive_mibps: Option<u32>,
     pub drive_gib: Option<u32>,
     pub flags: Vec<Flag>,
+    #[serde(default)]
+    pub confine_mounts: Confinement,
     /// How many servers the cluster was formed from.
     pub(crate) founders: u16,
     pub(crate) subnet: Ipv4Addr,
@@ -106,6 +112,7 @@ impl Plan {
             drive_mibps: None,
             drive_gib: None,
             flags: Vec::new(),
+            confine_mounts: Confinement::from_environment()?,
             founders: servers,
             subnet,
             port,
@@ -129,6 +136,7 @@ impl Plan {
             drive_mibps: options.drive_mibps.or(self.drive_mibps),
             drive_gib: options.drive_gib.or(self.drive_gib),
             flags: if options.flags.is_empty() { self.flags.clone() } else { options.flags.clone() },
+            confine_mounts: options.confine_mounts.unwrap_or(self.confine_mounts),
             ..self.clone()
         };
         ensure!((1..=MAX_SERVERS).contains(&plan.servers), "--servers must be from 1 to {MAX_SERVERS}");
