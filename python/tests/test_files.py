@@ -119,6 +119,26 @@ def test_a_writer_that_lost_its_lease_is_told_by_every_later_call(home, mounted)
     assert (mounted[1] / "f").read_bytes() == b"newer"
 
 
+def test_dropped_writes_are_reported_through_a_new_file_until_a_sync_has_said_so(home, mounted):
+    program = """
+        file = client.open(path, "wb")
+        file.write(b"never synced")
+        os.kill(os.getpid(), signal.SIGSTOP)
+        rename = lambda: client.rename(path, path + ".done")
+        close, sync = lambda: client.open(path, "ab").close(), lambda: client.open(path).fsync()
+        for call in (file.close, rename, close, sync, sync, close, rename):
+            try:
+                print(call() or 0)
+            except OSError as error:
+                print(error.errno)
+    """
+    writer = interpreter(program, f"{home}/f")
+    os.waitpid(writer.pid, os.WUNTRACED)
+    assert (mounted[0] / "f").read_bytes() == b""
+    writer.send_signal(signal.SIGCONT)
+    assert writer.communicate(timeout=60)[0].split() == [str(errno.EIO)] * 4 + ["0"] * 3
+
+
 def test_a_batch_fills_every_kind_of_buffer(client, home, mounted):
     data, path = noise(41 * MIB + 3), f"{home}/f"
     (mounted[0] / "f").write_bytes(data)

@@ -218,6 +218,7 @@ impl Core {
         let mut releases = Vec::from_iter(
             ends_mode.then(|| self.surrender(inode, &mut state, Tenure::Release)).transpose()?,
         );
+        let faults = state.faults.clone();
         drop(state);
         releases.extend(self.offer(inode, true, false));
         let (reply, ticket) =
@@ -225,6 +226,9 @@ impl Core {
         let Reply::Node(node) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
         self.adopt(inode, &mut state, &node, ticket.sent);
+        if changes.size == Some(0) && !changes.only_grow {
+            state.faults.note_emptied(&faults);
+        }
         Ok(state.merged(node.attributes))
     }
 }

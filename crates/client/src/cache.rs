@@ -108,7 +108,7 @@ impl Cache {
             shard.retain(|_, inode| {
                 !is_idle(inode) || {
                     let state = inode.state.lock();
-                    state.held || inode.session.settled() <= state.remember_until
+                    state.held || state.owes_report() || inode.session.settled() <= state.remember_until
                 }
             });
             let mut excess = shard.len().saturating_sub(INODES_MAX / SHARDS);

@@ -14,10 +14,11 @@ use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::directory::Page;
-use crate::inode::{Faults, Guard, Inode, State};
+use crate::faults::Faults;
+use crate::inode::{Guard, Inode, State};
 use crate::locks::Departure;
 use crate::read_ahead::Stream;
-use crate::{Attributes, Client, Creator, Error, Result};
+use crate::{Attributes, Client, Creator, Error, Result, interrupt};
 
 /// An open file or directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -84,6 +85,10 @@ impl OpenFile {
 
     pub fn check_writes(&self, state: &State) -> Result<()> {
         state.faults.check_writes_since(&self.faults_at_open)
+    }
+
+    fn check_safe(&self, state: &State) -> Result<()> {
+        state.faults.check_safe_since(&self.faults_at_open)
     }
 
     pub fn check_may_resize(&self) -> Result<()> {
@@ -177,15 +182,22 @@ impl Client {
         self.core.cache.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
     }
 
-    /// Makes every write to the file by this client durable, and reports any that failed.
+    /// Makes every write to the file by this client durable. Fails if any was dropped while the handle was open, or
+    /// earlier and no sync has reported it yet.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let mut state = file.lock_when_in_touch()?;
         self.core.sync(&file.inode, &mut state)?;
-        file.check_writes(&state)
+        let outcome = file.check_safe(&state);
+        // A caller that is being killed will not see the error.
+        if interrupt::check().is_ok() {
+            state.faults.note_reported();
+        }
+        outcome
     }
 
-    /// For each `close(2)`: as [`Client::fsync`] if the handle may write. Drops `lock_owner`'s POSIX locks.
+    /// For each `close(2)`: as [`Client::fsync`] if the handle may write, except that an error is left for the next
+    /// sync to report too. Drops `lock_owner`'s POSIX locks.
     pub fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         self.flush_as(Closing::Flush, handle, lock_owner)
     }
@@ -276,14 +288,14 @@ impl Core {
             state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || owner.has_changes());
         if steps_down && state.writable_opens == 1 {
             if closing == Closing::KernelsFlush && self.propose(&file.inode, &mut state)? {
-                return file.check_writes(&state);
+                return file.check_safe(&state);
             }
             self.step_down(&file.inode, &mut state)?;
             self.await_appends(&file.inode, &mut state)?;
         } else {
             self.sync(&file.inode, &mut state)?;
         }
-        file.check_writes(&state)
+        file.check_safe(&state)
     }
 
     pub fn step_down(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {

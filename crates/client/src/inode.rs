@@ -6,11 +6,10 @@
 //! - `tenure` changes whenever a mode ends. Bytes fetched between two looks at the same tenure, the second
 //!   in a valid session, were covered by the lease throughout.
 //! - A node that is not newer than everything seen for the inode grants nothing.
-//! - Unsynced writes are dropped only together with a failure that every open handle will report.
+//! - Unsynced writes are dropped only together with an entry in the inode's [`Faults`].
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,11 +17,12 @@ use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Timestamp, Want};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::faults::Faults;
 use crate::locks::HeldLocks;
 use crate::session::Session;
 use crate::walk::Walk;
 use crate::write::{Kept, Owner};
-use crate::{Error, Result, interrupt};
+use crate::{Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
 const DIRECTORY_LEASE: Duration = meta::DIRECTORY_LEASE.saturating_sub(Duration::from_millis(50));
@@ -118,60 +118,6 @@ pub(crate) struct SharedUse {
     pub in_doubt: bool,
 }
 
-/// Counts what has gone wrong. A handle reports whatever has been added since it was opened.
-#[derive(Clone, Default)]
-pub(crate) struct Faults {
-    /// Times that buffered writes were dropped.
-    failures: u32,
-    /// Times that the file or a lock on it went to another host.
-    losses: u32,
-    latest: Option<Arc<Failure>>,
-}
-
-struct Failure {
-    error: Error,
-    is_reported: AtomicBool,
-}
-
-impl Failure {
-    fn report(&self) -> Result<()> {
-        self.is_reported.store(true, Relaxed);
-        Err(self.error.clone())
-    }
-}
-
-impl Faults {
-    pub fn fail(&mut self, error: Error) {
-        self.failures += 1;
-        self.latest = Some(Arc::new(Failure { error, is_reported: false.into() }));
-    }
-
-    pub fn lose(&mut self) {
-        self.losses += 1;
-        self.fail(meta::Error::Revoked.into());
-    }
-
-    pub fn has_failed_since(&self, earlier: &Self) -> bool {
-        self.failures != earlier.failures
-    }
-
-    pub fn check_writes_since(&self, earlier: &Self) -> Result<()> {
-        match &self.latest {
-            Some(failure) if self.has_failed_since(earlier) => failure.report(),
-            _ => Ok(()),
-        }
-    }
-
-    /// For a call that has no handle to remember what came before it.
-    pub fn check_unreported(&self) -> Result<()> {
-        self.latest.iter().filter(|failure| !failure.is_reported.load(Relaxed)).try_for_each(|it| it.report())
-    }
-
-    pub fn check_reads_since(&self, earlier: &Self) -> Result<()> {
-        if self.losses == earlier.losses { Ok(()) } else { Err(meta::Error::Revoked.into()) }
-    }
-}
-
 impl State {
     fn new() -> Self {
         let never = Timestamp::default();
@@ -257,6 +203,11 @@ impl State {
 
     pub fn is_in_use(&self) -> bool {
         self.opens > 0 || self.mode.epoch().is_some() || self.surrendering || !self.kept.is_empty()
+    }
+
+    /// Whether the inode must stay in the cache, even without a hold, for a later sync to report dropped writes.
+    pub fn owes_report(&self) -> bool {
+        self.faults.has_unreported() && !self.unlinked
     }
 
     /// Whether a background chore may fall due.

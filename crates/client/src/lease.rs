@@ -179,6 +179,7 @@ impl Core {
             let mut state = inode.state.lock();
             if !std::mem::take(&mut state.kept).is_empty() {
                 state.faults.lose();
+                state.faults.note_dropped_writes();
             }
         }
         self.rosters.lock().forget(volume);
@@ -191,6 +192,9 @@ impl Core {
         if state.mode.epoch().is_some() || (with_locks && state.locks.holds_any()) {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.faults.lose();
+        }
+        if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk()) {
+            state.faults.note_dropped_writes();
         }
         if state.mode.epoch().is_some() {
             // If it was only a lock that was lost, meta still counts us as a writer.

@@ -19,6 +19,7 @@ mod cache;
 mod client;
 mod directory;
 mod error;
+mod faults;
 mod file;
 mod growing;
 mod inode;

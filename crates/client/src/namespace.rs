@@ -65,9 +65,11 @@ impl Client {
         state.target.as_deref().map(<[u8]>::to_vec).ok_or(Errno::INVAL.into())
     }
 
+    /// Like [`Client::rename`], this first makes the writes that this client has buffered for the file durable.
     pub fn link(&self, inode: InodeId, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         check_same_volume(inode, parent)?;
         let target = self.core.inode(inode)?;
+        self.core.prepare_to_publish(&target)?;
         let releases =
             self.core.offer(&target, true, false).into_iter().chain(self.core.offer_directory(parent));
         let operation = Operation::Link { inode, parent, name: name.to_vec() };
@@ -241,25 +243,26 @@ impl Core {
     fn offer_doomed(&self, parent: InodeId, name: &[u8]) -> Option<Release> {
         let inode = self.cache.guess(parent, name)?;
         let mut state = inode.state.lock();
-        if !state.is_in_use() {
+        // Only a holder is told that the last name has gone, and so that no report is owed any more.
+        if !state.is_in_use() && !state.owes_report() {
             return Some(self.cache.forget(&inode, &mut state));
         }
         drop(state);
         self.offer(&inode, true, false)
     }
 
-    fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
-        let (inode, _) = self.lookup(parent, name)?;
+    /// A new name vouches for the file, so this client's writes must be durable first, and none may have been dropped.
+    fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
         let faults = state.faults.clone();
-        self.sync(&inode, &mut state)?;
-        state.faults.check_writes_since(&faults)?;
-        if state.writable_opens > 0 {
-            // Its writer still believes in writes that were dropped before this call.
-            state.faults.check_unreported()?;
-        }
-        let is_directory = state.is_directory();
-        drop(state);
+        self.sync(inode, &mut state)?;
+        state.faults.check_safe_since(&faults)
+    }
+
+    fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
+        let (inode, _) = self.lookup(parent, name)?;
+        self.prepare_to_publish(&inode)?;
+        let is_directory = inode.state.lock().is_directory();
         Ok(self.offer(&inode, true, is_directory))
     }
 }

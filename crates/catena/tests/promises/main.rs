@@ -4,6 +4,7 @@
 //! descriptors, and so make durable the very writes that they mean to leave unsynced.
 
 mod damage;
+mod dropped_writes;
 mod frozen;
 mod space;
 

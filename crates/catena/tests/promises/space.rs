@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use catena_lab::{Options, poll};
 
+use crate::dropped_writes::{assert_cannot_be_published, assert_sync_reports_and_clears};
 use crate::{MIB, PATIENCE, assert_fails, assert_holds, close, create, noise, on_lab};
 
 const FILE_BYTES: usize = 32 * MIB;
@@ -45,7 +46,10 @@ fn assert_not_published(mount: &Path, bytes: &[u8]) {
         let file = create(&path).unwrap();
         file.write_all_at(bytes, 0).unwrap();
         if poll(Duration::from_millis(500), || Ok(fs::metadata(&path)?.len() == 0)).unwrap() {
-            return assert_fails(fs::rename(&path, mount.join("1")), libc::ENOSPC);
+            assert_fails(fs::rename(&path, mount.join("1")), libc::ENOSPC);
+            drop(file);
+            assert_cannot_be_published(&path, libc::ENOSPC);
+            return assert_sync_reports_and_clears(&path, libc::ENOSPC);
         }
     }
     panic!("full drives took every write");

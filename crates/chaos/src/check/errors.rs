@@ -1,9 +1,9 @@
-//! No error reaches an application, unless its own host was hit; and a failed write-back is sticky.
+//! No error reaches an application, unless its own host was hit or it reports writes dropped then; and a failed write-back is sticky.
 
 use std::collections::HashMap;
 
 use super::Violation;
-use crate::history::{Call, History, Reply, Request};
+use crate::history::{Call, Flush, History, Reply, Request};
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
 const HOST_LOST: [i32; 3] = [libc::EIO, libc::ENOTCONN, libc::ECONNABORTED];
@@ -17,10 +17,49 @@ pub fn check(history: &History) -> Vec<Violation> {
 fn is_excused(history: &History, call: &Call) -> bool {
     let was_hit = || history.timeline.hits_during(call.host, history.opened(call), call.end).next().is_some();
     match call.reply {
-        Reply::Failed(errno) => HOST_LOST.contains(&errno) && was_hit(),
+        Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
+        Reply::Failed(errno) => errno == libc::EIO && reports_dropped_writes(history, call),
         Reply::ShortWrite(_) => was_hit(),
         _ => true,
     }
+}
+
+/// Whether the call may be reporting, through a newer descriptor or by path, that its host dropped writes to the file.
+/// That is allowed until an `fsync` has reported it, and afterwards only through descriptors that were already open.
+fn reports_dropped_writes(history: &History, call: &Call) -> bool {
+    let on_file = || history.calls.iter().filter(|other| other.host == call.host && other.path == call.path);
+    let opened = history.opened(call);
+    let is_failed_sync = |other: &Call| is_sync(history, other) && !other.answered();
+    let vouches = is_sync(history, call)
+        || matches!(call.request, Request::Close | Request::Rename { .. } | Request::Link { .. });
+    let inherits =
+        || on_file().any(|sync| is_failed_sync(sync) && sync.end > opened && sync.start < call.end);
+    let is_unreported = |write: &Call| {
+        let last_hit = history.timeline.hits_during(call.host, history.opened(write), opened).last();
+        last_hit.is_some_and(|hit| {
+            let clears =
+                |sync: &Call| matches!(sync.request, Request::Sync { .. }) && sync.reply != Reply::Silent;
+            !on_file().any(|sync| clears(sync) && sync.start > hit.until && sync.end < opened)
+        })
+    };
+    (vouches || (changes_contents(call) && inherits()))
+        && on_file()
+            .any(|write| write.start < opened && may_be_dropped(history, write) && is_unreported(write))
+}
+
+/// A change that failed may have been buffered first.
+fn may_be_dropped(history: &History, call: &Call) -> bool {
+    history.may_be_lost(call) || (changes_contents(call) && !call.answered())
+}
+
+fn changes_contents(call: &Call) -> bool {
+    call.writes() || matches!(call.request, Request::Truncate { .. })
+}
+
+fn is_sync(history: &History, call: &Call) -> bool {
+    let open = call.handle.and_then(|handle| history.call(handle)).map(|open| &open.request);
+    let is_synchronous = matches!(open, Some(Request::Open(mode)) if mode.flush != Flush::OnRequest);
+    matches!(call.request, Request::Sync { .. }) || (call.writes() && is_synchronous)
 }
 
 fn forgotten_failures(history: &History) -> Vec<Violation> {
@@ -65,6 +104,22 @@ mod tests {
         sketch.through(new, Request::Stat, EIO);
         sketch.through(bystander, Request::Stat, EIO);
         sketch.through(old, Request::Stat, Reply::Failed(libc::ENOENT));
+        assert_eq!(verdict(&sketch), ["an error reached an application"; 3]);
+    }
+
+    #[test]
+    fn a_new_descriptor_may_report_dropped_writes_only_until_a_sync_has() {
+        let mut sketch = Sketch::default();
+        let old = sketch.open(1, "file");
+        sketch.through(old, write(0, 8, 1), Reply::Done);
+        sketch.hit(1);
+        let new = sketch.open(1, "file");
+        sketch.through(new, Request::Sync { data_only: false }, EIO);
+        sketch.through(new, Request::Close, EIO);
+        assert!(verdict(&sketch).is_empty());
+        for file in [sketch.open(1, "file"), sketch.open(1, "other"), sketch.open(0, "file")] {
+            sketch.through(file, Request::Sync { data_only: false }, EIO);
+        }
         assert_eq!(verdict(&sketch), ["an error reached an application"; 3]);
     }
 

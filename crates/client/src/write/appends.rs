@@ -134,7 +134,7 @@ impl Core {
             Err(_) if state.kept.oldest().is_none_or(|kept| kept > newest) => {}
             Err(error) => {
                 state.kept.forget(..);
-                super::owner::note_failure(inode, state, error);
+                super::owner::note_dropped_writes(inode, state, error);
             }
         }
         Ok(())

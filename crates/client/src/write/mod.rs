@@ -146,12 +146,20 @@ impl Client {
 
     /// For the pages of a mapping, at most 16 MiB: writes only the part of `bytes` that lies inside the file.
     /// That is decided under the write's own lease, so it never undoes another host's truncation.
+    ///
+    /// The stores have returned long ago and no program sees this call's result, so a failure counts as dropped writes.
     pub fn write_inside(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
         if bytes.len() > STEP_BYTES_MAX {
             return Err(Errno::INVAL.into());
         }
-        self.change(handle, |file| {
-            self.core.write(file, Position::Inside(offset), bytes, Shortcuts::default()).map(drop)
+        let file = self.core.handles.writable(handle)?;
+        let is_usable = file.check_writes(&file.inode.state.lock());
+        let outcome = is_usable
+            .and_then(|()| self.core.write(&file, Position::Inside(offset), bytes, Shortcuts::default()));
+        outcome.map(drop).map_err(Error::for_open_file).inspect_err(|error| {
+            let state = &mut file.inode.state.lock();
+            owner::note_dropped_writes(&file.inode, state, error.clone());
+            self.core.drop_pages(file.inode.id, state);
         })
     }
 

@@ -37,6 +37,9 @@ pub(crate) struct Owner {
     pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
+    /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
+    pub(super) changes: u64,
+    pub(super) durable_changes: u64,
     /// Someone is preparing or making a commit, and while it drains, writes wait.
     pub(super) is_committing: bool,
     pub(super) is_draining: bool,
@@ -71,6 +74,8 @@ impl Owner {
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
+            changes: 0,
+            durable_changes: 0,
             is_committing: false,
             is_draining: false,
             has_failed: false,
@@ -81,6 +86,11 @@ impl Owner {
 
     pub fn has_changes(&self) -> bool {
         self.unsynced_since.is_some()
+    }
+
+    /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.
+    pub fn has_writes_at_risk(&self) -> bool {
+        self.durable_changes < self.changes && !self.has_failed
     }
 
     fn cut(&mut self, inode: &Inode, attributes: &meta::Attributes, then: Tenure) -> Commit {
@@ -128,6 +138,7 @@ impl State {
         (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
         if let Some(owner) = &mut self.owner {
             owner.unsynced_since.get_or_insert_with(Moment::now);
+            owner.changes += 1;
         }
     }
 }
@@ -297,12 +308,15 @@ impl Core {
         };
         let (commit, epoch) = (owner.cut(inode, &attributes, Tenure::Keep), owner.epoch);
         owner.is_draining = false;
-        let outdated = owner.endings.len();
+        let (outdated, changes) = (owner.endings.len(), owner.changes);
         state.note_ending();
         inode.changed.notify_all();
         match send_commit(inode, state, commit) {
             Ok(()) => {
-                state.owner_at(epoch).into_iter().for_each(|owner| drop(owner.endings.drain(..outdated)))
+                if let Some(owner) = state.owner_at(epoch) {
+                    owner.endings.drain(..outdated);
+                    owner.durable_changes = changes;
+                }
             }
             Err(error) => self.fail_owner(inode, state, epoch, error),
         }
@@ -316,7 +330,9 @@ impl Core {
     ) -> Result<()> {
         self.with_drained(inode, state, |state| {
             let attributes = state.attributes;
-            let commit = state.owner.as_mut().expect("drained").cut(inode, &attributes, then);
+            let owner = state.owner.as_mut().expect("drained");
+            let (has_writes_at_risk, commit) =
+                (owner.has_writes_at_risk(), owner.cut(inode, &attributes, then));
             let then = commit.then;
             state.leaving = Some(commit.epoch);
             let (layout, tenure) = (state.end_mode(), state.tenure);
@@ -328,7 +344,11 @@ impl Core {
                 Ok(()) => {}
                 Err(_) if then == Tenure::Abandon => {}
                 Err(error) => {
-                    note_failure(inode, state, error);
+                    if has_writes_at_risk {
+                        note_dropped_writes(inode, state, error);
+                    } else {
+                        note_failure(state, error);
+                    }
                     let release = state.abandonment(inode.id);
                     Guard::unlocked(state, || inode.session.release(&[release]));
                 }
@@ -387,7 +407,7 @@ impl Core {
         owner.sends.cancelled.store(true, Ordering::Relaxed);
         owner.outbox.drop_dirty();
         state.tenure += 1;
-        note_failure(inode, state, error);
+        note_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         let (core, inode) = (self.clone(), inode.clone());
         self.recalls.run(move || {
@@ -408,8 +428,14 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
     Ok(())
 }
 
-pub(super) fn note_failure(inode: &Inode, state: &mut State, error: Error) {
+/// Fails the open handles, and leaves the error for the next sync through any handle.
+pub(super) fn note_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
     tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
+    note_failure(state, error);
+    state.faults.note_dropped_writes();
+}
+
+fn note_failure(state: &mut State, error: Error) {
     if error.is(meta::Error::Revoked) || error.is(meta::Error::Expired) || error.is_refusal(&Refusal::Fenced)
     {
         state.faults.lose();

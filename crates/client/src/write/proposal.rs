@@ -21,7 +21,11 @@ impl Core {
         // The chunk may have gone to another chain instead, and the file may have been given up meanwhile.
         let holds = |state: &mut Guard<'_>, is_recorded| {
             state.note_ending();
-            is_recorded && !state.is_in_flux() && state.layout.place(0) == Some(proposal.place())
+            let holds = is_recorded && !state.is_in_flux() && state.layout.place(0) == Some(proposal.place());
+            if let Some(owner) = state.owner.as_mut().filter(|_| holds) {
+                owner.durable_changes = owner.changes;
+            }
+            holds
         };
         let outcome =
             self.while_draining(inode, state, |state| Guard::unlocked(state, call).is_ok(), holds)?;

@@ -1,0 +1,87 @@
+//! The record of what has gone wrong with one file on this host, and which calls report it.
+//!
+//! There are two kinds of report:
+//!
+//! - A handle that is open when writes are dropped, or when a lease or a lock is lost, fails from then on.
+//! - Dropped writes also leave an *unreported error* on the inode, because the writer may have exited or may never
+//!   look. Every call that vouches for the file (sync, close, rename and link) fails with it, through any handle.
+//!   Only a sync clears it, by reporting it, or a truncation to zero, which makes it irrelevant. A close cannot
+//!   clear it: the kernel also closes descriptors at `exec` and at exit, where the result reaches nobody.
+
+use catena_wire::meta;
+
+use crate::{Error, Result};
+
+/// A handle keeps a copy from the time of its opening, and reports whatever has been added since.
+#[derive(Clone, Default)]
+pub(crate) struct Faults {
+    /// Times that open handles were made to refuse writes, syncs and closes.
+    failures: u64,
+    /// Times that the file or a lock on it went to another host, after which open handles refuse reads too.
+    losses: u64,
+    /// Times that a sync reported and cleared `unreported`. The handles that were open then keep the error.
+    reports: u64,
+    latest: Option<Error>,
+    unreported: Option<Error>,
+}
+
+impl Faults {
+    /// Makes the open handles fail with `error`.
+    pub fn fail(&mut self, error: Error) {
+        self.failures += 1;
+        self.latest = Some(error);
+    }
+
+    /// The file, or a lock on it, has gone to another host.
+    pub fn lose(&mut self) {
+        self.losses += 1;
+        self.fail(meta::Error::Revoked.into());
+    }
+
+    /// Notes that the latest failure cost writes that had already returned.
+    pub fn note_dropped_writes(&mut self) {
+        self.unreported.clone_from(&self.latest);
+    }
+
+    pub fn has_failed_since(&self, earlier: &Self) -> bool {
+        self.failures != earlier.failures
+    }
+
+    pub fn check_writes_since(&self, earlier: &Self) -> Result<()> {
+        match &self.latest {
+            Some(error) if self.has_failed_since(earlier) || self.reports != earlier.reports => {
+                Err(error.clone())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_reads_since(&self, earlier: &Self) -> Result<()> {
+        if self.losses == earlier.losses { Ok(()) } else { Err(meta::Error::Revoked.into()) }
+    }
+
+    /// For a call whose success says that this host's writes to the file are safe.
+    pub fn check_safe_since(&self, earlier: &Self) -> Result<()> {
+        self.check_writes_since(earlier)?;
+        self.unreported.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn has_unreported(&self) -> bool {
+        self.unreported.is_some()
+    }
+
+    /// A sync is about to return the unreported error, if there is one, to its caller.
+    pub fn note_reported(&mut self) {
+        if let Some(error) = self.unreported.take() {
+            self.reports += 1;
+            self.latest = Some(error);
+        }
+    }
+
+    /// The file has been truncated to zero by a call that began at `earlier`. Writes dropped since then still count.
+    pub fn note_emptied(&mut self, earlier: &Self) {
+        if !self.has_failed_since(earlier) {
+            self.unreported = None;
+        }
+    }
+}
