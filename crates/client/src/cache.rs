@@ -11,6 +11,7 @@ use catena_wire::meta::{Name, Release, VolumeId};
 use parking_lot::RwLock;
 
 use crate::inode::{Inode, State};
+use crate::pages::Invalidator;
 use crate::session::Session;
 
 const SHARDS: usize = 16;
@@ -24,6 +25,7 @@ pub(crate) struct Cache {
     entries: RwLock<HashMap<InodeId, HashMap<Name, InodeId>>>,
     /// Only a restore changes them, so they need no lease.
     grafts: RwLock<HashMap<InodeId, HashMap<Name, VolumeId>>>,
+    pub invalidator: Arc<Invalidator>,
 }
 
 impl Cache {
@@ -37,7 +39,7 @@ impl Cache {
     }
 
     pub fn get_or_insert(&self, id: InodeId, session: &Arc<Session>) -> Arc<Inode> {
-        let new = || Arc::new(Inode::new(id, session.clone()));
+        let new = || Arc::new(Inode::new(id, session.clone(), self.invalidator.clone()));
         self.get(id).unwrap_or_else(|| self.shard(id).write().entry(id).or_insert_with(new).clone())
     }
 

@@ -1,10 +1,10 @@
 //! The client as a whole: its settings, what its parts share, and how it starts and stops.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters, Patience};
@@ -125,20 +125,12 @@ pub(crate) struct Core {
     pub hedging: Mutex<Hedging>,
     /// Locked after an inode's state, never before.
     pub overwrites: Mutex<Overwrites>,
-    pub pages: OnceLock<Arc<Pages>>,
     // Jobs may wait for those of a pool above their own, never below.
     pub senders: Arc<Pool>,
     pub prefetchers: Arc<Pool>,
     pub recalls: Arc<Pool>,
     pub chores: Arc<Pool>,
-    pub invalidations: Arc<Pool>,
     stopped: AtomicBool,
-}
-
-/// A cache of file contents above this client.
-pub(crate) struct Pages {
-    pub drop: Box<dyn Fn(InodeId) + Send + Sync>,
-    pub queued: Mutex<HashSet<InodeId>>,
 }
 
 impl Client {
@@ -153,14 +145,6 @@ impl Client {
         client.getattr(ROOT)?;
         spawn("upkeep", move || core.keep_up())?;
         Ok(client)
-    }
-
-    /// Has `drop_pages` called when another host may be about to change a file that is open here, on a
-    /// thread that holds no locks and that nothing waits for. Only the first callback is kept.
-    pub fn on_stale_pages(&self, drop_pages: impl Fn(InodeId) + Send + Sync + 'static) {
-        self.core
-            .pages
-            .get_or_init(|| Arc::new(Pages { drop: Box::new(drop_pages), queued: Mutex::default() }));
     }
 
     /// For the volume that holds this inode.
@@ -240,13 +224,11 @@ impl Core {
             append_budget: Budget::new(KEPT_BYTES_MAX),
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
             hedging: Mutex::default(),
-            pages: OnceLock::new(),
             senders: Pool::new("sender", SENDERS),
             overwrites: Mutex::default(),
             prefetchers: Pool::new("prefetcher", 32),
             recalls: Pool::new("recall", RECALL_THREADS),
             chores: Pool::new("chore", CHORE_THREADS),
-            invalidations: Pool::new("invalidation", 16),
             stopped: AtomicBool::new(false),
         }
     }
@@ -267,7 +249,7 @@ impl Core {
         Ok(session)
     }
 
-    fn sessions(&self) -> Vec<Arc<Session>> {
+    pub fn sessions(&self) -> Vec<Arc<Session>> {
         self.sessions.lock().values().cloned().collect()
     }
 

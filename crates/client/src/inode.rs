@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::faults::Faults;
 use crate::locks::HeldLocks;
+use crate::pages::Invalidator;
 use crate::session::Session;
 use crate::walk::Walk;
 use crate::write::{Kept, Owner};
@@ -39,8 +40,8 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
-    pub fn new(id: InodeId, session: Arc<Session>) -> Self {
-        Self { id, session, state: Mutex::new(State::new()), changed: Condvar::new() }
+    pub fn new(id: InodeId, session: Arc<Session>, invalidator: Arc<Invalidator>) -> Self {
+        Self { id, session, state: Mutex::new(State::new(id, invalidator)), changed: Condvar::new() }
     }
 
     pub fn wait_while(&self, state: &mut Guard<'_>, blocked: impl Fn(&State) -> bool) -> Result<()> {
@@ -53,6 +54,8 @@ impl Inode {
 }
 
 pub(crate) struct State {
+    id: InodeId,
+    invalidator: Arc<Invalidator>,
     /// The highest that any node or recall has carried.
     pub serial: Serial,
     /// Meta keeps the inode alive for this client.
@@ -110,6 +113,7 @@ pub(crate) struct State {
 #[derive(Default)]
 pub(crate) struct SharedUse {
     pub last_used: Moment,
+    pub pages_dropped: Moment,
     /// Meta has not yet been told to set the modification time.
     pub overwritten: bool,
     /// Under this epoch, meta keeps appends from being overtaken by overwrites below this offset.
@@ -119,7 +123,7 @@ pub(crate) struct SharedUse {
 }
 
 impl State {
-    fn new() -> Self {
+    fn new(id: InodeId, invalidator: Arc<Invalidator>) -> Self {
         let never = Timestamp::default();
         let attributes = meta::Attributes {
             kind: Kind::File,
@@ -136,6 +140,8 @@ impl State {
             has_xattrs: false,
         };
         Self {
+            id,
+            invalidator,
             serial: Serial(0),
             held: false,
             remember_until: 0,
@@ -282,6 +288,7 @@ impl State {
             }
             self.layout = layout.clone();
             self.shared.last_used = Moment::now();
+            self.shared.pages_dropped = self.shared.last_used;
         }
         self.mode = mode;
         self.attributes = node.attributes;
@@ -292,8 +299,24 @@ impl State {
         }
     }
 
-    /// Returns the layout that the mode covered.
-    pub fn end_mode(&mut self) -> Layout {
+    /// Also drops the [pages](crate::pages) that were read under the mode.
+    pub fn end_mode(&mut self) {
+        if self.mode != Mode::None {
+            self.drop_pages();
+        }
+        self.end_mode_keeping_pages();
+    }
+
+    /// A file that is not open needs nothing, because the mount has the kernel drop its pages at the next `open`.
+    pub fn drop_pages(&self) {
+        if self.opens > 0 && !self.is_directory() {
+            self.invalidator.drop_pages(self.id);
+        }
+    }
+
+    /// Returns the layout that the mode covered. The caller must drop the pages, unless another mode follows with no
+    /// chance for another host to write.
+    pub fn end_mode_keeping_pages(&mut self) -> Layout {
         if let Some(owner) = self.owner.take() {
             self.retired = owner.epoch;
         }
@@ -340,11 +363,15 @@ impl State {
 mod tests {
     use super::*;
 
+    fn new_state() -> State {
+        State::new(InodeId(7), Arc::default())
+    }
+
     fn node(serial: u64, size: u64, mode: Option<Mode>) -> Node {
         Node {
             inode: InodeId(7),
             serial: Serial(serial),
-            attributes: meta::Attributes { size, links: 1, ..State::new().attributes },
+            attributes: meta::Attributes { size, links: 1, ..new_state().attributes },
             target: None,
             names: true,
             grant: mode.map(|mode| (mode, Layout::default())),
@@ -358,7 +385,7 @@ mod tests {
 
     #[test]
     fn a_grant_that_its_recall_overtook_grants_nothing() {
-        let mut state = State::new();
+        let mut state = new_state();
         state.serial = Serial(6);
         assert!(!adopt(&mut state, node(5, 0, Some(Mode::Cached))));
         assert!(!state.allows(Want::Read) && !state.names && !state.held);
@@ -366,12 +393,12 @@ mod tests {
 
     #[test]
     fn a_grant_from_before_the_last_join_grants_nothing() {
-        assert!(!State::new().adopt(&node(5, 0, Some(Mode::Cached)), Moment::now(), Serial(6)));
+        assert!(!new_state().adopt(&node(5, 0, Some(Mode::Cached)), Moment::now(), Serial(6)));
     }
 
     #[test]
     fn an_owner_keeps_its_own_size_and_never_returns_to_an_ended_epoch() {
-        let mut state = State::new();
+        let mut state = new_state();
         let owned = Some(Mode::Owned(Epoch(3)));
         adopt(&mut state, node(1, 0, owned));
         state.attributes.size = 100;
@@ -385,7 +412,7 @@ mod tests {
 
     #[test]
     fn a_name_is_absent_only_under_the_lease_that_covered_its_lookup() {
-        let mut state = State::new();
+        let mut state = new_state();
         let mut directory = node(1, 0, Some(Mode::Cached));
         directory.attributes.kind = Kind::Directory;
         adopt(&mut state, directory.clone());

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{InodeId, Moment};
+use catena_types::Moment;
 use catena_wire::meta::{
     self, Mode, Node, Notice, Operation, Recall, Release, Reply, Tenure, VolumeId, Want,
 };
@@ -144,7 +144,6 @@ impl Core {
             if self.surrender(inode, &mut state, Tenure::Release).is_err() {
                 return;
             }
-            self.drop_pages(inode.id, &state);
         }
         state.serial = state.serial.max(recall.serial);
         state.unlinked |= recall.unlinked;
@@ -168,7 +167,6 @@ impl Core {
         self.cache.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
             state.end_mode();
-            self.drop_pages(inode.id, &state);
         }
     }
 
@@ -207,22 +205,6 @@ impl Core {
         self.cache.end_names(inode.id, &mut state);
         state.end_mode();
         state.held = false;
-        self.drop_pages(inode.id, &state);
         inode.changed.notify_all();
-    }
-
-    /// Invalidating waits for reads that may be waiting for us, so nothing ever waits for it.
-    pub fn drop_pages(&self, id: InodeId, state: &State) {
-        if state.opens == 0 || state.is_directory() {
-            return;
-        }
-        if let Some(pages) = self.pages.get().cloned()
-            && pages.queued.lock().insert(id)
-        {
-            self.invalidations.run(move || {
-                pages.queued.lock().remove(&id);
-                (pages.drop)(id);
-            });
-        }
     }
 }

@@ -27,6 +27,7 @@ mod interrupt;
 mod lease;
 mod locks;
 mod namespace;
+mod pages;
 mod piece;
 mod pool;
 mod read;

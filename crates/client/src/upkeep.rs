@@ -32,6 +32,8 @@ impl Core {
             self.tend_stalls(now);
             self.chores.make_up_for_stuck_jobs(CHORE_THREADS);
             self.recalls.make_up_for_stuck_jobs(RECALL_THREADS);
+            self.cache.invalidator.make_up_for_stuck_jobs();
+            self.drop_pages_of_expired_sessions();
             self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
             self.handles.all().iter().for_each(|file| file.stream.lock().trim(now));
             self.give_back(self.cache.sweep());
@@ -44,6 +46,7 @@ impl Core {
 
     fn tend(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
         let mut state = inode.state.lock();
+        state.drop_lagging_pages(now);
         if !state.needs_watching() {
             self.watched.lock().remove(&inode.id);
         } else if !state.has_chore && due_chore(&state, now).is_some() {
@@ -61,11 +64,7 @@ impl Core {
             Some(Chore::Sync) => self.sync(inode, &mut state).ok().and(None),
             Some(Chore::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
             Some(Chore::StepDown) => self.step_down(inode, &mut state).ok().and(None),
-            Some(Chore::LeaveSharing) => {
-                let release = self.surrender(inode, &mut state, Tenure::Release).ok();
-                self.drop_pages(inode.id, &state);
-                release
-            }
+            Some(Chore::LeaveSharing) => self.surrender(inode, &mut state, Tenure::Release).ok(),
             Some(Chore::Forget) => Some(self.cache.forget(inode, &mut state)),
             None => None,
         };

@@ -81,6 +81,20 @@ fn a_cached_file_is_found_opened_and_read_without_meta_and_an_owner_outlasts_a_r
     assert_eq!(load(&reader, "owned"), b"before, during");
 }
 
+/// Meta may give the file to another host as soon as the lease is over, and could not tell this one.
+#[test]
+fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
+    let cluster = Cluster::up();
+    let [writer, reader] = cluster.clients();
+    store(&writer, "file", b"cached");
+    let file = File::open(&reader, "file");
+    assert_eq!(file.contents(), b"cached");
+    let (sender, dropped) = std::sync::mpsc::channel();
+    reader.on_stale_pages(move |inode| _ = sender.send(inode));
+    cluster.kill(Kind::Meta.node(0)).unwrap();
+    assert_eq!(dropped.recv_timeout(std::time::Duration::from_secs(60)), Ok(file.inode));
+}
+
 #[test]
 fn a_checkpoint_goes_around_a_frozen_server_and_the_losing_copies_are_collected() {
     let cluster = Cluster::up_for_faults();

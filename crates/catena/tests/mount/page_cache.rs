@@ -1,8 +1,9 @@
 //! `mmap`, `sendfile` and `splice` go through the kernel's page cache.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::time::{Duration, SystemTime};
 
 use memmap2::MmapMut;
 
@@ -34,6 +35,57 @@ fn a_mapping_is_refreshed_by_a_recall_and_by_a_reopen() {
         File::open(&here).unwrap();
         assert_eq!(peek(&map, 5000), value);
     }
+}
+
+#[test]
+fn a_mapping_is_refreshed_when_a_shared_lease_becomes_ownership() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, [1; 8192]).unwrap();
+    let (mut appender, other) = (File::options().read(true).append(true).open(&here).unwrap(), open(&there));
+    let Some(map) = map(&open(&here)) else { return };
+    // Taking turns makes the file shared.
+    for _ in 0..5 {
+        appender.write_all(&[0]).unwrap();
+        other.write_all_at(&[0], 5000).unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(100));
+    assert_eq!(peek(&map, 0), 1);
+    other.write_all_at(&[2], 0).unwrap();
+    // Only an owner can append this much at once.
+    appender.write_all(&vec![0; 2 * MIB]).unwrap();
+    eventually(|| peek(&map, 0) == 2);
+}
+
+#[test]
+fn a_mapping_is_refreshed_while_the_file_stays_shared() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, [1; 16384]).unwrap();
+    let (file, other) = (open(&here), open(&there));
+    let Some(map) = map(&file) else { return };
+    let take_turns = || [&file, &other].map(|file| file.write_all_at(&[0], 10_000).unwrap());
+    for value in 2..5 {
+        other.write_all_at(&[value], 0).unwrap();
+        eventually(|| {
+            take_turns();
+            peek(&map, 0) == value
+        });
+    }
+}
+
+/// Setting a file's times hands its lease back, so the next writer has nothing to recall.
+#[test]
+fn a_mapping_is_refreshed_when_its_host_gives_the_lease_up_unasked() {
+    let (_lab, here, there) = lab();
+    fs::write(&there, [1; 8192]).unwrap();
+    let (file, other) = (open(&here), open(&there));
+    let Some(map) = map(&file) else { return };
+    assert_eq!(peek(&map, 0), 1);
+    // The file is then contended, so meta grants no lease with its answer.
+    other.write_all_at(&[2], 0).unwrap();
+    eventually(|| peek(&map, 0) == 2);
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    other.write_all_at(&[3], 0).unwrap();
+    eventually(|| peek(&map, 0) == 3);
 }
 
 #[test]

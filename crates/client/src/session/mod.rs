@@ -32,6 +32,8 @@ pub(crate) struct Session {
     link: watch::Sender<Link>,
     /// Nanoseconds of [`Moment`]. Raised only after everything that a join voided has been dropped.
     valid_until: AtomicU64,
+    /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
+    expired_at: AtomicU64,
     /// Nodes with a lower serial were granted before the last join, and grant nothing.
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
@@ -78,6 +80,7 @@ impl Session {
             volume,
             link: watch::Sender::new(Link::Searching),
             valid_until: AtomicU64::new(0),
+            expired_at: AtomicU64::new(0),
             floor: AtomicU64::new(0),
             holds_max: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
@@ -87,6 +90,13 @@ impl Session {
     /// Whether leases may be relied on at this moment. Ask while holding the lock of the inode in question.
     pub fn is_valid(&self) -> bool {
         Moment::now().0 < Duration::from_nanos(self.valid_until.load(Ordering::Acquire))
+    }
+
+    /// Whether the lease has run out since this last returned true.
+    pub fn take_expiry(&self) -> bool {
+        let until = self.valid_until.load(Ordering::Acquire);
+        Moment::now().0 >= Duration::from_nanos(until)
+            && self.expired_at.swap(until, Ordering::Relaxed) != until
     }
 
     pub fn wait_until_valid(&self) -> Result<()> {

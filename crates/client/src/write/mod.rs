@@ -159,7 +159,7 @@ impl Client {
         outcome.map(drop).map_err(Error::for_open_file).inspect_err(|error| {
             let state = &mut file.inode.state.lock();
             owner::note_dropped_writes(&file.inode, state, error.clone());
-            self.core.drop_pages(file.inode.id, state);
+            state.drop_pages();
         })
     }
 

@@ -335,7 +335,7 @@ impl Core {
                 (owner.has_writes_at_risk(), owner.cut(inode, &attributes, then));
             let then = commit.then;
             state.leaving = Some(commit.epoch);
-            let (layout, tenure) = (state.end_mode(), state.tenure);
+            let (layout, tenure) = (state.end_mode_keeping_pages(), state.tenure);
             match send_commit(inode, state, commit) {
                 // A change of leader in between has raised the tenure.
                 Ok(()) if then == Tenure::Cache && state.tenure == tenure => {
@@ -352,6 +352,9 @@ impl Core {
                     let release = state.abandonment(inode.id);
                     Guard::unlocked(state, || inode.session.release(&[release]));
                 }
+            }
+            if state.mode != Mode::Cached {
+                state.drop_pages();
             }
             state.leaving = None;
         })
@@ -410,11 +413,7 @@ impl Core {
         note_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         let (core, inode) = (self.clone(), inode.clone());
-        self.recalls.run(move || {
-            let mut state = inode.state.lock();
-            let _ = core.step_down(&inode, &mut state);
-            core.drop_pages(inode.id, &state);
-        });
+        self.recalls.run(move || _ = core.step_down(&inode, &mut inode.state.lock()));
     }
 }
 
