@@ -1,7 +1,9 @@
 //! A host that falls silent with writes that it has not synced.
 
-use std::fs;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::time::Duration;
 
 use catena_lab::{Cut, Kind, Lab, Node, Options};
@@ -56,4 +58,38 @@ fn a_frozen_owner_overwrites_nothing_and_loses_only_what_another_wanted() {
 #[test]
 fn so_does_an_owner_that_still_reaches_the_storage_servers() {
     outlasts_its_lease(|lab| lab.cut(Cut::between(VICTIM, Kind::Meta.node(0))).unwrap());
+}
+
+/// The victim owns one file, and shares two with a host that has finished with them.
+#[test]
+fn a_host_that_sleeps_through_its_lease_and_a_new_meta_leader_only_stalls_if_nobody_wants_its_files() {
+    on_lab(Options::default(), |lab, [victim, other, _]| {
+        fs::write(other.join("bystander"), "").unwrap();
+        let append_to =
+            |mount: &Path| File::options().append(true).create(true).open(mount.join("log")).unwrap();
+        let [mut log, mut others_log] = [&victim, &other].map(|mount| append_to(mount));
+        let [shared, others_shared] = [&victim, &other].map(|mount| create(&mount.join("shared")).unwrap());
+        for _ in 0..5 {
+            [&mut log, &mut others_log].iter_mut().for_each(|log| log.write_all(b"-").unwrap());
+            [&shared, &others_shared].iter().for_each(|file| file.write_all_at(b"--", 0).unwrap());
+        }
+        [others_log, others_shared].into_iter().for_each(|file| close(file).unwrap());
+        let owned = create(&victim.join("owned")).unwrap();
+        [&owned, &shared].iter().for_each(|file| file.write_all_at(b"a", 0).unwrap());
+        log.write_all(b"a").unwrap();
+
+        lab.pause(VICTIM).unwrap();
+        lab.kill(Kind::Meta.node(0)).unwrap();
+        lab.start(Kind::Meta.node(0)).unwrap();
+        // This waits until the new leader has given up on the victim, which might have had the name cached.
+        fs::set_permissions(other.join("bystander"), fs::Permissions::from_mode(0o600)).unwrap();
+        lab.resume(VICTIM).unwrap();
+
+        [&owned, &shared].iter().for_each(|file| file.write_all_at(b"b", 1).unwrap());
+        log.write_all(b"b").unwrap();
+        [owned, shared, log].into_iter().for_each(|file| close(file).unwrap());
+        assert_holds(&other.join("owned"), b"ab");
+        assert_holds(&other.join("shared"), b"ab");
+        assert_holds(&other.join("log"), b"----------ab");
+    });
 }
