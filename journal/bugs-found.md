@@ -86,3 +86,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A test on two crowded cores: `fsck` gave up on chains that were only slow | It waited ten seconds for each | [A minute](lab.md#ten-times-running-and-two-cores) | `writes_deletes_and_a_repair_raise_no_alarm`, when starved |
 | Review: **a client limited to one volume stopped every volume's writes**, and its open writes committed after it was revoked | A write took its memory before its bytes arrived, and one byte a second kept it. Credentials were checked only between requests | [Each set of limited credentials gets a share](hostile-writers.md), and every wait on a lane checks them | `a_client_that_trickles_its_writes_holds_up_no_other_volume_and_commits_nothing_once_revoked` |
 | Review: **writes without bytes filled the file system, and the drives failed and could not be opened** | They reserved nothing, though each adds a record to the index | [The index is accounted for, and refuses in steps](hostile-writers.md#the-index) | `writes_without_bytes_are_refused_when_the_index_is_full_and_the_drive_still_deletes_and_reopens` |
+| Review: an ordinary user's `fallocate`, write or truncate left the set-group-ID bit on a file that its group cannot execute | The mount applied the rule for `chown`, which keeps that bit. Linux keeps it only for members of the group, and FUSE does not say who is one | A change to the bytes clears both set-ID bits, as POSIX allows | `an_ordinary_users_change_clears_set_id_bits` |

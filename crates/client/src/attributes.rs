@@ -52,16 +52,26 @@ pub struct AttributeChanges {
     pub modified: Option<NewTime>,
 }
 
+const SET_USER: u16 = 0o4000;
+const SET_GROUP: u16 = 0o2000;
+const GROUP_EXECUTE: u16 = 0o010;
+
 impl Attributes {
-    /// What an ordinary user's change to the file leaves of its permissions, if that is less than all.
-    /// Without group execution, set-group-ID grants nothing and stays.
+    /// The permissions that remain once an ordinary user has changed the file's bytes, if they differ: both set-ID
+    /// bits go.
     pub fn permissions_without_privileges(&self) -> Option<u16> {
-        const SET_USER: u16 = 0o4000;
-        const SET_GROUP: u16 = 0o2000;
-        const GROUP_EXECUTE: u16 = 0o010;
-        let old = self.permissions;
-        let new = old & !if old & GROUP_EXECUTE == 0 { SET_USER } else { SET_USER | SET_GROUP };
-        (new != old && self.kind != Kind::Directory).then_some(new)
+        self.permissions_without(SET_USER | SET_GROUP)
+    }
+
+    /// The permissions that remain after a change of owner or group, if they differ. As on Linux, set-group-ID stays
+    /// on a file that its group cannot execute.
+    pub fn permissions_after_chown(&self) -> Option<u16> {
+        let is_group_executable = self.permissions & GROUP_EXECUTE != 0;
+        self.permissions_without(if is_group_executable { SET_USER | SET_GROUP } else { SET_USER })
+    }
+
+    fn permissions_without(&self, bits: u16) -> Option<u16> {
+        (self.permissions & bits != 0 && self.kind != Kind::Directory).then_some(self.permissions & !bits)
     }
 
     pub(crate) fn new(inode: InodeId, attributes: &meta::Attributes) -> Self {

@@ -18,13 +18,13 @@ use rustix::io::Errno;
 use crate::page_cache::{map, peek};
 use crate::{lab, lacks, open, shell};
 
-const NOBODY: u32 = 65534;
+pub const NOBODY: u32 = 65534;
 
 fn nobody_can(script: &str, path: &Path) -> bool {
     shell(script, path).uid(NOBODY).gid(NOBODY).stderr(Stdio::null()).status().unwrap().success()
 }
 
-fn chmod(path: &Path, mode: u32) {
+pub fn chmod(path: &Path, mode: u32) {
     fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
 }
 
@@ -126,6 +126,9 @@ fn an_ordinary_users_change_clears_set_id_bits() {
         assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o6777, "root keeps them: {change}");
         assert!(nobody_can(change, &here));
         assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o777, "{change}");
+        chmod(&there, 0o2666);
+        assert!(nobody_can(change, &here));
+        assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, 0o666, "not executable: {change}");
     }
 }
 

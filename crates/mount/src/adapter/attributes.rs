@@ -84,7 +84,12 @@ impl Adapter {
             modified: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_ns)?,
         };
         if has(set::KILL_SUIDGID) && !has(set::MODE) {
-            changes.permissions = self.permissions_without_privileges(inode)?;
+            let old = self.client.getattr(inode).errno()?;
+            changes.permissions = if has(set::SIZE) {
+                old.permissions_without_privileges()
+            } else {
+                old.permissions_after_chown()
+            };
         }
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
         let attributes = self.client.setattr(inode, handle, changes).errno()?;

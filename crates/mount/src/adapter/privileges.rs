@@ -34,15 +34,11 @@ impl Unprivileged {
 }
 
 impl Adapter {
-    pub(super) fn permissions_without_privileges(&self, inode: InodeId) -> Result<Option<u16>> {
-        Ok(self.client.getattr(inode).errno()?.permissions_without_privileges())
-    }
-
     pub(super) fn clear_privileges(&self, inode: InodeId, handle: Handle) -> Result<()> {
         if self.unprivileged.0.read().contains(&handle) {
             return Ok(());
         }
-        if let permissions @ Some(_) = self.permissions_without_privileges(inode)? {
+        if let permissions @ Some(_) = self.client.getattr(inode).errno()?.permissions_without_privileges() {
             let changes = AttributeChanges { permissions, ..AttributeChanges::default() };
             self.client.setattr(inode, None, changes).errno()?;
         }
