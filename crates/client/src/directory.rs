@@ -1,5 +1,8 @@
 //! Lists directories a page at a time. An offset is the cookie of an entry, which never changes, so an
 //! entry that exists throughout a listing appears exactly once whatever happens around it.
+//!
+//! A new name always gets a higher cookie than any before it, under any meta leader. A listing stops at the highest
+//! cookie that the directory had when it began, so it ends however fast names are added or renamed.
 
 use catena_types::InodeId;
 use catena_wire::meta::{Entry, FIRST_COOKIE, Kind, Listing, Operation, Reply};
@@ -25,11 +28,17 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    fn fetch(directory: &Inode, after: u64) -> Result<Self> {
+    /// `last_cookie` is where the listing stops, unless this is its first page.
+    fn fetch(directory: &Inode, after: u64, last_cookie: Option<u64>) -> Result<Self> {
         let operation = Operation::List { directory: directory.id, after, limit: PAGE_ENTRIES };
         let Reply::Listing(mut listing) = directory.session.call(operation)? else {
             return Err(Error::unexpected_reply());
         };
+        if let Some(last_cookie) = last_cookie {
+            listing.end |= listing.entries.last().is_some_and(|entry| entry.cookie >= last_cookie);
+            listing.entries.retain(|entry| entry.cookie <= last_cookie);
+            listing.newest_cookie = last_cookie;
+        }
         let dots = [(".", directory.id, FIRST_COOKIE - 2), ("..", listing.parent, FIRST_COOKIE - 1)];
         let dots = dots.map(|(name, inode, cookie)| Entry {
             name: name.into(),
@@ -65,9 +74,12 @@ impl Client {
         let directory = self.core.handles.get(handle)?;
         let mut kept = directory.page.lock();
         loop {
-            let page = match kept.take().filter(|page| offset > 0 && page.entries_after(offset).is_some()) {
-                Some(page) => kept.insert(page),
-                None => kept.insert(Page::fetch(&directory.inode, offset)?),
+            let page = match kept.as_ref().filter(|_| offset > 0) {
+                Some(page) if page.entries_after(offset).is_some() => page,
+                earlier => {
+                    let last_cookie = earlier.map(|page| page.listing.newest_cookie);
+                    &*kept.insert(Page::fetch(&directory.inode, offset, last_cookie)?)
+                }
             };
             for entry in page.entries_after(offset).ok_or_else(Error::unexpected_reply)? {
                 offset = entry.cookie;

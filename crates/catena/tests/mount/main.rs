@@ -2,6 +2,7 @@
 //! each trap that the adapter avoids.
 
 mod lifecycle;
+mod listings;
 mod locks;
 mod moved_directories;
 mod page_cache;

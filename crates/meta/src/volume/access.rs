@@ -84,7 +84,8 @@ impl Volume {
                 let later = within(directory).filter(|((_, cookie), _)| *cookie > after);
                 let entries = later.map(|(&(_, cookie), &link)| entry((cookie, link))).collect();
                 let parent = self.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
-                return Ok(Some(Reply::Listing(Listing { parent, entries, end: true })));
+                let newest_cookie = within(directory).next_back().map_or(0, |(&(_, cookie), _)| cookie);
+                return Ok(Some(Reply::Listing(Listing { parent, entries, end: true, newest_cookie })));
             }
             _ => false,
         };

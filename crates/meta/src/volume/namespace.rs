@@ -105,7 +105,8 @@ impl Volume {
         let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
         let mut rest = self.tree.entries_from(directory, after.saturating_add(1));
         let entries = rest.by_ref().take(limit.clamp(1, LISTED_MAX) as usize).map(entry).collect();
-        Ok(Reply::Listing(Listing { parent, entries, end: rest.next().is_none() }))
+        let newest_cookie = self.tree.entries_from(directory, 0).next_back().map_or(0, |(cookie, _)| cookie);
+        Ok(Reply::Listing(Listing { parent, entries, end: rest.next().is_none(), newest_cookie }))
     }
 
     pub(super) fn create(

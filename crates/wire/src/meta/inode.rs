@@ -177,6 +177,8 @@ pub struct Listing {
     /// In the order of their cookies. Listing makes no holds.
     pub entries: Vec<Entry>,
     pub end: bool,
+    /// No entry of the directory has a higher cookie now, and every name that is added later will.
+    pub newest_cookie: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
