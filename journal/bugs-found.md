@@ -88,3 +88,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: **writes without bytes filled the file system, and the drives failed and could not be opened** | They reserved nothing, though each adds a record to the index | [The index is accounted for, and refuses in steps](hostile-writers.md#the-index) | `writes_without_bytes_are_refused_when_the_index_is_full_and_the_drive_still_deletes_and_reopens` |
 | Review: an ordinary user's `fallocate`, write or truncate left the set-group-ID bit on a file that its group cannot execute | The mount applied the rule for `chown`, which keeps that bit. Linux keeps it only for members of the group, and FUSE does not say who is one | A change to the bytes clears both set-ID bits, as POSIX allows | `an_ordinary_users_change_clears_set_id_bits` |
 | Review: **`readdir` never ended** while the entries that it had returned were being renamed | A new name gets a cookie above all others, so the listing met each file again | A listing stops at the highest cookie that the directory had when it began. Cookies are stored, so this holds across a meta failover | `a_listing_ends_although_its_entries_are_renamed_and_meta_fails_over` |
+| Review: **a user replaced another's file in a sticky directory** | The kernel checked the result of its lookup, and another host created the file while the rename was flushing its source | [Meta makes the checks that depend on the inode behind a name](rename-permissions.md) | `a_rename_is_checked_against_what_it_really_moves_and_replaces` |

@@ -3,7 +3,7 @@
 //! This keeps honest programs from accidents. It is no barrier: whoever can read the credentials can speak
 //! to the cluster without it.
 
-use catena_client::{Attributes, Creator, Result};
+use catena_client::{Attributes, Creator, Requester, Result};
 use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
 use rustix::thread::{CapabilitySet, capabilities};
@@ -59,6 +59,16 @@ impl Identity {
             return Ok(());
         }
         self.check_owns(victim)
+    }
+
+    /// Lets meta repeat the checks on a rename or a removal, against what the names lead to by then.
+    pub fn requester(&self) -> Requester {
+        Requester {
+            groups: Some(self.groups.iter().copied().chain([self.gid]).collect()),
+            owns_all: self.has(CapabilitySet::FOWNER),
+            writes_all: self.has(CapabilitySet::DAC_OVERRIDE),
+            ..Requester::user(self.uid)
+        }
     }
 
     pub fn keeps_privileges(&self) -> bool {

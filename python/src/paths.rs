@@ -125,12 +125,12 @@ impl<'a> Paths<'a> {
 
     pub fn unlink(&self, path: &[u8]) -> Result<()> {
         let entry = self.removable(path, Errno::ISDIR)?;
-        self.client.unlink(entry.directory.inode, &entry.name)
+        self.client.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, false)
     }
 
     pub fn rmdir(&self, path: &[u8]) -> Result<()> {
         let entry = self.removable(path, Errno::INVAL)?;
-        self.client.rmdir(entry.directory.inode, &entry.name)
+        self.client.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, true)
     }
 
     pub fn rename(&self, source: &[u8], target: &[u8], mode: RenameMode) -> Result<()> {
@@ -155,7 +155,7 @@ impl<'a> Paths<'a> {
             target.found.as_ref().map_or(Ok(()), check_is_directory)?;
             self.identity.check(&moved, WRITE)?;
         }
-        self.client.rename(from, &source.name, to, &target.name, mode)
+        self.client.rename_as(self.identity.requester(), (from, &source.name), (to, &target.name), mode)
     }
 
     pub fn chmod(&self, path: &[u8], permissions: u16) -> Result<()> {

@@ -41,6 +41,11 @@ impl Error {
         self.errno.raw_os_error()
     }
 
+    /// Whether meta found that the [`Requester`](crate::Requester) of a rename or a removal lacks permission.
+    pub fn blames_requester(&self) -> bool {
+        self.is(meta::Error::Sticky) || self.is(meta::Error::MayNotMove)
+    }
+
     pub(crate) fn is(&self, refusal: meta::Error) -> bool {
         self.reason == Reason::Meta(refusal)
     }

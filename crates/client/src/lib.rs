@@ -10,7 +10,8 @@
 //! | shared | from chains; meta knows holes and the end | through to the chains before they return    |
 //!
 //! While a leader or a chain is unavailable, calls stall; they do not fail. Permissions are not checked
-//! here: a mount has the kernel do that, and the Python package does it itself.
+//! here: a mount has the kernel do that, and the Python package does it itself. Meta adds the checks that a race could
+//! defeat, for calls that name a [`Requester`].
 
 mod arrival;
 mod attributes;
@@ -40,7 +41,7 @@ mod write;
 
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
 pub use catena_types::InodeId;
-pub use catena_wire::meta::{Kind, LockKind, RenameMode, VolumeId, XattrMode};
+pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
 pub use client::{Client, Condition, Config, Usage};
 pub use directory::DirectoryEntry;
 pub use error::{Error, Result};

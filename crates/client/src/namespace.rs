@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{
-    self, Created, Kind, NewInode, Node, Operation, Release, RenameMode, Reply, VolumeId, Want,
+    self, Created, Kind, NewInode, Node, Operation, Release, RenameMode, Reply, Requester, VolumeId, Want,
 };
 use rustix::io::Errno;
 
@@ -78,19 +78,23 @@ impl Client {
     }
 
     pub fn unlink(&self, parent: InodeId, name: &[u8]) -> Result<()> {
-        self.remove(parent, name, false)
+        self.remove_as(Requester::ROOT, parent, name, false)
     }
 
     pub fn rmdir(&self, parent: InodeId, name: &[u8]) -> Result<()> {
-        self.remove(parent, name, true)
+        self.remove_as(Requester::ROOT, parent, name, true)
     }
 
-    fn remove(&self, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
+    /// [`Client::rmdir`] if `directory`, else [`Client::unlink`], on behalf of a user.
+    pub fn remove_as(&self, by: Requester, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
         let releases =
             self.core.offer_doomed(parent, name).into_iter().chain(self.core.offer_directory(parent));
         session
-            .call_releasing(releases.collect(), Operation::Remove { parent, name: name.to_vec(), directory })
+            .call_releasing(
+                releases.collect(),
+                Operation::Remove { parent, name: name.to_vec(), directory, by },
+            )
             .map(drop)
     }
 
@@ -104,6 +108,17 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<()> {
+        self.rename_as(Requester::ROOT, (parent, name), (new_parent, new_name), mode)
+    }
+
+    /// [`Client::rename`] on behalf of a user.
+    pub fn rename_as(
+        &self,
+        by: Requester,
+        (parent, name): (InodeId, &[u8]),
+        (new_parent, new_name): (InodeId, &[u8]),
+        mode: RenameMode,
+    ) -> Result<()> {
         check_same_volume(parent, new_parent)?;
         let core = &self.core;
         let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
@@ -114,7 +129,7 @@ impl Client {
         });
         releases.extend([parent, new_parent].into_iter().filter_map(|parent| core.offer_directory(parent)));
         let (name, new_name) = (name.to_vec(), new_name.to_vec());
-        let operation = Operation::Rename { parent, name, new_parent, new_name, how: mode };
+        let operation = Operation::Rename { parent, name, new_parent, new_name, how: mode, by };
         core.session(VolumeId::of(parent))?.call_releasing(releases, operation).map(drop)
     }
 

@@ -279,13 +279,14 @@ fn changes(inode: InodeId) -> Vec<Operation> {
         Operation::Lookup { parent, name: name(), want: Want::Own },
         Operation::Create { parent, name: b"new".into(), inode: new },
         Operation::Link { inode, parent, name: b"new".into() },
-        Operation::Remove { parent, name: name(), directory: false },
+        Operation::Remove { parent, name: name(), directory: false, by: meta::Requester::ROOT },
         Operation::Rename {
             parent,
             name: name(),
             new_parent: parent,
             new_name: b"new".into(),
             how: meta::RenameMode::Replace,
+            by: meta::Requester::ROOT,
         },
         Operation::Graft { parent, name: b"new".into(), volume: VolumeId(9) },
         Operation::SetAttributes {

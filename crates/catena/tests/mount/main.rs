@@ -7,6 +7,7 @@ mod locks;
 mod moved_directories;
 mod page_cache;
 mod permissions;
+mod removals;
 mod renames;
 mod stale_size;
 mod whole_calls;

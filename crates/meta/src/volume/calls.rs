@@ -186,9 +186,11 @@ impl Volume {
                 self.create(client, *parent, name, inode).map(Outcome::Created)
             }
             Operation::Link { inode, parent, name } => self.link(*inode, *parent, name).map(done),
-            Operation::Remove { parent, name, directory } => self.remove(*parent, name, *directory).map(done),
-            Operation::Rename { parent, name, new_parent, new_name, how } => {
-                self.rename((*parent, name), (*new_parent, new_name), *how).map(done)
+            Operation::Remove { parent, name, directory, by } => {
+                self.remove((*parent, name), *directory, by).map(done)
+            }
+            Operation::Rename { parent, name, new_parent, new_name, how, by } => {
+                self.rename((*parent, name), (*new_parent, new_name), *how, by).map(done)
             }
             Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
             Operation::SetAttributes { inode, changes } => self.set_attributes(*inode, *changes).map(done),

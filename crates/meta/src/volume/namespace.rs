@@ -4,8 +4,8 @@
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
-    Created, Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, Name, NewInode, Node, RenameMode,
-    Reply, TARGET_BYTES_MAX, VolumeId, Want,
+    Created, Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, Name, NewInode, Node, Ownership,
+    RenameMode, Reply, Requester, TARGET_BYTES_MAX, VolumeId, Want,
 };
 
 use super::calls::reply;
@@ -186,8 +186,9 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn remove(&mut self, parent: InodeId, name: &[u8], directory: bool) -> Attempt {
+    pub(super) fn remove(&mut self, (parent, name): Path, directory: bool, by: &Requester) -> Attempt {
         let victim = self.movable((parent, name))?.ok_or(Error::NotFound)?;
+        self.check_may_take(by, by.approved[0], parent, victim.0, false)?;
         self.check_replaceable(victim, directory)?;
         self.recall_for(&[parent], &[victim.0])?;
         self.set_entry((parent, name), None);
@@ -195,7 +196,7 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn rename(&mut self, from: Path, to: Path, how: RenameMode) -> Attempt {
+    pub(super) fn rename(&mut self, from: Path, to: Path, how: RenameMode, by: &Requester) -> Attempt {
         if !self.is_local(from.0) || !self.is_local(to.0) {
             return Err(Error::CrossVolume.into());
         }
@@ -209,6 +210,15 @@ impl Volume {
             (RenameMode::Exchange, Some(other)) if self.is_within(from.0, other.0) => {
                 return Err(Error::Invalid.into());
             }
+            _ => {}
+        }
+        let changes_parent = from.0 != to.0;
+        self.check_may_take(by, by.approved[0], from.0, moved.0, changes_parent)?;
+        if let Some((other, _)) = other {
+            let changes_parent = changes_parent && how == RenameMode::Exchange;
+            self.check_may_take(by, by.approved[1], to.0, other, changes_parent)?;
+        }
+        match (how, other) {
             (RenameMode::Replace, Some(other)) => {
                 self.check_replaceable(other, moved.1 == Kind::Directory)?
             }
@@ -277,6 +287,31 @@ impl Volume {
         match self.find(path)? {
             Some((_, link)) if !self.is_local(link.inode) => Err(Error::VolumeRoot),
             found => Ok(found.map(|(_, link)| (link.inode, link.kind))),
+        }
+    }
+
+    /// The permission checks on taking `inode` out of `parent` that depend on which inode it is. A directory that
+    /// `changes_parent` has its `..` rewritten, which needs permission to write it.
+    fn check_may_take(
+        &self,
+        by: &Requester,
+        approved: Option<Ownership>,
+        parent: InodeId,
+        inode: InodeId,
+        changes_parent: bool,
+    ) -> Result<(), Error> {
+        let [parent, inode] = [parent, inode].map(|inode| {
+            let Record { kind, uid, gid, permissions, .. } = self.tree.inodes[&inode].record;
+            Ownership { kind, uid, gid, permissions }
+        });
+        if approved == Some(inode) {
+            Ok(())
+        } else if !by.passes_sticky_bit(parent, inode) {
+            Err(Error::Sticky)
+        } else if changes_parent && inode.kind == Kind::Directory && !by.may_write(inode) {
+            Err(Error::MayNotMove)
+        } else {
+            Ok(())
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod access;
 mod aim;
+mod approvals;
 mod attributes;
 mod data;
 mod files;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::approvals::Approvals;
 use self::files::Files;
 use self::intent::Intents;
 use self::nodes::Nodes;
@@ -41,6 +43,7 @@ pub struct Adapter {
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     intents: Intents,
+    approvals: Approvals,
     lookups: Lookups,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -71,6 +74,7 @@ impl Adapter {
             nodes,
             files,
             intents: Intents::default(),
+            approvals: Approvals::default(),
             lookups: Lookups::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -108,9 +112,9 @@ impl Adapter {
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
                 let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
-                Answer::Small(self.rename(node, request, arguments)?)
+                Answer::Small(self.rename(header, node, request, arguments)?)
             }
-            opcode::RENAME2 => Answer::Small(self.rename(node, arguments.take()?, arguments)?),
+            opcode::RENAME2 => Answer::Small(self.rename(header, node, arguments.take()?, arguments)?),
             opcode::FORGET => {
                 self.files.forget(node, arguments.take()?);
                 return Ok(None);
@@ -134,8 +138,8 @@ impl Adapter {
             opcode::SYMLINK => self.symlink(header, arguments.name()?, arguments.name()?),
             opcode::READLINK => client.readlink(inode).errno(),
             opcode::LINK => self.link(header, arguments.take()?, arguments.name()?),
-            opcode::UNLINK => client.unlink(inode, arguments.name()?).errno().map(encode),
-            opcode::RMDIR => client.rmdir(inode, arguments.name()?).errno().map(encode),
+            opcode::UNLINK => self.remove(header, node, arguments.name()?, false).map(encode),
+            opcode::RMDIR => self.remove(header, node, arguments.name()?, true).map(encode),
             opcode::OPENDIR => self.opendir(inode),
             opcode::READDIR => self.readdir(arguments.take()?),
             // Every change to a directory was durable when it returned.

@@ -16,6 +16,7 @@ use crate::fuse::abi::{
 
 /// More entries than this in one reply would only be memory held.
 const MOST_LISTING_BYTES: usize = 64 << 10;
+const STICKY: u16 = 0o1000;
 
 /// The kernel has applied the umask to `mode`.
 fn creator(header: InHeader, mode: u32) -> Creator {
@@ -33,7 +34,10 @@ impl Adapter {
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
         let asked = Instant::now();
-        let found = self.client.lookup(self.nodes.inode(parent), name).errno()?;
+        let place = self.nodes.place(parent, name);
+        let found = self.client.lookup(place.parent, name).errno();
+        self.approvals.note_lookup(&place, found.as_ref().ok());
+        let found = found?;
         if self.lookups.meets_itself(header.pid, parent, name, found.inode) {
             return Ok(entry_as(self.nodes.stand_in(found.inode), found));
         }
@@ -120,6 +124,12 @@ impl Adapter {
         if attributes.kind != Kind::File || (header.uid != 0 && attributes.permissions & needed != needed) {
             return Ok(None);
         }
+        // `fs.protected_regular` can forbid this even to root.
+        if header.uid != attributes.uid
+            && self.client.getattr(InodeId(header.node)).errno()?.permissions & STICKY != 0
+        {
+            return Ok(None);
+        }
         let open =
             self.open(attributes.inode, OpenIn { flags: request.flags, open_flags: request.open_flags })?;
         if request.flags & libc::O_TRUNC != 0 {
@@ -128,7 +138,19 @@ impl Adapter {
         Ok(Some((attributes, open)))
     }
 
-    pub(super) fn rename(&self, parent: u64, request: Rename2In, names: &mut Arguments) -> Result<Vec<u8>> {
+    pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {
+        let place = self.nodes.place(parent, name);
+        self.approvals
+            .request(header.uid, &[&place], |by| self.client.remove_as(by, place.parent, name, directory))
+    }
+
+    pub(super) fn rename(
+        &self,
+        header: InHeader,
+        parent: u64,
+        request: Rename2In,
+        names: &mut Arguments,
+    ) -> Result<Vec<u8>> {
         let mode = match request.flags {
             0 => RenameMode::Replace,
             libc::RENAME_NOREPLACE => RenameMode::NoReplace,
@@ -145,7 +167,9 @@ impl Adapter {
         let moves = Vec::from_iter(moves.filter_map(|(from, name, to)| {
             Some((self.client.lookup(inode(from), name).ok()?.inode, from, to))
         }));
-        self.client.rename(inode(parent), name, inode(new_parent), new_name, mode).errno()?;
+        let (from, to) = (self.nodes.place(parent, name), self.nodes.place(new_parent, new_name));
+        let rename = |by| self.client.rename_as(by, (from.parent, name), (to.parent, new_name), mode);
+        self.approvals.request(header.uid, &[&from, &to], rename)?;
         moves.into_iter().for_each(|(moved, from, to)| self.nodes.note_move(moved, from, to));
         Ok(Vec::new())
     }

@@ -17,6 +17,15 @@ use parking_lot::Mutex;
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
 
+/// A name in a directory, as the kernel knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Place {
+    /// The kernel locks a directory by its node, and a directory can have several.
+    parent_node: u64,
+    pub parent: InodeId,
+    pub name: Box<[u8]>,
+}
+
 #[derive(Default)]
 pub struct Nodes(Mutex<Table>);
 
@@ -60,6 +69,10 @@ impl Nodes {
     pub fn inode(&self, node: u64) -> InodeId {
         let alias = (node & ALIAS_BIT != 0).then(|| self.0.lock().aliases.get(&node).copied());
         alias.flatten().unwrap_or(InodeId(node))
+    }
+
+    pub fn place(&self, parent_node: u64, name: &[u8]) -> Place {
+        Place { parent_node, parent: self.inode(parent_node), name: name.into() }
     }
 
     /// The node to put in a reply that shows `directory` in `parent`.

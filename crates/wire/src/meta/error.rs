@@ -43,6 +43,10 @@ pub enum Error {
     Invalid,
     #[error("the operation is not permitted")]
     NotPermitted,
+    #[error("the directory is sticky, and the entry belongs to another user")]
+    Sticky,
+    #[error("moving a directory to another parent needs permission to write it")]
+    MayNotMove,
     #[error("links and renames cannot cross volumes")]
     CrossVolume,
     #[error("the root of a volume cannot be moved or removed")]
@@ -95,7 +99,7 @@ impl Error {
             Self::NotEmpty => libc::ENOTEMPTY,
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::Invalid => libc::EINVAL,
-            Self::NotPermitted | Self::NeedsAdmin => libc::EPERM,
+            Self::NotPermitted | Self::Sticky | Self::NeedsAdmin => libc::EPERM,
             Self::CrossVolume => libc::EXDEV,
             Self::VolumeRoot => libc::EBUSY,
             Self::TooManyLinks => libc::EMLINK,
@@ -106,7 +110,7 @@ impl Error {
             Self::WouldBlock => libc::EAGAIN,
             Self::TooManyLocks | Self::MayNotLock => libc::ENOLCK,
             Self::ReadOnly => libc::EROFS,
-            Self::Forbidden => libc::EACCES,
+            Self::Forbidden | Self::MayNotMove => libc::EACCES,
             Self::NotLeader
             | Self::Rejoin { .. }
             | Self::Busy

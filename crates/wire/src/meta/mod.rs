@@ -39,6 +39,7 @@
 mod error;
 mod inode;
 mod lease;
+mod requester;
 mod usage;
 
 use std::ops::Range;
@@ -49,6 +50,7 @@ use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout, Place, Run};
 pub use error::Error;
 pub use inode::*;
 pub use lease::*;
+pub use requester::*;
 use serde::{Deserialize, Serialize};
 pub use usage::*;
 
@@ -234,6 +236,7 @@ pub enum Operation {
         parent: InodeId,
         name: Name,
         directory: bool,
+        by: Requester,
     },
     Rename {
         parent: InodeId,
@@ -241,6 +244,7 @@ pub enum Operation {
         new_parent: InodeId,
         new_name: Name,
         how: RenameMode,
+        by: Requester,
     },
     /// Makes the root of another volume appear under this name, for good.
     Graft {

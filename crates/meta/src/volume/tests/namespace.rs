@@ -3,7 +3,14 @@ use bytes::Bytes;
 use super::*;
 
 fn rename(from: (InodeId, &str), to: (InodeId, &str), how: RenameMode) -> Operation {
-    Operation::Rename { parent: from.0, name: from.1.into(), new_parent: to.0, new_name: to.1.into(), how }
+    Operation::Rename {
+        parent: from.0,
+        name: from.1.into(),
+        new_parent: to.0,
+        new_name: to.1.into(),
+        how,
+        by: Requester::ROOT,
+    }
 }
 
 fn list(rig: &mut Rig, after: u64, limit: u32) -> Listing {
@@ -36,6 +43,48 @@ fn a_rename_refuses_what_posix_refuses() {
     ] {
         assert_eq!(rig.call(A, rename(from, to, how)), Err(error), "{from:?} to {to:?}");
     }
+}
+
+#[test]
+fn only_their_owners_take_entries_from_a_sticky_directory_or_move_an_unwritable_directory() {
+    let mut rig = Rig::new();
+    let sticky = rig.make(ROOT, "sticky", Kind::Directory);
+    for (parent, name, kind) in [(sticky, "file", Kind::File), (ROOT, "file", Kind::File)] {
+        rig.make(parent, name, kind);
+    }
+    let (open, closed) =
+        (rig.make(ROOT, "open", Kind::Directory), rig.make(sticky, "closed", Kind::Directory));
+    let team = rig.make(open, "team", Kind::Directory);
+    for (inode, permissions) in [(sticky, 0o1777), (closed, 0o755), (team, 0o775)] {
+        let changes = AttributeChanges { permissions: Some(permissions), ..Default::default() };
+        rig.call(A, Operation::SetAttributes { inode, changes }).unwrap();
+    }
+    let user = Requester::user(4242);
+    let rename_as = |user: &Requester, from, to, how| {
+        let mut operation = rename(from, to, how);
+        let Operation::Rename { by, .. } = &mut operation else { unreachable!() };
+        by.clone_from(user);
+        operation
+    };
+    let remove = |name: &str, directory| Operation::Remove {
+        parent: sticky,
+        name: name.into(),
+        directory,
+        by: user.clone(),
+    };
+    for (operation, error) in [
+        (remove("file", false), Error::Sticky),
+        (remove("closed", true), Error::Sticky),
+        (rename_as(&user, (sticky, "file"), (ROOT, "x"), RenameMode::Replace), Error::Sticky),
+        (rename_as(&user, (ROOT, "file"), (sticky, "file"), RenameMode::Replace), Error::Sticky),
+        (rename_as(&user, (open, "team"), (ROOT, "x"), RenameMode::Replace), Error::MayNotMove),
+        (rename_as(&user, (ROOT, "file"), (open, "team"), RenameMode::Exchange), Error::MayNotMove),
+    ] {
+        assert_eq!(rig.call(A, operation.clone()), Err(error), "{operation:?}");
+    }
+    let member = Requester { groups: Some(vec![rig.stat(team).gid]), ..user.clone() };
+    rig.call(A, rename_as(&user, (open, "team"), (open, "renamed"), RenameMode::Replace)).unwrap();
+    rig.call(A, rename_as(&member, (open, "renamed"), (ROOT, "moved"), RenameMode::Replace)).unwrap();
 }
 
 #[test]
@@ -95,7 +144,11 @@ fn a_set_group_id_directory_passes_on_its_group_and_its_bit() {
 fn nothing_can_be_created_in_a_removed_directory() {
     let mut rig = Rig::new();
     let directory = rig.make(ROOT, "gone", Kind::Directory);
-    rig.call(A, Operation::Remove { parent: ROOT, name: "gone".into(), directory: true }).unwrap();
+    rig.call(
+        A,
+        Operation::Remove { parent: ROOT, name: "gone".into(), directory: true, by: Requester::ROOT },
+    )
+    .unwrap();
     assert_eq!(rig.call(B, create(directory, "x", new_inode(Kind::File))), Err(Error::NotFound));
 }
 

@@ -35,6 +35,7 @@ fn a_retry_takes_effect_once_through_a_new_leader() {
         new_parent: ROOT,
         new_name: "moved".into(),
         how: RenameMode::Replace,
+        by: Requester::ROOT,
     };
     rig.call(B, away).unwrap();
     rig.fail_over();

@@ -180,6 +180,7 @@ impl Client {
                     new_parent: ROOT,
                     new_name: other.into(),
                     how,
+                    by: Requester::ROOT,
                 }
             }
             (2, _, Some(inode)) if flip => acquire(inode, want),

@@ -1,0 +1,75 @@
+//! Tells meta who is renaming or removing, so that it can check permissions against what the names lead to by then.
+//!
+//! FUSE gives the caller's user ID, but not its groups or capabilities, so meta may refuse what the kernel rightly
+//! allowed. The mount then starts to *watch* the names and answers `ESTALE`, on which the kernel repeats the call once,
+//! with new lookups and checks. If the refusal was right, the kernel now gives the error itself. Otherwise the request
+//! comes again, and the watch shows what the kernel has approved.
+//!
+//! The kernel holds the lock of a name's directory from that lookup until the request is answered. So a watch that
+//! began during an earlier request has seen the lookups of this one. It may have seen those of other callers too, and
+//! counts only if all of them had the same result.
+
+use std::collections::HashMap;
+
+use catena_client::{Attributes, Ownership, Requester};
+use parking_lot::Mutex;
+use rustix::io::{Errno, Result};
+
+use super::ToErrno;
+use super::nodes::Place;
+
+/// A watch stays if the kernel itself refuses the repeated call. Dropping one can only cause a refusal.
+const WATCHES_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Approvals(Mutex<HashMap<Place, Watch>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Watch {
+    NoLookupYet,
+    Always(Ownership),
+    AbsentOrVaried,
+}
+
+impl Approvals {
+    /// Call before any lookup is answered, even with an error.
+    pub fn note_lookup(&self, place: &Place, found: Option<&Attributes>) {
+        let mut watches = self.0.lock();
+        let Some(watch) = watches.get_mut(place) else { return };
+        let seen =
+            found.map_or(Watch::AbsentOrVaried, |&Attributes { kind, uid, gid, permissions, .. }| {
+                Watch::Always(Ownership { kind, uid, gid, permissions })
+            });
+        *watch = if [Watch::NoLookupYet, seen].contains(watch) { seen } else { Watch::AbsentOrVaried };
+    }
+
+    /// Makes a `change` for the user `uid`. The `places` are the old name and, for a rename, the new one.
+    pub fn request(
+        &self,
+        uid: u32,
+        places: &[&Place],
+        change: impl FnOnce(Requester) -> catena_client::Result<()>,
+    ) -> Result<()> {
+        let mut requester = Requester::user(uid);
+        for (approved, place) in requester.approved.iter_mut().zip(places) {
+            if let Some(Watch::Always(ownership)) = self.0.lock().remove(place) {
+                *approved = Some(ownership);
+            }
+        }
+        match change(requester) {
+            Err(error) if error.blames_requester() => {
+                self.watch(places);
+                Err(Errno::STALE)
+            }
+            outcome => outcome.errno(),
+        }
+    }
+
+    fn watch(&self, places: &[&Place]) {
+        let mut watches = self.0.lock();
+        if watches.len() >= WATCHES_MAX {
+            watches.clear();
+        }
+        watches.extend(places.iter().map(|&place| (place.clone(), Watch::NoLookupYet)));
+    }
+}
