@@ -89,3 +89,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: an ordinary user's `fallocate`, write or truncate left the set-group-ID bit on a file that its group cannot execute | The mount applied the rule for `chown`, which keeps that bit. Linux keeps it only for members of the group, and FUSE does not say who is one | A change to the bytes clears both set-ID bits, as POSIX allows | `an_ordinary_users_change_clears_set_id_bits` |
 | Review: **`readdir` never ended** while the entries that it had returned were being renamed | A new name gets a cookie above all others, so the listing met each file again | A listing stops at the highest cookie that the directory had when it began. Cookies are stored, so this holds across a meta failover | `a_listing_ends_although_its_entries_are_renamed_and_meta_fails_over` |
 | Review: **a user replaced another's file in a sticky directory** | The kernel checked the result of its lookup, and another host created the file while the rename was flushing its source | [Meta makes the checks that depend on the inode behind a name](rename-permissions.md) | `a_rename_is_checked_against_what_it_really_moves_and_replaces` |
+| Review: **two callers both won one `rename`**, through io_uring or from another PID namespace | The mount recognised a rename by reading `/proc`, which shows nothing of those callers | [A node is shared only by names that are hard links](rename-races.md) | `of_two_hosts_that_make_the_same_move_through_io_uring_only_one_succeeds` |
+| Review: **the same through the Python package**, 227 times in 1,000 | It returned success when its two lookups found one inode | It checks that both names lead there at one moment, and otherwise starts again | `test_of_several_hosts_that_make_the_same_move_only_one_succeeds` |

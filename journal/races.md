@@ -57,7 +57,7 @@ hard links. Another host had made that very move between the two lookups. Worker
 | Answer the second lookup with `ESTALE`, so that the call starts over | The kernel swallows that error when it revalidates a name, and starts over only once |
 | Answer it with `ENOENT` | Wrong for `RENAME_EXCHANGE` |
 | Give a file a new node whenever another host has renamed it | Needs nothing from `/proc`, but would part the file from its mappings, and a directory from those who work in it |
-| **Show a stand-in node, to a renaming thread that has just been shown that inode under another name** | Chosen. The kernel then sends the rename, and meta decides. `/proc` is read only when a thread meets one inode twice in a row. [Hidden processes](../docs/semantics.md#hidden-processes) keep the flaw |
+| **Show a stand-in node, to a renaming thread that has just been shown that inode under another name** | Chosen. The kernel then sends the rename, and meta decides. `/proc` is read only when a thread meets one inode twice in a row. Hidden processes kept the flaw, so it was [later replaced](rename-races.md) |
 
 The first fix remembered only a thread's last lookup, and a longer run broke it: the kernel asks twice for a name that it had cached, and another host had changed the answer in between.
 The second did not know where one call ended and the next began. After `rename("tmp", "d")`, a `rename("d/a", "d/b")` gave `d` itself a stand-in, and the kernel unmounted what was below it.

@@ -141,7 +141,7 @@ impl<'a> Paths<'a> {
         let moved = source.existing()?;
         match target.found {
             Some(_) if mode == RenameMode::NoReplace => return Err(Errno::EXIST.into()),
-            Some(same) if same.inode == moved.inode => return Ok(()),
+            Some(same) if same.inode == moved.inode => return self.check_links(&moved, [&source, &target]),
             _ if target.lies_in(&moved) => return Err(Errno::INVAL.into()),
             Some(replaced) if source.lies_in(&replaced) => return Err(Errno::NOTEMPTY.into()),
             _ => self.identity.check_may_remove(&source.directory, &moved)?,
@@ -156,6 +156,14 @@ impl<'a> Paths<'a> {
             self.identity.check(&moved, WRITE)?;
         }
         self.client.rename_as(self.identity.requester(), (from, &source.name), (to, &target.name), mode)
+    }
+
+    /// A rename between hard links succeeds and does nothing. But two lookups also find one inode if another host has
+    /// made this very move between them, and then the call must start again.
+    fn check_links(&self, inode: &Attributes, entries: [&Entry; 2]) -> Result<()> {
+        let names = entries.map(|entry| (entry.directory.inode, &entry.name[..]));
+        let are_links = names[0] == names[1] || self.client.has_names(inode.inode, &names)?;
+        if are_links { Ok(()) } else { Err(Errno::STALE.into()) }
     }
 
     pub fn chmod(&self, path: &[u8], permissions: u16) -> Result<()> {

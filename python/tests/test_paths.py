@@ -124,3 +124,36 @@ def test_an_open_that_races_a_rename_gets_the_old_file_or_the_new(client, home, 
             seen, before = int(file.read()), seen
         assert seen >= before
     publisher.result()
+
+
+def test_of_several_hosts_that_make_the_same_move_only_one_succeeds(client, home, mounted):
+    jobs = range(300)
+    for job in jobs:
+        client.open(f"{home}/todo-{job}", "xb").close()
+
+    def claim(job):
+        return outcome(lambda host, top: host.rename(f"{top}/todo-{job}", f"{top}/taken-{job}"), client, home)
+
+    claimants = [Child(lambda: [job for job in jobs if claim(job) != "ENOENT"]) for _ in range(4)]
+    assert sorted(job for claimant in claimants for job in claimant.result()) == list(jobs)
+
+    os.link(mounted[0] / "taken-0", mounted[0] / "link")
+    client.rename(f"{home}/taken-0", f"{home}/link")
+    assert client.stat(f"{home}/taken-0").st_nlink == 2
+
+
+def test_a_listing_has_each_file_once_while_another_host_renames_them(client, other, home):
+    names = [str(number) for number in range(3000)]
+    for name in names:
+        client.open(f"{home}/{name}", "xb").close()
+
+    def rename_some():
+        for name in names[:600]:
+            other.rename(f"{home}/{name}", f"{home}/{name}.done")
+
+    renamer, listed = Child(rename_some), []
+    while "599.done" not in listed:
+        listed = client.listdir(home)
+        files = [name.removesuffix(".done") for name in listed]
+        assert len(files) == len(set(files)) and set(files) >= set(names[600:])
+    renamer.result()

@@ -28,6 +28,35 @@ impl Client {
         Ok(attributes)
     }
 
+    /// Whether all of these names, each in its directory, lead to `inode` at one moment during the call. Separate
+    /// lookups cannot tell hard links from a file that was renamed between them.
+    pub fn has_names(&self, inode: InodeId, names: &[(InodeId, &[u8])]) -> Result<bool> {
+        // The lookups take leases, so that the next call need not ask meta.
+        for &(parent, name) in names {
+            match self.core.lookup(parent, name) {
+                Ok((found, _)) if found.id == inode => {}
+                Err(error) if !error.is(meta::Error::NotFound) => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        let names = Vec::from_iter(names.iter().map(|&(parent, name)| (parent, name.to_vec())));
+        let inode = self.core.inode(inode)?;
+        let state = inode.state.lock();
+        if names.iter().all(|name| state.entries.contains(name)) && inode.session.is_valid() {
+            return Ok(true);
+        }
+        drop(state);
+        match inode.session.call(Operation::CheckNames { inode: inode.id, names }) {
+            Err(error) if error.is(meta::Error::NotFound) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// What a name last led to, if that is still cached. It never asks meta, and is only a hint.
+    pub fn last_found(&self, parent: InodeId, name: &[u8]) -> Option<InodeId> {
+        self.core.cache.guess(parent, name).map(|inode| inode.id)
+    }
+
     pub fn mkdir(&self, parent: InodeId, name: &[u8], creator: Creator) -> Result<Attributes> {
         self.mknod(parent, name, Kind::Directory, 0, creator)
     }

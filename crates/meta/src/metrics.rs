@@ -30,6 +30,7 @@ impl Metrics {
             | Walk { .. }
             | Acquire { .. }
             | List { .. }
+            | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
             Commit(_) | Propose { .. } | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,

@@ -1,11 +1,17 @@
 //! The kernel answers a `rename` by itself if both names lead to one inode.
 
+use std::ffi::CString;
 use std::fs;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Barrier;
 
-use crate::lab;
+use io_uring::{IoUring, opcode, types};
+
+use crate::page_cache::{map, peek};
+use crate::{lab, lacks, open};
 
 #[test]
 fn of_two_hosts_that_make_the_same_move_only_one_succeeds_but_between_hard_links_nothing_happens() {
@@ -43,4 +49,81 @@ fn a_directory_that_has_just_moved_stays_known_through_a_rename_inside_it(parent
     rustix::fs::renameat(&base, "new/a", &base, "new/b").unwrap();
     let known_as = fs::read_link(format!("/proc/self/fd/{}", moved.as_raw_fd())).unwrap();
     assert_eq!(known_as.file_name().unwrap(), "new");
+}
+
+/// A worker thread of the kernel makes the call, so `/proc` shows nothing of it.
+fn rename_by_ring(ring: &mut IoUring, from: &Path, to: &Path) -> i32 {
+    let [from, to] = [from, to].map(|path| CString::new(path.as_os_str().as_bytes()).unwrap());
+    let here = types::Fd(libc::AT_FDCWD);
+    // SAFETY: both paths outlive the operation, which is waited for.
+    unsafe { ring.submission().push(&opcode::RenameAt::new(here, from.as_ptr(), here, to.as_ptr()).build()) }
+        .unwrap();
+    ring.submit_and_wait(1).unwrap();
+    ring.completion().next().unwrap().result()
+}
+
+#[test]
+fn of_two_hosts_that_make_the_same_move_through_io_uring_only_one_succeeds() {
+    const JOBS: usize = 300;
+    if lacks(IoUring::new(2).is_ok(), "io_uring") {
+        return;
+    }
+    let (_lab, here, there) = lab();
+    let name = |path: &Path, job, end| path.with_extension(format!("{job}-{end}"));
+    for job in 0..JOBS {
+        let path = name(&here, job, "todo");
+        match job % 3 {
+            0 => fs::write(path, ""),
+            1 => fs::create_dir(path),
+            _ => std::os::unix::fs::symlink("nowhere", path),
+        }
+        .unwrap();
+    }
+    let start = Barrier::new(2);
+    let claim_all = |path, lag_us| {
+        let mut ring = IoUring::new(2).unwrap();
+        let claim = |job| {
+            start.wait();
+            std::thread::sleep(std::time::Duration::from_micros(lag_us * job as u64));
+            rename_by_ring(&mut ring, &name(path, job, "todo"), &name(path, job, "taken"))
+        };
+        Vec::from_iter((0..JOBS).map(claim))
+    };
+    let [ours, theirs] = std::thread::scope(|scope| {
+        let other = scope.spawn(|| claim_all(&there, 2));
+        [claim_all(&here, 0), other.join().unwrap()]
+    });
+    let not_won_once = Vec::from_iter(
+        (0..JOBS)
+            .filter(|&job| ![[0, -libc::ENOENT], [-libc::ENOENT, 0]].contains(&[ours[job], theirs[job]])),
+    );
+    assert_eq!(not_won_once, [0; 0]);
+}
+
+#[test]
+fn a_mapped_file_keeps_one_set_of_pages_through_hard_links_and_renames_by_any_host() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, [0; 8192]).unwrap();
+    let first = open(&here);
+    let Some(mut older) = map(&first) else { return };
+    let mut value = 0;
+    let mut check_shared = |name: &str| {
+        let file = open(&here.with_file_name(name));
+        assert_eq!(file.metadata().unwrap().ino(), first.metadata().unwrap().ino());
+        let newer = map(&file).unwrap();
+        value += 2;
+        peek(&newer, 5000);
+        older[5000] = value;
+        assert_eq!(peek(&newer, 5000), value, "a store, through {name}");
+        file.write_all_at(&[value + 1], 5000).unwrap();
+        assert_eq!(peek(&older, 5000), value + 1, "a write, through {name}");
+    };
+    fs::hard_link(&there, there.with_file_name("link")).unwrap();
+    check_shared("link");
+    fs::rename(&here, here.with_file_name("moved-here")).unwrap();
+    check_shared("moved-here");
+    fs::rename(there.with_file_name("moved-here"), there.with_file_name("moved-there")).unwrap();
+    ["moved-there", "link", "moved-there"].into_iter().for_each(&mut check_shared);
+    fs::remove_file(there.with_file_name("link")).unwrap();
+    check_shared("moved-there");
 }

@@ -242,6 +242,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | Acquire { .. }
             | Allow { .. }
             | List { .. }
+            | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. }
             | TestLock { .. }

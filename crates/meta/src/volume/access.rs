@@ -121,6 +121,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         }
         Operation::Walk { .. }
         | Operation::List { .. }
+        | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }
         | Operation::Report { .. }

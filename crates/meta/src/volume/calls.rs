@@ -168,6 +168,7 @@ impl Volume {
                 return self.acquire(waiter.asker(), *inode, *want).map(reply);
             }
             Operation::List { directory, after, limit } => return Ok(self.list(*directory, *after, *limit)?),
+            Operation::CheckNames { inode, names } => return Ok(self.check_names(*inode, names)?),
             Operation::GetXattr { inode, name } => return Ok(self.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.list_xattrs(*inode)?),
             Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),

@@ -101,6 +101,13 @@ impl Volume {
         (settled.map(|link| (link.name.to_vec(), link.inode)).collect(), end)
     }
 
+    pub(super) fn check_names(&self, inode: InodeId, names: &[(InodeId, Name)]) -> Result<Reply, Error> {
+        let leads_there = |(parent, name): &(InodeId, Name)| {
+            self.tree.find(*parent, name).is_some_and(|(_, link)| link.inode == inode)
+        };
+        if names.iter().all(leads_there) { Ok(Reply::Done) } else { Err(Error::NotFound) }
+    }
+
     pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
         let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
         let mut rest = self.tree.entries_from(directory, after.saturating_add(1));

@@ -27,8 +27,10 @@ impl Adapter {
     /// Opens a file that the kernel has looked up, and so does not take for new.
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
-        // The kernel starts over, and is shown a node that has nothing to ignore.
-        if self.files.may_have_misjudged(node, header.uid) {
+        // The kernel starts over, and is shown a node that has nothing to ignore, or the one that has the pages.
+        if self.files.may_have_misjudged(node, header.uid)
+            || self.files.hands_over(inode, node, header.uid, header.pid)
+        {
             return Err(Errno::STALE);
         }
         self.files.settle(node, || self.client.is_open_for_writing(inode));

@@ -20,7 +20,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
-use super::nodes::Nodes;
+use super::nodes::{Nodes, Place};
 use super::sizes::{Overtaken, Sizes};
 use crate::fuse::{Device, caller};
 
@@ -56,6 +56,8 @@ struct Remembered {
     access: Access,
     written_at: Option<Instant>,
     has_pages: bool,
+    /// The thread that was told to repeat its `open` and find this node, until it has.
+    awaited_thread: Option<u32>,
     /// The file has had another node too, whose writes do not raise this one's size.
     has_had_twin: bool,
 }
@@ -96,25 +98,47 @@ impl Files {
     }
 
     /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
-    pub fn show(&self, attributes: &Attributes, asked: Instant, user: u32) -> u64 {
+    /// `place` and `verified` are as for [`Nodes::show`].
+    pub fn show(
+        &self,
+        attributes: &Attributes,
+        asked: Instant,
+        user: u32,
+        place: &Place,
+        verified: &[u64],
+    ) -> u64 {
         let (files, inode) = (&mut *self.table.lock(), attributes.inode);
         let known = self.nodes.all(inode);
-        let mut chosen = None;
         for &node in &known {
-            let Some(file) = files.get_mut(&node) else { continue };
-            file.check_access(attributes, asked);
-            chosen = chosen.or(file.suits(user).then_some(node));
+            files.entry(node).and_modify(|file| file.check_access(attributes, asked));
         }
-        let node = self.nodes.show_file(inode, chosen);
+        let suits = |node| files.get(&node).is_some_and(|file| file.suits(user));
+        let node = self.nodes.show(inode, place, verified, suits);
         let file = files.entry(node).or_insert_with(|| Remembered::new(attributes));
         self.before_news(node, file, attributes.size);
         file.tell(attributes.size);
-        if chosen.is_none() && !known.is_empty() {
+        if !known.is_empty() && !known.contains(&node) {
             for twin in known.iter().chain([&node]) {
                 files.entry(*twin).and_modify(|file| file.has_had_twin = true);
             }
         }
         node
+    }
+
+    /// Whether `thread` should repeat its `open` of `node`, because an older node that has the file's pages has now taken
+    /// over the name. Mappings from before and after another host's rename then share their pages.
+    pub fn hands_over(&self, inode: InodeId, node: u64, user: u32, thread: u32) -> bool {
+        let files = &mut *self.table.lock();
+        let Some(opened) = files.get_mut(&node) else { return false };
+        opened.awaited_thread.take_if(|awaited| *awaited == thread);
+        if opened.has_pages {
+            return false;
+        }
+        // The kernel repeats a call only once, so a thread that has been sent back is let through.
+        let is_heir =
+            |file: &Remembered| file.has_pages && file.suits(user) && file.awaited_thread != Some(thread);
+        let heir = self.nodes.hand_over(inode, node, |node| files.get(&node).is_some_and(is_heir));
+        heir.and_then(|heir| files.get_mut(&heir)).map(|heir| heir.awaited_thread = Some(thread)).is_some()
     }
 
     /// Whether writes have begun since `user` was shown this mapped node, and may have kept its new mode from the kernel.

@@ -15,7 +15,6 @@ mod locks;
 mod names;
 mod nodes;
 mod privileges;
-mod renames;
 mod sizes;
 
 use std::sync::Arc;
@@ -32,7 +31,6 @@ use self::files::Files;
 use self::intent::Intents;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
-use self::renames::Lookups;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, Request};
@@ -44,7 +42,6 @@ pub struct Adapter {
     files: Arc<Files>,
     intents: Intents,
     approvals: Approvals,
-    lookups: Lookups,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
 }
@@ -75,7 +72,6 @@ impl Adapter {
             files,
             intents: Intents::default(),
             approvals: Approvals::default(),
-            lookups: Lookups::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
         }
@@ -134,10 +130,10 @@ impl Adapter {
     fn answer_small(&self, node: u64, Request { header, mut arguments }: Request) -> Result<Vec<u8>> {
         let (client, inode, arguments) = (&self.client, InodeId(header.node), &mut arguments);
         match header.opcode {
-            opcode::MKNOD => self.mknod(header, arguments.take()?, arguments.name()?),
-            opcode::SYMLINK => self.symlink(header, arguments.name()?, arguments.name()?),
+            opcode::MKNOD => self.mknod(header, node, arguments.take()?, arguments.name()?),
+            opcode::SYMLINK => self.symlink(header, node, arguments.name()?, arguments.name()?),
             opcode::READLINK => client.readlink(inode).errno(),
-            opcode::LINK => self.link(header, arguments.take()?, arguments.name()?),
+            opcode::LINK => self.link(header, node, arguments.take()?, arguments.name()?),
             opcode::UNLINK => self.remove(header, node, arguments.name()?, false).map(encode),
             opcode::RMDIR => self.remove(header, node, arguments.name()?, true).map(encode),
             opcode::OPENDIR => self.opendir(inode),
@@ -155,7 +151,7 @@ impl Adapter {
             opcode::SETXATTR => self.setxattr(inode, arguments),
             opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 
-            opcode::CREATE => self.create(header, arguments.take()?, arguments.name()?),
+            opcode::CREATE => self.create(header, node, arguments.take()?, arguments.name()?),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
             opcode::FALLOCATE => self.fallocate(node, header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),

@@ -8,6 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_as;
 use super::data::opened;
+use super::nodes::Place;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -24,24 +25,26 @@ fn creator(header: InHeader, mode: u32) -> Creator {
 }
 
 impl Adapter {
-    pub(super) fn mknod(&self, header: InHeader, request: MknodIn, name: &[u8]) -> Result<Vec<u8>> {
+    pub(super) fn mknod(
+        &self,
+        header: InHeader,
+        parent: u64,
+        request: MknodIn,
+        name: &[u8],
+    ) -> Result<Vec<u8>> {
         let (kind, creator) =
             (Kind::of_mode(request.mode).ok_or(Errno::INVAL)?, creator(header, request.mode));
-        self.entry(header, header.node, || {
-            self.client.mknod(InodeId(header.node), name, kind, request.device, creator)
+        self.entry(header, parent, name, |place| {
+            self.client.mknod(place.parent, name, kind, request.device, creator)
         })
     }
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
-        let asked = Instant::now();
-        let place = self.nodes.place(parent, name);
-        let found = self.client.lookup(place.parent, name).errno();
-        self.approvals.note_lookup(&place, found.as_ref().ok());
-        let found = found?;
-        if self.lookups.meets_itself(header.pid, parent, name, found.inode) {
-            return Ok(entry_as(self.nodes.stand_in(found.inode), found));
-        }
-        Ok(self.show(header, parent, found, asked))
+        self.entry(header, parent, name, |place| {
+            let found = self.client.lookup(place.parent, name);
+            self.approvals.note_lookup(place, found.as_ref().ok());
+            found
+        })
     }
 
     pub(super) fn mkdir(
@@ -51,52 +54,70 @@ impl Adapter {
         request: MkdirIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        self.entry(header, parent, || {
-            self.client.mkdir(self.nodes.inode(parent), name, creator(header, request.mode))
+        self.entry(header, parent, name, |place| {
+            self.client.mkdir(place.parent, name, creator(header, request.mode))
         })
     }
 
-    pub(super) fn link(&self, header: InHeader, node: u64, name: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header, header.node, || {
-            self.client.link(self.nodes.inode(node), InodeId(header.node), name)
+    pub(super) fn link(&self, header: InHeader, parent: u64, node: u64, name: &[u8]) -> Result<Vec<u8>> {
+        self.entry(header, parent, name, |place| self.client.link(self.nodes.inode(node), place.parent, name))
+    }
+
+    pub(super) fn symlink(
+        &self,
+        header: InHeader,
+        parent: u64,
+        name: &[u8],
+        target: &[u8],
+    ) -> Result<Vec<u8>> {
+        self.entry(header, parent, name, |place| {
+            self.client.symlink(place.parent, name, target, creator(header, 0o777))
         })
     }
 
-    /// An answer that names what `find` gives. Only a directory's `parent` matters.
+    /// An answer that shows what `find` gives, as `name` in the node `parent`.
     fn entry(
         &self,
         header: InHeader,
         parent: u64,
-        find: impl FnOnce() -> catena_client::Result<Attributes>,
+        name: &[u8],
+        find: impl FnOnce(&Place) -> catena_client::Result<Attributes>,
     ) -> Result<Vec<u8>> {
-        let asked = Instant::now();
-        find().errno().map(|found| self.show(header, parent, found, asked))
+        let (place, asked) = (self.nodes.place(parent, name), Instant::now());
+        find(&place).errno().map(|found| self.show(header, &place, found, asked))
     }
 
-    fn show(&self, header: InHeader, parent: u64, attributes: Attributes, asked: Instant) -> Vec<u8> {
-        let node = match attributes.kind {
-            Kind::Directory => self.nodes.show(attributes.inode, parent),
-            Kind::File => self.files.show(&attributes, asked, header.uid),
-            _ => attributes.inode.0,
+    fn show(&self, header: InHeader, place: &Place, attributes: Attributes, asked: Instant) -> Vec<u8> {
+        let Attributes { inode, kind, .. } = attributes;
+        // After an error the answer is no, which costs a second node and is always safe.
+        let are_links = |places: &[Place]| {
+            let names = Vec::from_iter(places.iter().map(|place| (place.parent, &*place.name)));
+            self.client.has_names(inode, &names).unwrap_or(false)
+        };
+        let verified =
+            if kind == Kind::Directory { Vec::new() } else { self.nodes.verify(inode, place, are_links) };
+        let node = match kind {
+            Kind::File => self.files.show(&attributes, asked, header.uid, place, &verified),
+            _ => self.nodes.show(inode, place, &verified, |_| true),
         };
         entry_as(node, attributes)
-    }
-
-    pub(super) fn symlink(&self, header: InHeader, name: &[u8], target: &[u8]) -> Result<Vec<u8>> {
-        self.entry(header, header.node, || {
-            self.client.symlink(InodeId(header.node), name, target, creator(header, 0o777))
-        })
     }
 
     /// The kernel has just found no such name, and checks no permission on a file that it takes for new.
     /// So if another host has created it meanwhile, it is opened here only if the caller plainly may;
     /// otherwise `ESTALE` makes the kernel start over, find the file and check for itself.
-    pub(super) fn create(&self, header: InHeader, request: CreateIn, name: &[u8]) -> Result<Vec<u8>> {
-        let (parent, options) = (InodeId(header.node), OpenOptions::from_flags(request.flags));
+    pub(super) fn create(
+        &self,
+        header: InHeader,
+        parent: u64,
+        request: CreateIn,
+        name: &[u8],
+    ) -> Result<Vec<u8>> {
+        let (place, options) = (self.nodes.place(parent, name), OpenOptions::from_flags(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
         let asked = Instant::now();
         let (attributes, open) = loop {
-            match self.client.create(parent, name, creator(header, request.mode), only_new).errno() {
+            match self.client.create(place.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => {
                     self.unprivileged.note_new(handle, &attributes);
                     break (attributes, opened(handle));
@@ -110,7 +131,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        Ok([self.show(header, header.node, attributes, asked), encode(open)].concat())
+        Ok([self.show(header, &place, attributes, asked), encode(open)].concat())
     }
 
     fn open_existing(
@@ -140,8 +161,11 @@ impl Adapter {
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {
         let place = self.nodes.place(parent, name);
+        let removed = self.client.last_found(place.parent, name);
         self.approvals
-            .request(header.uid, &[&place], |by| self.client.remove_as(by, place.parent, name, directory))
+            .request(header.uid, &[&place], |by| self.client.remove_as(by, place.parent, name, directory))?;
+        removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &place));
+        Ok(())
     }
 
     pub(super) fn rename(
@@ -157,20 +181,24 @@ impl Adapter {
             libc::RENAME_EXCHANGE => RenameMode::Exchange,
             _ => return Err(Errno::INVAL),
         };
-        let (name, new_name) = (names.name()?, names.name()?);
-        let (new_parent, inode) = (request.new_parent, |node| self.nodes.inode(node));
-        let moves = [(parent, name, new_parent), (new_parent, new_name, parent)];
-        let moves = moves
-            .into_iter()
-            .take(if mode == RenameMode::Exchange { 2 } else { 1 })
-            .filter(|_| parent != new_parent);
-        let moves = Vec::from_iter(moves.filter_map(|(from, name, to)| {
-            Some((self.client.lookup(inode(from), name).ok()?.inode, from, to))
-        }));
-        let (from, to) = (self.nodes.place(parent, name), self.nodes.place(new_parent, new_name));
-        let rename = |by| self.client.rename_as(by, (from.parent, name), (to.parent, new_name), mode);
+        let (from, to) =
+            (self.nodes.place(parent, names.name()?), self.nodes.place(request.new_parent, names.name()?));
+        let find =
+            |place: &Place| self.client.lookup(place.parent, &place.name).ok().map(|found| found.inode);
+        let moved = find(&from);
+        let other = if mode == RenameMode::Exchange {
+            find(&to)
+        } else {
+            self.client.last_found(to.parent, &to.name)
+        };
+        let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
         self.approvals.request(header.uid, &[&from, &to], rename)?;
-        moves.into_iter().for_each(|(moved, from, to)| self.nodes.note_move(moved, from, to));
+        match other {
+            Some(other) if mode == RenameMode::Exchange => self.nodes.note_move(other, &to, &from),
+            Some(other) => self.nodes.note_removal(other, &to),
+            None => {}
+        }
+        moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
         Ok(Vec::new())
     }
 

@@ -1,11 +1,20 @@
-//! The kernel's names for inodes.
+//! The kernel's *nodes*: the IDs under which it knows inodes. An inode can have several, which all report its `st_ino`.
 //!
-//! A node is normally its inode's number. But the kernel lets a directory have only one parent, and when a
-//! lookup finds one under another it must move its record there, with locks that it may not wait for. It
-//! then fails the call with `ESTALE`, and always does inside a `rename`, which holds those locks itself.
-//! So a directory that another host has moved is shown to the kernel as a new node, with the same inode
-//! number. The old node goes on working for whoever still has it, until the kernel forgets it.
-//! `files` does the same to a regular file, for a reason of its own. Both kinds have their lookups counted here.
+//! For a `rename` the kernel locks both directories and looks up both names. If they lead to one node, it reports
+//! success without telling the mount, as POSIX wants for hard links. Should another host make that very move between
+//! the two lookups, both hosts would believe that they had claimed the file. So each node records the names under which
+//! it was shown, its [`Place`]s, and:
+//!
+//! - A lookup returns a node that has other places only if all of them lead to the inode at one moment during that
+//!   lookup. Hard links therefore share a node, and its pages. Otherwise the lookup returns a new node, so that the
+//!   kernel sends the rename and meta decides.
+//! - A node that fails this check *loses* its places. A rename that looked up one of them may still be running, so the
+//!   node gains no place by a lookup again. It goes on working for whoever has it open. See [`Nodes::hand_over`].
+//! - This host's own renames and removals edit the places directly. The kernel holds the directories' locks for them, so
+//!   no other rename is between its lookups there.
+//!
+//! A directory's node never has two places. The kernel allows a directory one parent, and fails a `rename` with `ESTALE`
+//! if it finds the node under another. `files` also asks for a new node when another host changes a file's owner or mode.
 
 use std::collections::HashMap;
 
@@ -16,6 +25,8 @@ use parking_lot::Mutex;
 /// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
+/// Each lookup checks all of a node's places. Further hard links get another node.
+const PLACES_MAX: usize = 16;
 
 /// A name in a directory, as the kernel knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,43 +37,69 @@ pub struct Place {
     pub name: Box<[u8]>,
 }
 
+/// Every node that the kernel has not forgotten, but for the root.
 #[derive(Default)]
 pub struct Nodes(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// Every node that the kernel knows of each directory or regular file, the one made or moved last at the end.
+    /// The oldest first.
     known: HashMap<InodeId, Vec<Known>>,
+    /// The nodes whose ID is not their inode's number.
     aliases: HashMap<u64, InodeId>,
-    aliases_made: u64,
-}
-
-impl Table {
-    /// Counts a lookup of the last node that is `wanted`, or else of a new one.
-    fn show(&mut self, inode: InodeId, parent: u64, wanted: impl Fn(&Known) -> bool) -> u64 {
-        let nodes = self.known.entry(inode).or_insert_with(|| Vec::with_capacity(1));
-        if let Some(known) = nodes.iter_mut().rfind(|known| wanted(known)) {
-            known.lookups += 1;
-            return known.node;
-        }
-        let node =
-            if nodes.iter().any(|known| known.node == inode.0) { self.new_alias(inode) } else { inode.0 };
-        self.known.entry(inode).or_default().push(Known { node, parent, lookups: 1 });
-        node
-    }
-
-    fn new_alias(&mut self, inode: InodeId) -> u64 {
-        self.aliases_made += 1;
-        self.aliases.insert(ALIAS_BIT | self.aliases_made, inode);
-        ALIAS_BIT | self.aliases_made
-    }
+    /// Advances whenever a node is made or loses its places.
+    clock: u64,
 }
 
 struct Known {
     node: u64,
-    /// Of a directory. A node too, so that everything below a moved directory is new to the kernel as well.
-    parent: u64,
     lookups: u64,
+    places: Vec<Place>,
+    /// When it was made, unless a lookup has given it a second place since.
+    made_at: Option<u64>,
+    /// When it last lost its places.
+    lost_at: Option<u64>,
+}
+
+impl Known {
+    fn is_only_at(&self, place: &Place) -> bool {
+        self.places == std::slice::from_ref(place)
+    }
+
+    fn has_room_for(&self, place: &Place) -> bool {
+        self.places.len() < PLACES_MAX || self.places.contains(place)
+    }
+
+    fn may_be_shown_at(&self, place: &Place, verified: &[u64]) -> bool {
+        let may_have_place =
+            self.places.contains(place) || (self.lost_at.is_none() && self.has_room_for(place));
+        self.is_only_at(place) || (may_have_place && verified.contains(&self.node))
+    }
+}
+
+impl Table {
+    fn nodes(&mut self, inode: InodeId) -> impl Iterator<Item = &mut Known> {
+        self.known.get_mut(&inode).into_iter().flatten()
+    }
+
+    fn add(&mut self, inode: InodeId, place: &Place) -> u64 {
+        self.clock += 1;
+        let is_number_taken = self.nodes(inode).any(|known| known.node == inode.0);
+        let node = if is_number_taken { ALIAS_BIT | self.clock } else { inode.0 };
+        self.aliases.extend(is_number_taken.then_some((node, inode)));
+        let known =
+            Known { node, lookups: 1, places: vec![place.clone()], made_at: Some(self.clock), lost_at: None };
+        self.known.entry(inode).or_insert_with(|| Vec::with_capacity(1)).push(known);
+        node
+    }
+
+    fn lose_places(&mut self, inode: InodeId, node: u64) {
+        self.clock += 1;
+        let now = self.clock;
+        if let Some(known) = self.nodes(inode).find(|known| known.node == node) {
+            (known.places, known.lost_at) = (Vec::new(), Some(now));
+        }
+    }
 }
 
 impl Nodes {
@@ -75,33 +112,81 @@ impl Nodes {
         Place { parent_node, parent: self.inode(parent_node), name: name.into() }
     }
 
-    /// The node to put in a reply that shows `directory` in `parent`.
-    pub fn show(&self, directory: InodeId, parent: u64) -> u64 {
-        self.0.lock().show(directory, parent, |known| known.parent == parent)
-    }
-
-    /// The node to put in a reply that shows a regular file: the one chosen, or else a new one.
-    pub fn show_file(&self, file: InodeId, chosen: Option<u64>) -> u64 {
-        self.0.lock().show(file, 0, |known| Some(known.node) == chosen)
-    }
-
-    /// A node that is shown only once, so that its lookups need no counting.
-    pub fn stand_in(&self, inode: InodeId) -> u64 {
-        self.0.lock().new_alias(inode)
-    }
-
-    /// The oldest first.
+    /// The oldest first. Pages and attributes are cached for each node, so an invalidation must reach them all.
     pub fn all(&self, inode: InodeId) -> Vec<u64> {
-        self.0.lock().known.get(&inode).into_iter().flatten().map(|known| known.node).collect()
+        self.0.lock().nodes(inode).map(|known| known.node).collect()
     }
 
-    /// After a rename of its own, the kernel moves its record by itself.
-    pub fn note_move(&self, directory: InodeId, from: u64, to: u64) {
-        if let Some(nodes) = self.0.lock().known.get_mut(&directory)
-            && let Some(position) = nodes.iter().rposition(|known| known.parent == from)
-        {
-            let known = nodes.remove(position);
-            nodes.push(Known { parent: to, ..known });
+    /// Returns the nodes whose other places are hard links of `place`. The rest of those that have other places lose
+    /// them. `are_links` says whether places all lead to the inode at one moment, and may wait for meta.
+    pub fn verify(&self, inode: InodeId, place: &Place, are_links: impl Fn(&[Place]) -> bool) -> Vec<u64> {
+        let places_to_check = |known: &mut Known| {
+            let others = known.places.iter().filter(|&other| other != place);
+            (!known.is_only_at(place) && known.has_room_for(place))
+                .then(|| (known.node, Vec::from_iter(others.chain([place]).cloned())))
+        };
+        let checks = Vec::from_iter(self.0.lock().nodes(inode).filter_map(places_to_check));
+        let mut verified = Vec::new();
+        for (node, places) in checks {
+            if places.len() == 1 || are_links(&places) {
+                verified.push(node);
+            } else {
+                self.0.lock().lose_places(inode, node);
+            }
+        }
+        verified
+    }
+
+    /// Counts a lookup that found `inode` at `place`, and returns the node for its answer: the oldest that may be shown
+    /// there and `suits` the caller, or else a new one. `verified` comes from [`Self::verify`], during the same lookup.
+    pub fn show(&self, inode: InodeId, place: &Place, verified: &[u64], suits: impl Fn(u64) -> bool) -> u64 {
+        let table = &mut *self.0.lock();
+        let fit =
+            table.nodes(inode).find(|known| known.may_be_shown_at(place, verified) && suits(known.node));
+        let Some(known) = fit else { return table.add(inode, place) };
+        known.lookups += 1;
+        if !known.places.contains(place) {
+            known.places.push(place.clone());
+            known.made_at = None;
+        }
+        known.node
+    }
+
+    /// Gives the place of `opened`, a node that the kernel is opening, to an older node for which `is_heir` holds, and
+    /// returns that one.
+    ///
+    /// The kernel attaches a new node to a name only under its directory's lock. So every rename to that name which
+    /// began before `opened` was made has finished its lookups, and cannot mistake a node that lost its places earlier.
+    pub fn hand_over(&self, inode: InodeId, opened: u64, is_heir: impl Fn(u64) -> bool) -> Option<u64> {
+        let table = &mut *self.0.lock();
+        let nodes = table.known.get_mut(&inode)?;
+        let position = nodes.iter().position(|known| known.node == opened)?;
+        let (older, [Known { places, made_at: made_at @ Some(_), .. }, ..]) = nodes.split_at_mut(position)
+        else {
+            return None;
+        };
+        let [place] = &places[..] else { return None };
+        let may_inherit = |known: &Known| {
+            known.lost_at < *made_at && !known.places.contains(place) && known.has_room_for(place)
+        };
+        let heir = older.iter_mut().find(|known| may_inherit(known) && is_heir(known.node))?;
+        heir.places.push(place.clone());
+        heir.made_at = None;
+        let heir = heir.node;
+        table.lose_places(inode, opened);
+        Some(heir)
+    }
+
+    /// This host has removed or replaced a name of `inode`.
+    pub fn note_removal(&self, inode: InodeId, place: &Place) {
+        self.0.lock().nodes(inode).for_each(|known| known.places.retain(|other| other != place));
+    }
+
+    /// This host has renamed `inode`, and the kernel moves its own record.
+    pub fn note_move(&self, inode: InodeId, from: &Place, to: &Place) {
+        for known in self.0.lock().nodes(inode) {
+            known.places.retain(|place| place != to);
+            known.places.iter_mut().filter(|place| *place == from).for_each(|place| place.clone_from(to));
         }
     }
 
@@ -109,12 +194,8 @@ impl Nodes {
     pub fn forget(&self, node: u64, lookups: u64) -> bool {
         let inode = self.inode(node);
         let Table { known, aliases, .. } = &mut *self.0.lock();
-        let found = |nodes: &Vec<Known>| nodes.iter().position(|known| known.node == node);
-        let Some((position, nodes)) = known.get_mut(&inode).and_then(|nodes| Some((found(nodes)?, nodes)))
-        else {
-            aliases.remove(&node);
-            return true;
-        };
+        let Some(nodes) = known.get_mut(&inode) else { return true };
+        let Some(position) = nodes.iter().position(|known| known.node == node) else { return true };
         nodes[position].lookups = nodes[position].lookups.saturating_sub(lookups);
         let is_gone = nodes[position].lookups == 0;
         if is_gone {
@@ -132,26 +213,57 @@ impl Nodes {
 mod tests {
     use super::*;
 
-    const DIRECTORY: InodeId = InodeId(7);
+    const FILE: InodeId = InodeId(7);
+
+    fn place(name: u8) -> Place {
+        Place { parent_node: 1, parent: InodeId(1), name: [name].into() }
+    }
+
+    /// A lookup of `name`, while the file's names are the bytes of `links`.
+    fn look_up(nodes: &Nodes, name: u8, links: &[u8]) -> u64 {
+        let are_links = |places: &[Place]| places.iter().all(|place| links.contains(&place.name[0]));
+        nodes.show(FILE, &place(name), &nodes.verify(FILE, &place(name), are_links), |_| true)
+    }
 
     #[test]
     fn only_a_move_that_the_kernel_did_not_make_gives_a_new_node() {
         let nodes = Nodes::default();
-        assert_eq!(nodes.show(DIRECTORY, 1), 7);
-        nodes.note_move(DIRECTORY, 1, 2);
-        assert_eq!(nodes.show(DIRECTORY, 2), 7);
-        let alias = nodes.show(DIRECTORY, 3);
+        assert_eq!(look_up(&nodes, b'a', b"a"), 7);
+        nodes.note_move(FILE, &place(b'a'), &place(b'b'));
+        assert_eq!(look_up(&nodes, b'b', b"b"), 7);
+        let alias = look_up(&nodes, b'c', b"c");
         assert_ne!(alias, 7);
-        assert_eq!((nodes.show(DIRECTORY, 3), nodes.inode(alias)), (alias, DIRECTORY));
+        assert_eq!((look_up(&nodes, b'c', b"c"), nodes.inode(alias)), (alias, FILE));
+    }
+
+    #[test]
+    fn hard_links_share_a_node_until_another_host_moves_one_onto_the_other() {
+        let nodes = Nodes::default();
+        assert_eq!([b'a', b'b'].map(|name| look_up(&nodes, name, b"ab")), [7, 7]);
+        // The other host removes b, a rename here looks up a, and the other host moves a to b.
+        let source = look_up(&nodes, b'a', b"a");
+        assert_ne!(look_up(&nodes, b'b', b"b"), source);
+    }
+
+    #[test]
+    fn a_node_takes_over_a_name_only_from_one_that_was_made_after_its_last_loss() {
+        let nodes = Nodes::default();
+        look_up(&nodes, b'a', b"a");
+        let second = look_up(&nodes, b'b', b"bc");
+        assert_eq!(nodes.hand_over(FILE, second, |_| true), Some(7));
+        assert_eq!(look_up(&nodes, b'b', b"bc"), 7);
+        let third = look_up(&nodes, b'c', b"bc");
+        assert_eq!(look_up(&nodes, b'c', b"c"), third);
+        assert_eq!(nodes.hand_over(FILE, third, |node| node == 7), None);
     }
 
     #[test]
     fn nothing_is_kept_once_the_kernel_has_forgotten_every_lookup() {
         let nodes = Nodes::default();
-        let [first, alias, _] = [1, 2, 2].map(|parent| nodes.show(DIRECTORY, parent));
+        let [first, alias, _] = [b'a', b'b', b'b'].map(|name| look_up(&nodes, name, &[name]));
         nodes.forget(first, 1);
         nodes.forget(alias, 1);
-        assert_eq!(nodes.inode(alias), DIRECTORY);
+        assert_eq!(nodes.inode(alias), FILE);
         nodes.forget(alias, 1);
         let table = nodes.0.lock();
         assert!(table.known.is_empty() && table.aliases.is_empty());

@@ -147,15 +147,6 @@ impl CallerMemory {
         Ok(bytes.is_empty())
     }
 
-    /// Whether `name` is the last name of the path at `address`.
-    pub fn path_ends_in(&self, address: u64, name: &[u8]) -> io::Result<bool> {
-        let mut bytes = [0; libc::PATH_MAX as usize];
-        // It stops short where the caller's memory ends.
-        let length = self.memory.read_at(&mut bytes, address)?;
-        let path = bytes[..length].split(|&byte| byte == 0).next().unwrap_or_default();
-        Ok(path.rsplit(|&byte| byte == b'/').find(|last| !last.is_empty()) == Some(name))
-    }
-
     /// Addresses and lengths.
     fn parts(&self, write: &AskedWrite) -> io::Result<Vec<[u64; 2]>> {
         match write.source {

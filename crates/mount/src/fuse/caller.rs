@@ -56,9 +56,6 @@ pub enum SystemCall {
     },
     IoUringEnter,
     Truncate,
-    Rename {
-        new_path_address: u64,
-    },
     Other,
 }
 
@@ -110,13 +107,6 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
         (libc::SYS_ftruncate, _) => SystemCall::Truncate,
         (libc::SYS_io_uring_enter, _) => SystemCall::IoUringEnter,
-        (libc::SYS_renameat2, &[_, _, _, new_path_address, ..]) => SystemCall::Rename { new_path_address },
-        #[cfg(target_arch = "x86_64")]
-        (libc::SYS_rename, &[_, new_path_address, ..])
-        | (libc::SYS_renameat, &[_, _, _, new_path_address, ..]) => SystemCall::Rename { new_path_address },
-        // `renameat`, which the libc crate does not name there.
-        #[cfg(target_arch = "aarch64")]
-        (38, &[_, _, _, new_path_address, ..]) => SystemCall::Rename { new_path_address },
         _ => SystemCall::Other,
     })
 }

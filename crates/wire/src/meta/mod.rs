@@ -213,6 +213,11 @@ pub enum Operation {
         inode: InodeId,
         want: Want,
     },
+    /// Fails with [`Error::NotFound`] unless each name, in its directory, leads to the inode.
+    CheckNames {
+        inode: InodeId,
+        names: Vec<(InodeId, Name)>,
+    },
     /// Answered with [`Reply::Listing`], from the first cookie above `after`.
     List {
         directory: InodeId,
