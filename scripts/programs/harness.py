@@ -1,0 +1,66 @@
+"""What the programs share: their directories, a stopwatch that also counts bytes, and several ranks at once."""
+
+import contextlib
+import dataclasses
+import multiprocessing
+import pathlib
+import time
+
+MIB = 1 << 20
+# No program should take this long, so a call that hangs fails the run.
+LIMIT_SECONDS = 1800
+
+
+@dataclasses.dataclass
+class Place:
+    """One empty directory as two mounts show it, and an empty directory on the local disk."""
+
+    written: pathlib.Path
+    read: pathlib.Path
+    local: pathlib.Path
+    scale: float
+
+    def scaled(self, amount):
+        return max(1, int(amount * self.scale))
+
+
+@dataclasses.dataclass
+class Cost:
+    seconds: float = 0
+    # Received by the whole machine, so it means little while anything else uses the network.
+    fetched_mib: float = 0
+
+
+def received_mib():
+    with open("/proc/net/netstat") as file:
+        names, values = (line.split() for line in file if line.startswith("IpExt:"))
+    return int(values[names.index("InOctets")]) / MIB
+
+
+@contextlib.contextmanager
+def measured():
+    cost, began, received = Cost(), time.monotonic(), received_mib()
+    yield cost
+    cost.seconds, cost.fetched_mib = time.monotonic() - began, received_mib() - received
+
+
+def require(condition, failure):
+    if not condition:
+        raise SystemExit(f"wrong result: {failure}")
+
+
+def on_ranks(count, work):
+    """Runs `work(rank)` in `count` processes from a common start, and returns their cost."""
+    fork = multiprocessing.get_context("fork")
+    start = fork.Barrier(count + 1)
+    ranks = [fork.Process(target=lambda rank=rank: (start.wait(), work(rank))) for rank in range(count)]
+    for rank in ranks:
+        rank.start()
+    with measured() as cost:
+        start.wait()
+        for rank in ranks:
+            rank.join(LIMIT_SECONDS)
+    for rank in ranks:
+        rank.kill()
+    require(all(rank.exitcode == 0 for rank in ranks), "a rank failed")
+    return cost

@@ -1,0 +1,56 @@
+"""Runs unmodified programs on a pair of mounts, checks their results, and prints their figures."""
+
+import argparse
+import json
+import pathlib
+import shutil
+import tempfile
+
+import dlio
+import mappings
+import small_files
+from harness import Place, on_ranks
+
+PROGRAMS = {
+    program.__name__.replace("_", "-"): program
+    for program in [
+        mappings.warm_memmap,
+        mappings.memmap_per_batch,
+        mappings.hugging_face,
+        mappings.safetensors,
+        dlio.unet3d,
+        dlio.resnet50,
+        small_files.image_folder,
+        small_files.import_torch,
+        small_files.copy_and_remove,
+    ]
+}
+
+
+def run(name, options):
+    written = pathlib.Path(tempfile.mkdtemp(prefix=f"{name}-", dir=options.write_mount))
+    try:
+        with tempfile.TemporaryDirectory() as local:
+            figures = PROGRAMS[name](Place(written, options.read_mount / written.name, pathlib.Path(local), options.scale))
+    finally:
+        shutil.rmtree(written, ignore_errors=True)
+    text = "; ".join(f"{title} {value:,.0f}" if value >= 100 else f"{title} {value:.2f}" for title, value in figures.items())
+    print(json.dumps({"program": name, **figures}) if options.json else f"{name}: {text}", flush=True)
+
+
+def main():
+    mount = lambda path: pathlib.Path(path).resolve(strict=True)
+    parser = argparse.ArgumentParser(prog="real-programs", description=__doc__)
+    parser.add_argument("write_mount", type=mount)
+    parser.add_argument("read_mount", type=mount)
+    parser.add_argument("--only", nargs="+", choices=PROGRAMS, default=list(PROGRAMS), metavar="PROGRAM",
+                        help=f"any of {', '.join(PROGRAMS)}")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the sizes of the data (default: 1)")
+    parser.add_argument("--json", action="store_true", help="print a JSON object for each program")
+    options = parser.parse_args()
+    for name in options.only:
+        # A process for each, so that none inherits another's memory or threads.
+        on_ranks(1, lambda _, name=name: run(name, options))
+
+
+main()
