@@ -81,3 +81,9 @@ gives the old size; the size is published, and the read returns. The read puts t
 That takes four threads, and two slow messages at once. With the fix undone, 1.3 M calls of just those kinds did not produce it, so the argument above and a scenario in meta's tests are all the evidence that we have. The tool does not replace reading.
 
 It makes only synchronous calls, on descriptors without `O_DIRECT`, and maps nothing. It kills no host, and judges neither timestamps nor stalls, short of a hang. Those are left to chaos and to the tests of the mount.
+
+## The Python package
+
+The package walks paths by itself, so it can be wrong where the mount and the library are right, and [it was](rename-races.md). With `--python`, three
+interpreters take part as hosts. They skip the calls that the package lacks: links, locks, exchanges, `fallocate`, `fchmod` and extended attributes. Their messages
+are delayed like all others, but their connections are not reset. `make test-python` runs 15 seconds of this.

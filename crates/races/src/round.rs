@@ -136,6 +136,9 @@ impl<'a> Seat<'a> {
     }
 
     fn call(&mut self, request: Request) {
+        if !self.host.supports(&request) {
+            return;
+        }
         let mut inode = self.file.as_ref().map(|file| file.inode());
         let start = self.began.elapsed();
         let outcome = self.perform(&request, &mut inode);

@@ -17,7 +17,7 @@ use rand::SeedableRng;
 
 use crate::check::{Verdict, check};
 use crate::faults::{Fault, Injector};
-use crate::host::{Access, Host};
+use crate::host::{Access, Host, Interpreter};
 use crate::relay::Relay;
 use crate::round::Cast;
 use crate::script::Focus;
@@ -26,6 +26,7 @@ use crate::{Random, naps, round};
 /// To be caught using a lease that has run out, a host must still be making calls by then. Such rounds mostly
 /// stand still, so each ordinary lane gets this many slow ones.
 const SLOW_LANES: u16 = 7;
+const PYTHON_HOSTS: usize = 3;
 /// A round that takes longer than this has hung.
 const HANG: Duration = Duration::from_secs(180);
 
@@ -54,6 +55,9 @@ pub struct Config {
     /// Hosts that use the library
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(0..=16))]
     libraries: u16,
+    /// Add hosts that use the Python package, which this interpreter must have installed
+    #[arg(long, value_name = "INTERPRETER")]
+    python: Option<PathBuf>,
     /// Carry on after a wrong answer
     #[arg(long)]
     keep_going: bool,
@@ -87,7 +91,8 @@ struct Tally {
 
 /// `binary` is `catena` itself. Fails if any answer was wrong. The process must not have started a thread yet.
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
-    ensure!(config.mounts + config.libraries > 0, "there must be a host; raise --mounts or --libraries");
+    let has_host = config.mounts + config.libraries > 0 || config.python.is_some();
+    ensure!(has_host, "there must be a host; raise --mounts or --libraries, or give --python");
     catena_lab::isolate()?;
     let (servers, drives, mounts) = (Some(4), Some(1), Some(config.mounts));
     let options = Options { servers, drives, mounts, etcd: true, ..Options::default() };
@@ -186,6 +191,12 @@ impl Stage {
         let mut sturdy = Vec::from_iter(lab.mounts().into_iter().zip(0..).map(mount));
         for index in 0..config.libraries {
             sturdy.push(library(format!("library-{index}"), address(config.mounts + index), false)?);
+        }
+        if let Some(python) = &config.python {
+            for name in (0..PYTHON_HOSTS).map(|index| format!("python-{index}")) {
+                let access = Access::Package(Interpreter::start(python, lab, &name)?);
+                sturdy.push(Host { name, access, is_frail: false });
+            }
         }
         let frail =
             config.faults.contains(&Fault::Lapse).then(|| library("frail".into(), frail_address, true));

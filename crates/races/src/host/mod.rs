@@ -1,15 +1,17 @@
-//! The two ways to use a cluster, behind one interface.
+//! The three ways to use a cluster, behind one interface.
 
 mod library;
 mod mounted;
+mod package;
 
 use std::io::Result;
 use std::path::PathBuf;
 
 use catena_client::{Client, LockKind, RenameMode};
+pub use package::Interpreter;
 use rustix::fs::FallocateFlags;
 
-use crate::history::Opening;
+use crate::history::{Opening, Request};
 
 const TAG: &str = "user.tag";
 
@@ -23,6 +25,7 @@ pub struct Host {
 pub enum Access {
     Library(Client),
     Mount(PathBuf),
+    Package(Interpreter),
 }
 
 impl Host {
@@ -31,7 +34,13 @@ impl Host {
         Ok(match &self.access {
             Access::Library(client) => Box::new(library::Directory::enter(client, name, new)?),
             Access::Mount(root) => Box::new(mounted::Directory::enter(root.join(name), new)?),
+            Access::Package(interpreter) => Box::new(package::Directory::enter(interpreter, name, new)?),
         })
+    }
+
+    /// Whether this kind of host has such a call at all.
+    pub fn supports(&self, request: &Request) -> bool {
+        !matches!(self.access, Access::Package(_)) || package::supports(request)
     }
 }
 
