@@ -87,3 +87,4 @@ It makes only synchronous calls, on descriptors without `O_DIRECT`, and maps not
 The package walks paths by itself, so it can be wrong where the mount and the library are right, and [it was](rename-races.md). With `--python`, three
 interpreters take part as hosts. They skip the calls that the package lacks: links, locks, exchanges, `fallocate`, `fchmod` and extended attributes. Their messages
 are delayed like all others, but their connections are not reset. `make test-python` runs 15 seconds of this.
+With the package's old shortcut put back, `--calls rename --seed 1 --mounts 0 --libraries 0` finds a wrong answer in 0.4 s.

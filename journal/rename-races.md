@@ -42,9 +42,10 @@ inode's names, and asks meta when it has none. A file with one name needs no che
 After another host renames a file that is mapped here, a lookup of the new name must give a new node, because a rename here may be between its lookups.
 But the kernel attaches a new node to a name only under the directory's lock, which that rename would be holding. So an `OPEN` of the new node proves that
 no such rename is left. If an older node has pages, the mount then gives it the name and answers `ESTALE`. The kernel repeats the `open`, and finds the old node.
-It repeats a call only once, so a thread is never sent back twice in a row.
+It repeats a call only once, so no second `open` is sent back while the first is being repeated.
 
-This does not help a file that has no pages yet when it is opened again. [Semantics](../docs/semantics.md#what-fuse-limits) lists that limit.
+This does not help a file that has no pages yet when it is opened again. Sending back every `open` of a file that is merely open would cover that, but a file that another
+host keeps renaming could then give `ESTALE` to programs that map nothing. Such a file keeps two nodes, and a `write` through one drops the pages of the other. [Semantics](../docs/semantics.md#what-fuse-limits) lists what remains.
 
 ## Tests
 

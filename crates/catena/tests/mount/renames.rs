@@ -126,4 +126,16 @@ fn a_mapped_file_keeps_one_set_of_pages_through_hard_links_and_renames_by_any_ho
     ["moved-there", "link", "moved-there"].into_iter().for_each(&mut check_shared);
     fs::remove_file(there.with_file_name("link")).unwrap();
     check_shared("moved-there");
+
+    // A file that is mapped only after it was opened under both names has two sets of pages.
+    fs::write(&here, [0; 8192]).unwrap();
+    let before = open(&here);
+    fs::rename(&there, there.with_file_name("late")).unwrap();
+    let (after, mut mapping) = (open(&here.with_file_name("late")), map(&before).unwrap());
+    // The first write changes the lease, which drops all pages anyway.
+    for value in 1..10 {
+        mapping[5000] = value;
+        after.write_all_at(&[value], 5001).unwrap();
+        assert_eq!([peek(&mapping, 5000), peek(&mapping, 5001)], [value; 2]);
+    }
 }

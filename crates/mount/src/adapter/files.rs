@@ -22,10 +22,14 @@ use rustix::io::Result;
 use super::access::Access;
 use super::nodes::{Nodes, Place};
 use super::sizes::{Overtaken, Sizes};
+use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller};
 
 /// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
 const LONGEST_WAKING: Duration = Duration::from_secs(1);
+
+/// How long a repeated `open` is expected. It may also never come, if its lookup fails.
+const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
 pub struct Files {
     device: Arc<Device>,
@@ -56,8 +60,8 @@ struct Remembered {
     access: Access,
     written_at: Option<Instant>,
     has_pages: bool,
-    /// The thread that was told to repeat its `open` and find this node, until it has.
-    awaited_thread: Option<u32>,
+    /// The thread that was told to repeat its `open` and find this node, and when, until it has.
+    awaited_thread: Option<(u32, Instant)>,
     /// The file has had another node too, whose writes do not raise this one's size.
     has_had_twin: bool,
 }
@@ -130,15 +134,18 @@ impl Files {
     pub fn hands_over(&self, inode: InodeId, node: u64, user: u32, thread: u32) -> bool {
         let files = &mut *self.table.lock();
         let Some(opened) = files.get_mut(&node) else { return false };
-        opened.awaited_thread.take_if(|awaited| *awaited == thread);
+        opened.awaited_thread.take_if(|awaited| awaited.0 == thread);
         if opened.has_pages {
             return false;
         }
-        // The kernel repeats a call only once, so a thread that has been sent back is let through.
-        let is_heir =
-            |file: &Remembered| file.has_pages && file.suits(user) && file.awaited_thread != Some(thread);
+        // The kernel repeats a call only once, so nobody is sent back while a repeated call may be on its way.
+        let is_awaiting =
+            |file: &Remembered| file.awaited_thread.is_some_and(|(_, since)| since.elapsed() < LONGEST_RETRY);
+        let is_heir = |file: &Remembered| file.has_pages && file.suits(user) && !is_awaiting(file);
         let heir = self.nodes.hand_over(inode, node, |node| files.get(&node).is_some_and(is_heir));
-        heir.and_then(|heir| files.get_mut(&heir)).map(|heir| heir.awaited_thread = Some(thread)).is_some()
+        heir.and_then(|heir| files.get_mut(&heir))
+            .map(|heir| heir.awaited_thread = Some((thread, Instant::now())))
+            .is_some()
     }
 
     /// Whether writes have begun since `user` was shown this mapped node, and may have kept its new mode from the kernel.
@@ -228,6 +235,27 @@ impl Files {
 
     pub fn drop_pages(&self, inode: InodeId) {
         self.nodes.all(inode).into_iter().for_each(|node| self.drop_nodes_pages(node));
+    }
+
+    /// Serves a write through `node`. The kernel keeps that node's pages in step with it, but not those of the file's
+    /// other nodes. They are dropped before the write, which sends their stores first, and again after it.
+    pub fn keep_twins_fresh<T>(
+        &self,
+        inode: InodeId,
+        node: u64,
+        request: &TransferIn,
+        write: impl FnOnce() -> T,
+    ) -> T {
+        // Two nodes that were writing back pages would wait for each other.
+        if request.transfer_flags & abi::WRITE_CACHE != 0 {
+            return write();
+        }
+        let twins = Vec::from_iter(self.nodes.all(inode).into_iter().filter(|&twin| twin != node));
+        let drop_their_pages = || twins.iter().for_each(|&twin| self.drop_nodes_pages(twin));
+        drop_their_pages();
+        let outcome = write();
+        drop_their_pages();
+        outcome
     }
 
     /// Leaves a node without pages alone, for this also makes the kernel ignore the answers on their way to it.

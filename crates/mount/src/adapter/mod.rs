@@ -98,7 +98,9 @@ impl Adapter {
             opcode::READ => Answer::Read(self.read(node, arguments.take()?, call, memory)?),
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
-                let unsent = self.write(node, header, arguments.take()?, arguments, gift, &reply)?;
+                let transfer = arguments.take()?;
+                let write = || self.write(node, header, transfer, arguments, gift, &reply);
+                let unsent = self.files.keep_twins_fresh(InodeId(header.node), node, &transfer, write)?;
                 return Ok(unsent.map(|written| Answer::Small(encode(written))));
             }
             opcode::COPY_FILE_RANGE => {
