@@ -71,6 +71,8 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Large writes](large-writes.md) | Where a checkpoint's processor time went, and a slow disk that passed for a cut |
 | [A checkpoint's cost](checkpoint-cost.md) | One copy and twenty wake-ups fewer, a disk that tires, and several ways not to speed up a 64 KiB write |
 | [Write-behind](write-behind.md) | Buffering whole calls, answering before copying, and going around a dead server |
+| [Dropped writes](dropped-writes.md) | Keeping a write-back error with the file until a sync has reported it, and why `close` cannot clear it |
+| [Page invalidation](page-invalidation.md) | Dropping the kernel's pages wherever a lease ends, in place of five chosen call sites |
 
 ## Running it
 
@@ -103,5 +105,6 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |
 | [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
+| [An `EIO` under starvation](eio-under-starvation.md) | Every path by which one failover test can fail, and the one fault that reproduces its error |
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |
 | [Hostile writers](hostile-writers.md) | Sharing write memory between credentials without demanding a rate, and keeping the index from filling a drive |

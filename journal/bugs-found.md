@@ -91,3 +91,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: **a user replaced another's file in a sticky directory** | The kernel checked the result of its lookup, and another host created the file while the rename was flushing its source | [Meta makes the checks that depend on the inode behind a name](rename-permissions.md) | `a_rename_is_checked_against_what_it_really_moves_and_replaces` |
 | Review: **two callers both won one `rename`**, through io_uring or from another PID namespace | The mount recognised a rename by reading `/proc`, which shows nothing of those callers | [A node is shared only by names that are hard links](rename-races.md) | `of_two_hosts_that_make_the_same_move_through_io_uring_only_one_succeeds` |
 | Review: **the same through the Python package**, 227 times in 1,000 | It returned success when its two lookups found one inode | It checks that both names lead there at one moment, and otherwise starts again | `test_of_several_hosts_that_make_the_same_move_only_one_succeeds` |
+| Review: **`fsync`, `close`, `rename` and `link` succeeded after this host had dropped writes to the file** | Only descriptors that were open at the time kept the error | [It stays with the file until a sync reports it](dropped-writes.md) | `writes_lost_with_a_lease_are_reported_through_new_descriptors`, `full_drives_refuse_loudly_lose_nothing_and_can_be_emptied` |
+| Review: **a file was renamed into place although a quota had refused its mapped pages** | The error went only to the kernel | A failed page write-back counts as dropped writes | `stores_to_a_mapping_that_a_quota_refuses_are_reported_through_new_descriptors` |
+| Review: **a mapping stayed stale for ever** when a shared lease became ownership, or a lease was handed back unasked | Pages were dropped at five chosen call sites | [They are dropped wherever a lease ends](page-invalidation.md) | `a_mapping_is_refreshed_when_a_shared_lease_becomes_ownership`, `a_mapping_is_refreshed_when_its_host_gives_the_lease_up_unasked` |
+| Review: a mapping stayed stale for as long as its host was cut off, or the file stayed shared | No lease ended, as far as the client had been told | Pages are dropped when the session runs out, and each second while shared | `pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta`, `a_mapping_is_refreshed_while_the_file_stays_shared` |

@@ -118,7 +118,7 @@ In ten seconds of chaos on two cores the old binary made 37,730 and 35,256 calls
 silent past its lease. Its two cores were shared with chaos, and a sampling script on them ran up to five seconds late, and a raised priority elsewhere on the machine was starving the nodes of every lab, so starvation is likely. It is not proven: the test keeps no client's log, and one step took 61 s, which is also how long a call that meta never answers waits. In 35 runs beside chaos
 on two cores, with every step of the sessions logged, none lapsed, and the longest renewal took 3.9 s. The test is unchanged.
 We then starved the nodes on purpose, to about a 28th, a 55th and a 68th of a busy process's share. That gave the same slow steps (9-14 s, 20-33 s, and over 90 s) with no fault in meta, but no `EIO`.
-Meta now logs each lapse, so a next time will tell.
+Meta now logs each lapse, so a next time will tell. We have since [reproduced the two errors](eio-under-starvation.md).
 
 On a Debian 12 from `debootstrap --variant=minbase`, `.ci/run` first failed: without the security updates among its sources, Debian's Rust is too old. `scripts/provide` now adds them for that one
 installation. Then it passed, in 406 s on eight cores, installing included.

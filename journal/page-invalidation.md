@@ -1,0 +1,32 @@
+# When the kernel's pages are dropped
+
+**Problem.** A mapping still showed old bytes 20 s after another host had written and closed the file, and would have for ever. **Choice.** A file's pages are
+dropped whenever the lease under which they were read ends, in the one function through which every lease ends. They are also dropped when the session runs out by
+this host's clock, and once a second while the file is shared. The code is `client/src/pages.rs`.
+
+## How we knew
+
+A review found that a host which went from a shared lease to ownership kept its pages. The client dropped pages at five call sites: a recall, a lapse, a voided lease,
+an idle shared lease and a failed write-back. We listed the other ways in which another host's write can get past a page, and found three more:
+
+| Case | Why no page was dropped |
+|---|---|
+| The host hands its lease back unasked, as it does to set a file's times or size | The next writer has nothing to recall |
+| The host is cut off for longer than its lease | It acted on the lapse only when it reached meta again |
+| The file stays shared, because hosts keep using other parts of it | The lease never ends |
+
+## Options
+
+- **Add a sixth call site.** It fixes the reported case and none of the other three.
+- **Drop pages when a lease is granted, if the file has changed.** A mapping makes no calls, so a host may never ask for another lease.
+- **Drop them when a lease ends.** Chosen. A page can only be filled by a read, and a read takes a lease, so no page outlives its lease by more than the time that the kernel takes to drop it.
+
+An owner that steps down to a cached lease in its last commit keeps its pages, because no other host can write in between.
+
+## Costs
+
+A host that has mapped a file and then first writes to it hands back its cached lease to ask for ownership, and so refills its pages once. A mapping of a file that hosts are
+writing in turns is refilled every second. When meta is out of reach for ten seconds, page faults wait as reads do, where they used to be served from pages that might be stale.
+We did not measure these costs.
+
+Files that are not open are skipped, because the kernel drops their pages at the next `open`. If pages are ever kept across opens, that test in `State::drop_pages` must go.
