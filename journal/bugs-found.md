@@ -95,3 +95,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: **a file was renamed into place although a quota had refused its mapped pages** | The error went only to the kernel | A failed page write-back counts as dropped writes | `stores_to_a_mapping_that_a_quota_refuses_are_reported_through_new_descriptors` |
 | Review: **a mapping stayed stale for ever** when a shared lease became ownership, or a lease was handed back unasked | Pages were dropped at five chosen call sites | [They are dropped wherever a lease ends](page-invalidation.md) | `a_mapping_is_refreshed_when_a_shared_lease_becomes_ownership`, `a_mapping_is_refreshed_when_its_host_gives_the_lease_up_unasked` |
 | Review: a mapping stayed stale for as long as its host was cut off, or the file stayed shared | No lease ended, as far as the client had been told | Pages are dropped when the session runs out, and each second while shared | `pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta`, `a_mapping_is_refreshed_while_the_file_stays_shared` |
+| `EIO` injected with `strace`: **a read hung** when every copy was unreadable, and nothing was repaired | `sendfile` failed after the header had gone, which the client took for a network fault | [The answer is finished with blocks that fail their checksums](media-errors.md) | `media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_readable` |
+| The same: one bad sector of the log failed a drive with the last copies | Any read error in the scrubber or in recovery was fatal | The scrubber rewrites the page, and recovery reads a mirror | `the_last_copies_survive_a_restart_with_an_unreadable_log` |

@@ -50,6 +50,7 @@ tests:
       - {series: 'catena_drive_copied_bytes_total', values: 1000x40}
       - {series: 'catena_cluster_drive_state{state="laggard"}', values: 1x40}
       - {series: 'catena_drive_works', values: 0x40}
+      - {series: 'catena_drive_has_read_errors', values: 1x40}
       - {series: 'catena_drive_mended_total', values: 0x20 1x20}
       - {series: 'catena_drive_unmendable_total', values: 0x20 1x20}
       - {series: 'catena_mount_oldest_call_seconds{instance="a"}', values: 0+60x40}
@@ -79,6 +80,7 @@ tests:
           - {labels: '{alertname="CatenaServerDown"}', value: 1}
           - {labels: '{alertname="CatenaNodeUnreachable"}', value: 1}
           - {labels: '{alertname="CatenaDriveFailed"}', value: 1}
+          - {labels: '{alertname="CatenaDriveReadErrors"}', value: 1}
           - {labels: '{alertname="CatenaDriveImpaired"}', value: 1}
           - {labels: '{alertname="CatenaCorruptionMended"}', value: 1}
           - {labels: '{alertname="CatenaRepairStuck"}', value: 1}

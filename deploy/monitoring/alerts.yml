@@ -78,11 +78,17 @@ groups:
 
       - alert: CatenaDriveFailed
         expr: catena_drive_works == 0
-        for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drive {{ $labels.drive }} has failed"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivefailed
+
+      - alert: CatenaDriveReadErrors
+        expr: catena_drive_has_read_errors == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drive {{ $labels.drive }} fails reads with media errors"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivereaderrors
 
       - alert: CatenaDriveImpaired
         expr: max without (instance) (catena_cluster_drive_state{state=~"laggard|cut off"})

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use catena_client::{Client, Config, ROOT, VolumeId};
-use catena_lab::{Cut, Drops, Goal, Kind, Lab, Node, Options};
+use catena_lab::{Cut, DriveFault, Drops, Goal, Kind, Lab, Node, Options};
 use catena_wire::Role;
 
 use crate::terminal::{Output, Step, plural, say};
@@ -68,6 +68,16 @@ pub enum Command {
         /// MiB/s, shared by reads and writes; 0 stalls the drive [default: back to the lab's own]
         #[arg(long, value_name = "N")]
         mibps: Option<u32>,
+    },
+    /// Give one drive media errors, a full file system or a dead controller; with no fault named, end it
+    DriveFault {
+        #[command(flatten)]
+        subject: Subject,
+        /// Which of its drives, counting from 0
+        #[arg(long, value_name = "N", default_value_t = 0, global = true)]
+        drive: u16,
+        #[command(subcommand)]
+        fault: Option<DriveFault>,
     },
     /// Wait until every chain has all its copies
     Wait {
@@ -159,6 +169,9 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Heal { subject, from } => subject.apply(|lab, node| lab.heal(node, from)),
         Command::Slow { subject, drive, mibps } => subject.apply(|lab, node| lab.slow(node, drive, mibps)),
+        Command::DriveFault { subject, drive, fault } => {
+            subject.apply(|lab, node| lab.drive_fault(node, drive, fault.as_ref()))
+        }
         Command::Wait { place, settled, seconds } => {
             let goal = if settled { Goal::Settled } else { Goal::Whole };
             wait(&place.open()?, goal, seconds.map_or(Duration::MAX, Duration::from_secs))

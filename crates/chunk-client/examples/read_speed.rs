@@ -158,6 +158,6 @@ impl LaneHandler for Corpus {
             queue_depth: 0,
             was_cached: false,
         }))?;
-        lane.send_file(&self.file, start as u64, length as usize)
+        lane.send_file(&self.file, start as u64, length as usize).map(drop)
     }
 }

@@ -19,7 +19,7 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::carried::Piece;
 use crate::directory::{DATA_PREFIX, Directory, data_file_number};
-use crate::disk::DiskFile;
+use crate::disk::{DiskFile, unless_full};
 use crate::hot::{Heat, Kept, slabs};
 use crate::record::{Extent, Record};
 use crate::residence::{is_cached, vacate};
@@ -71,8 +71,8 @@ pub struct Data {
 }
 
 impl Data {
-    pub fn open(directory: &Directory) -> Result<Self> {
-        let throttle = Throttle::new(directory.path());
+    pub fn open(directory: &Directory, obeys_throttle: bool) -> Result<Self> {
+        let throttle = Throttle::new(obeys_throttle.then(|| directory.path()));
         let data = Self {
             files: RwLock::default(),
             unsynced: Mutex::default(),
@@ -111,14 +111,7 @@ impl Data {
             self.adopt(number, directory.create(&format!("{DATA_PREFIX}{number}"))?)?;
         }
         let (file, offset) = self.locate(run.start);
-        match file.cached.allocate(offset..offset + length(run)) {
-            Err(error)
-                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
-            {
-                Ok(false)
-            }
-            result => Ok(result.map(|()| true)?),
-        }
+        Ok(unless_full(file.cached.allocate(offset..offset + length(run)))?)
     }
 
     pub fn punch(&self, run: &Run) -> io::Result<()> {
@@ -186,7 +179,7 @@ impl Data {
             let file = if source == Source::Cache { &file.cached } else { &file.direct };
             file.read(offset, &mut buffer[start..][..whole_units(extent.length) as usize]).map_err(
                 |error| {
-                    tracing::warn!(%error, "a chunk cannot be read");
+                    tracing::debug!(%error, "a chunk cannot be read");
                     Error::Corrupt
                 },
             )?;
@@ -207,7 +200,7 @@ impl Data {
             let bytes = NonZeroU64::new(PREFETCH_BYTES.min(end - start));
             let _ = fadvise(file.cached.handle(), start, bytes, Advice::WillNeed);
         }
-        (file.cached.handle().clone(), offset, is_cached)
+        (file.cached.handle_to_read(offset..end), offset, is_cached)
     }
 
     /// The bytes of a pinned extent of a hot chunk, in order and unverified.

@@ -8,16 +8,18 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_types::heartbeat::Lineage;
 use catena_types::{Chain, ClusterId, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
 
 use crate::disk::{Disk, DiskFile, Mutation, at};
-use crate::{Error, Result, THROTTLE_FILE};
+use crate::{Error, FAULT_FILE, Result, THROTTLE_FILE};
 
 pub const INDEX_FILE: &str = "index";
 pub const LOG_FILE: &str = "log";
+pub const LOG_MIRROR_FILE: &str = "log-mirror";
 pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
@@ -31,6 +33,7 @@ pub struct Directory {
     disk: Arc<dyn Disk>,
     path: PathBuf,
     lock: File,
+    read_errors: Arc<AtomicU64>,
 }
 
 impl Directory {
@@ -46,7 +49,7 @@ impl Directory {
             return Err(refuse("not a directory; name an empty directory on the drive".into()));
         }
         match lock.try_lock() {
-            Ok(()) => Ok(Self { disk, path: path.into(), lock }),
+            Ok(()) => Ok(Self { disk, path: path.into(), lock, read_errors: Arc::default() }),
             Err(TryLockError::WouldBlock) => {
                 Err(refuse("locked by a running storage server; stop it, or name another directory".into()))
             }
@@ -56,6 +59,11 @@ impl Directory {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// How many reads of the drive's files the device has failed.
+    pub fn read_errors(&self) -> u64 {
+        self.read_errors.load(Relaxed)
     }
 
     /// The target that lives here, or `None` if the directory is ours to format.
@@ -168,12 +176,11 @@ impl Directory {
     }
 
     pub fn open(&self, name: &str) -> Result<DiskFile> {
-        DiskFile::open(self.disk.clone(), self.path.join(name), OFlags::empty()).map_err(|error| match error
-            .kind()
-        {
-            io::ErrorKind::NotFound => Error::Damaged(error.to_string()),
-            _ => error.into(),
-        })
+        DiskFile::open(self.disk.clone(), self.path.join(name), OFlags::empty(), self.read_errors.clone())
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::NotFound => Error::Damaged(error.to_string()),
+                _ => error.into(),
+            })
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -183,7 +190,8 @@ impl Directory {
     /// The size of the host file system, and how much of it is left, in bytes.
     pub fn host_space(&self) -> io::Result<(u64, u64)> {
         let host = fstatvfs(&self.lock)?;
-        Ok((host.f_blocks.saturating_mul(host.f_frsize), host.f_bavail.saturating_mul(host.f_frsize)))
+        let available = if self.disk.is_full() { 0 } else { host.f_bavail };
+        Ok((host.f_blocks.saturating_mul(host.f_frsize), available.saturating_mul(host.f_frsize)))
     }
 
     /// What the directory holds, apart from what an empty drive may hold too.
@@ -192,7 +200,7 @@ impl Directory {
         for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
             names.push(entry?.file_name().to_string_lossy().into_owned());
         }
-        names.retain(|name| name != "lost+found" && !name.starts_with(THROTTLE_FILE));
+        names.retain(|name| name != "lost+found" && name != FAULT_FILE && !name.starts_with(THROTTLE_FILE));
         Ok(names)
     }
 
@@ -211,8 +219,17 @@ pub fn data_file_number(name: &str) -> Option<u64> {
 }
 
 fn is_ours(name: &str) -> bool {
-    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, CHAINS_FILE, NEXT_CHAINS_FILE, INDEX_FILE, LOG_FILE]
-        .contains(&name)
+    [
+        IDENTITY_FILE,
+        FORMATTING_FILE,
+        LINEAGE_FILE,
+        CHAINS_FILE,
+        NEXT_CHAINS_FILE,
+        INDEX_FILE,
+        LOG_FILE,
+        LOG_MIRROR_FILE,
+    ]
+    .contains(&name)
         || data_file_number(name).is_some()
 }
 

@@ -7,9 +7,13 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::{Errno, retry_on_intr};
+
+/// A device fails reads in units of this size or less, and direct reads are aligned to it.
+pub const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub enum Mutation<'a> {
@@ -26,6 +30,16 @@ pub enum Mutation<'a> {
 
 pub trait Disk: Send + Sync + std::fmt::Debug {
     fn apply(&self, path: &Path, mutation: Mutation<'_>) -> io::Result<()>;
+
+    /// Called before each read, so that a test can fail it.
+    fn admit_read(&self, _path: &Path, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Whether a test pretends that the file system has no free space.
+    fn is_full(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]
@@ -57,6 +71,16 @@ fn advise_space(file: &File, flags: FallocateFlags, range: Range<u64>) -> io::Re
     }
 }
 
+/// Turns a lack of space into `false`.
+pub fn unless_full(outcome: io::Result<()>) -> io::Result<bool> {
+    match outcome {
+        Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+            Ok(false)
+        }
+        outcome => outcome.map(|()| true),
+    }
+}
+
 /// Adds the path to an error, and keeps its kind.
 pub fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
@@ -67,19 +91,26 @@ pub struct DiskFile {
     disk: Arc<dyn Disk>,
     path: PathBuf,
     file: Arc<File>,
+    /// Shared by all the files of a drive.
+    read_errors: Arc<AtomicU64>,
 }
 
 impl DiskFile {
-    pub fn open(disk: Arc<dyn Disk>, path: PathBuf, flags: OFlags) -> io::Result<Self> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        path: PathBuf,
+        flags: OFlags,
+        read_errors: Arc<AtomicU64>,
+    ) -> io::Result<Self> {
         let flags = flags.bits().cast_signed();
         let file =
             File::options().read(true).write(true).custom_flags(flags).open(&path).map_err(at(&path))?;
-        Ok(Self { disk, path, file: Arc::new(file) })
+        Ok(Self { disk, path, file: Arc::new(file), read_errors })
     }
 
     /// The same file without the page cache, where the file system allows that.
     pub fn uncached(&self) -> io::Result<Self> {
-        match Self::open(self.disk.clone(), self.path.clone(), OFlags::DIRECT) {
+        match Self::open(self.disk.clone(), self.path.clone(), OFlags::DIRECT, self.read_errors.clone()) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(self.clone()),
             result => result,
         }
@@ -89,20 +120,42 @@ impl DiskFile {
         &self.file
     }
 
+    /// For a caller that reads `range` by itself. Under an injected fault, every read from it fails.
+    pub fn handle_to_read(&self, range: Range<u64>) -> Arc<File> {
+        let is_faulty = self.disk.admit_read(&self.path, range).is_err();
+        let write_only = is_faulty.then(|| File::options().write(true).open(&self.path).ok()).flatten();
+        write_only.map_or_else(|| self.file.clone(), Arc::new)
+    }
+
     pub fn length(&self) -> io::Result<u64> {
         Ok(self.file.metadata().map_err(at(&self.path))?.len())
     }
 
     pub fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(bytes, offset).map_err(at(&self.path))
+        self.counting_errors(offset, bytes.len(), || self.file.read_exact_at(bytes, offset))
     }
 
     /// Fewer bytes than asked for at the end of the file.
     pub fn read_some(&self, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
-        self.file.read_at(bytes, offset).map_err(at(&self.path))
+        self.counting_errors(offset, bytes.len(), || self.file.read_at(bytes, offset))
     }
 
-    /// Reads the whole file into zeroed memory. Reading its holes would fill the page cache with zeros.
+    /// Like [`Self::read_some`], but each page that cannot be read is filled with bytes that match no checksum.
+    pub fn read_past_errors(&self, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
+        let length = self.length()?.saturating_sub(offset).min(bytes.len() as u64) as usize;
+        if self.read_some(offset, bytes).is_ok_and(|read| read >= length) {
+            return Ok(length);
+        }
+        for (start, page) in (0..length).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
+            if self.read_some(offset + start as u64, page).is_err() {
+                page.fill(0xfe);
+            }
+        }
+        Ok(length)
+    }
+
+    /// Reads the whole file into zeroed memory, [past errors](Self::read_past_errors). Reading its holes would fill the
+    /// page cache with zeros.
     pub fn read_around_holes(&self, bytes: &mut [u8]) -> io::Result<()> {
         let mut end = 0;
         loop {
@@ -112,8 +165,22 @@ impl DiskFile {
             };
             end = seek(&self.file, SeekFrom::Hole(start))?;
             let part = bytes.get_mut(start as usize..end as usize).ok_or(io::ErrorKind::InvalidData)?;
-            self.read(start, part)?;
+            self.read_past_errors(start, part)?;
         }
+    }
+
+    fn counting_errors<T>(
+        &self,
+        offset: u64,
+        length: usize,
+        read: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let outcome = self.disk.admit_read(&self.path, offset..offset + length as u64).and_then(|()| read());
+        outcome.map_err(|error| {
+            // A file that is too short is not the device's error.
+            self.read_errors.fetch_add(error.raw_os_error().is_some().into(), Relaxed);
+            at(&self.path)(error)
+        })
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

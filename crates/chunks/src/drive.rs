@@ -15,6 +15,7 @@ use crate::data::{Source, Stay};
 use crate::directory::Directory;
 use crate::disk::{Disk, HostDisk};
 use crate::engine::{Claim, Engine};
+use crate::faults::FaultyDisk;
 use crate::patch::{Draft, most_bytes};
 use crate::record::{Change, Entry, Key, Record, encode};
 use crate::tally::Tally;
@@ -38,6 +39,14 @@ pub struct Options {
     pub capacity_bytes: Option<u64>,
     /// Where the drive's mark is noted, off the drive. Without it, [`Drive::stamp`] changes at every opening.
     pub tally_directory: Option<PathBuf>,
+    /// Obey the files [`FAULT_FILE`](crate::FAULT_FILE) and [`THROTTLE_FILE`](crate::THROTTLE_FILE). For tests only.
+    pub inject_faults: bool,
+}
+
+impl Options {
+    fn disk(&self, directory: &Path) -> Arc<dyn Disk> {
+        if self.inject_faults { Arc::new(FaultyDisk::new(directory)) } else { Arc::new(HostDisk) }
+    }
 }
 
 /// Tests shrink these, so that little work fills the log and misses the cache.
@@ -89,13 +98,13 @@ impl Drop for Reservation {
 impl Drive {
     /// Recovers the drive in `directory`, or formats the directory if it is empty.
     pub fn open(directory: impl AsRef<Path>, cluster: ClusterId, options: Options) -> Result<Self> {
-        Self::open_on(Arc::new(HostDisk), directory.as_ref(), cluster, &options, SIZES)
+        Self::open_on(options.disk(directory.as_ref()), directory.as_ref(), cluster, &options, SIZES)
     }
 
     /// Destroys this cluster's drive in `directory`, damaged or not, and opens it as a new, empty target.
     /// It refuses the directories that [`Self::open`] refuses.
     pub fn reformat(directory: impl AsRef<Path>, cluster: ClusterId, options: Options) -> Result<Self> {
-        let directory = Directory::lock(Arc::new(HostDisk), directory.as_ref())?;
+        let directory = Directory::lock(options.disk(directory.as_ref()), directory.as_ref())?;
         match directory.identify(cluster) {
             Ok(_) | Err(Error::Damaged(_)) => Self::start(directory, None, cluster, &options, SIZES),
             Err(error) => Err(error),
@@ -198,6 +207,11 @@ impl Drive {
     /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is the cure.
     pub fn is_damaged(&self) -> bool {
         matches!(self.engine.health(), Err(Error::Damaged(_)))
+    }
+
+    /// How many reads the device has failed since the drive was opened.
+    pub fn read_errors(&self) -> u64 {
+        self.engine.directory.read_errors()
     }
 
     /// Every chain that has been written and not discarded. Tombstones are not counted as chunks.

@@ -67,9 +67,9 @@ impl Engine {
         directory.sync()?;
         let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes)?;
         let summary = index.summary()?;
-        let log = Log::open(directory.open(LOG_FILE)?, summary.log_pages)?;
+        let log = Log::open(&directory, summary.log_pages)?;
         let Replay { changes, pieces, end } = log.replay(summary.filed)?;
-        let data = Data::open(&directory)?;
+        let data = Data::open(&directory, options.inject_faults)?;
         if end != summary.filed {
             data.restore(&pieces)?;
             index.file(&changes, end)?;

@@ -4,6 +4,7 @@
 //! identity   the cluster and the target that this directory belongs to
 //! data-N     chunks' bytes, in runs of 4 KiB units
 //! log        a ring of the latest changes, one batch for each group commit
+//! log-mirror a second copy of the log, read only where the log has a bad sector
 //! index      a B-tree of all older changes: records, used space and totals
 //! ```
 //!
@@ -26,6 +27,7 @@ mod disk;
 mod drive;
 mod engine;
 mod error;
+mod faults;
 mod hot;
 mod index;
 mod log;
@@ -47,6 +49,7 @@ mod window;
 pub use directory::FORMAT;
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
+pub use faults::FAULT_FILE;
 pub use hot::KEPT_BYTES;
 pub use pinned::{Pinned, Plan, Span};
 pub use scrub::Scrubbed;

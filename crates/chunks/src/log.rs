@@ -2,23 +2,36 @@
 //!
 //! A batch starts on a page, so it never rewrites a page of an earlier one, and is synced before the
 //! next is written. Only the last batch can be torn, and nobody was told that it was durable.
+//!
+//! Each batch is then copied to the same place in a mirror file, so that one bad sector loses nothing. Writers do not
+//! wait for the mirror to be synced. After the death of the process it is complete; after a power cut it may lack the
+//! last second. If the log has a bad sector where the mirror has no batch, recovery takes that for the end of the log.
+//! The drive's [tally](crate::tally) then decides whether the drive can prove that it has lost nothing, and a drive
+//! that cannot is never believed alone.
+
+use std::cell::LazyCell;
+use std::io;
+use std::time::{Duration, Instant};
 
 use catena_types::checksum;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::carried::{Cargo, Piece};
-use crate::disk::DiskFile;
+use crate::directory::{Directory, LOG_FILE, LOG_MIRROR_FILE};
+use crate::disk::{DiskFile, PAGE_BYTES, unless_full};
 use crate::record::{Change, Key, encode};
 use crate::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
 use crate::{Error, Result};
 
-const PAGE_SECTORS: usize = 8;
-const PAGE_BYTES: usize = PAGE_SECTORS * SECTOR_BYTES;
+const PAGE_SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
 const PAGE_CONTENT_BYTES: usize = PAGE_SECTORS * CONTENT_BYTES;
 /// The number of batches before this one, the length of its body, and the body's checksum.
 const HEADER_BYTES: usize = 16;
 /// The ring starts as a hole. Filling it a step ahead spares most syncs the host's own records of space.
 const FILL_PAGES: u64 = 64;
+/// How far the mirror on the device may lag behind the log.
+pub const MIRROR_LAG: Duration = Duration::from_secs(1);
 
 /// A place in the log: the batches before it, and the pages that they took over all laps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +50,9 @@ pub struct Replay {
 
 pub struct Log {
     file: DiskFile,
+    /// Absent if the drive had none, and no room to make one.
+    mirror: Option<DiskFile>,
+    mirror_unsynced_since: Mutex<Option<Instant>>,
     pages: u64,
 }
 
@@ -46,11 +62,22 @@ impl Log {
         Ok(file.sync()?)
     }
 
-    pub fn open(file: DiskFile, pages: u64) -> Result<Self> {
+    pub fn open(directory: &Directory, pages: u64) -> Result<Self> {
+        let file = directory.open(LOG_FILE)?;
         if file.length()? != pages * PAGE_BYTES as u64 {
             return Err(Error::Damaged("the log has the wrong length".into()));
         }
-        Ok(Self { file, pages })
+        let mirror = directory.create(LOG_MIRROR_FILE).and_then(|mirror| {
+            if mirror.length()? != file.length()? {
+                mirror.set_length(file.length()?)?;
+            }
+            Ok(mirror)
+        });
+        let mirror = match mirror {
+            Err(_) if directory.host_space()?.1 == 0 => None,
+            mirror => Some(mirror?),
+        };
+        Ok(Self { file, mirror, mirror_unsynced_since: Mutex::default(), pages })
     }
 
     pub fn pages(&self) -> u64 {
@@ -81,6 +108,7 @@ impl Log {
             [&end.batches.to_le_bytes()[..], &length, &checksum(&body).to_le_bytes(), &body].concat();
         let pages = pages_for(body.len());
         batch.resize(pages as usize * PAGE_CONTENT_BYTES, 0);
+        let mut sealed = Vec::new();
         for (page, content) in (end.pages..).zip(batch.chunks(PAGE_CONTENT_BYTES)) {
             if page < self.pages && page.is_multiple_of(FILL_PAGES) {
                 // Page by page: one write would leave a large folio, which is written back whole when dirty.
@@ -88,25 +116,51 @@ impl Log {
                     self.file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
                 }
             }
-            self.write_page(page % self.pages, content)?;
+            let (offset, sectors) = seal_page(page % self.pages, content);
+            self.file.write(offset, &sectors)?;
+            sealed.push((offset, sectors));
         }
         self.file.sync()?;
+        self.write_mirror(&sealed)?;
         Ok((count, Position { batches: end.batches + 1, pages: end.pages + pages }))
     }
 
-    fn write_page(&self, page: u64, content: &[u8]) -> Result<()> {
-        let mut sectors = Vec::with_capacity(PAGE_BYTES);
-        for (number, content) in (page * PAGE_SECTORS as u64..).zip(content.chunks(CONTENT_BYTES)) {
-            sector::seal(number, content, &mut sectors);
-        }
-        Ok(self.file.write(page * PAGE_BYTES as u64, &sectors)?)
+    /// Call it only for pages that are durable in the log, so that the mirror never has a batch that the log lost.
+    fn write_mirror(&self, pages: &[(u64, Vec<u8>)]) -> io::Result<()> {
+        let Some(mirror) = &self.mirror else { return Ok(()) };
+        let written = pages.iter().try_for_each(|(offset, sectors)| mirror.write(*offset, sectors));
+        self.mirror_unsynced_since.lock().get_or_insert_with(Instant::now);
+        unless_full(written).map(drop)
+    }
+
+    /// Syncs the mirror if it has lagged for half of [`MIRROR_LAG`]. Call it at least that often.
+    pub fn sync_mirror(&self) -> io::Result<()> {
+        let is_due =
+            self.mirror_unsynced_since.lock().take_if(|since| since.elapsed() >= MIRROR_LAG / 2).is_some();
+        self.mirror.iter().filter(|_| is_due).try_for_each(DiskFile::sync)
+    }
+
+    pub fn has_mirror(&self) -> bool {
+        self.mirror.is_some()
+    }
+
+    fn read_ring(&self, file: Option<&DiskFile>) -> Result<Ring> {
+        let mut ring = Ring(vec![0; self.pages as usize * PAGE_BYTES]);
+        file.iter().try_for_each(|file| file.read_around_holes(&mut ring.0))?;
+        Ok(ring)
     }
 
     pub fn replay(&self, start: Position) -> Result<Replay> {
-        let mut ring = Ring(vec![0; self.pages as usize * PAGE_BYTES]);
-        self.file.read_around_holes(&mut ring.0)?;
+        let ring = self.read_ring(Some(&self.file))?;
+        let mirror = LazyCell::new(|| self.read_ring(self.mirror.as_ref()));
+        let batch_at = |at: Position| {
+            ring.batch(at.pages, |number| number == at.batches).or_else(|error| {
+                tracing::warn!(%error, batch = at.batches, "the log has a bad sector; reading its mirror");
+                mirror.as_ref().map_err(Error::clone)?.batch(at.pages, |number| number == at.batches)
+            })
+        };
         let (mut changes, mut pieces, mut end) = (Vec::new(), Vec::new(), start);
-        while let Some((_, body)) = ring.batch(end.pages, |number| number == end.batches)? {
+        while let Some((_, body)) = batch_at(end)? {
             let (cargo, mut rest) = postcard::take_from_bytes(&body)?;
             match cargo {
                 Cargo::Synced => pieces.clear(),
@@ -127,6 +181,15 @@ impl Log {
             None => Ok(Replay { changes, pieces, end }),
         }
     }
+}
+
+/// The page's offset in the file, and its sectors.
+fn seal_page(page: u64, content: &[u8]) -> (u64, Vec<u8>) {
+    let mut sectors = Vec::with_capacity(PAGE_BYTES);
+    for (number, content) in (page * PAGE_SECTORS as u64..).zip(content.chunks(CONTENT_BYTES)) {
+        sector::seal(number, content, &mut sectors);
+    }
+    (page * PAGE_BYTES as u64, sectors)
 }
 
 fn pages_for(body_bytes: usize) -> u64 {

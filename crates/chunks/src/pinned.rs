@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use catena_types::Payload;
+use catena_types::{Payload, block_pieces};
 
 use crate::Result;
 use crate::data::{Source, stored_bytes};
@@ -52,6 +52,18 @@ impl Pinned {
     /// the payload is empty and at offset zero.
     pub fn read(&self, range: Range<u32>) -> Result<Payload> {
         self.engine.data.read(&self.record, self.record.widen(range), Source::Cache)
+    }
+
+    /// The bytes of `range`, which must be whole blocks of the chunk, read one block at a time. Blocks that are
+    /// unreadable or corrupt are left as zeros, and listed by their ranges in the chunk.
+    pub fn read_intact(&self, range: Range<u32>) -> (Vec<u8>, Vec<Range<usize>>) {
+        let (start, mut bytes) = (range.start as usize, vec![0; range.len()]);
+        let blocks = block_pieces(0, bytes.len()).filter(|block| {
+            let read = self.read((start + block.start) as u32..(start + block.end) as u32);
+            read.map(|good| bytes[block.clone()].copy_from_slice(good.bytes())).is_err()
+        });
+        let bad = blocks.map(|block| start + block.start..start + block.end).collect();
+        (bytes, bad)
     }
 
     /// Verifies the whole chunk as it is on the device, not in the page cache.

@@ -2,20 +2,20 @@
 //!
 //! The log is only ever read after a crash, and memory has all that it holds: a checkpoint makes a bad sector
 //! dispensable. A bad sector of the index is rewritten if the page cache still has it, or if one bit is to blame.
+//! A sector is bad if it fails its checksum or cannot be read.
 
 use catena_types::Buffer;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
-use crate::directory::{INDEX_FILE, LOG_FILE};
-use crate::disk::DiskFile;
+use crate::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE};
+use crate::disk::{DiskFile, PAGE_BYTES};
 use crate::engine::Engine;
 use crate::sector::{self, SECTOR_BYTES};
 use crate::{Drive, Error, Result};
 
 const STEP_BYTES: usize = 1 << 20;
-/// Direct reads are aligned to this on any device.
-const ALIGNMENT: u64 = 4096;
+const ALIGNMENT: u64 = PAGE_BYTES as u64;
 
 /// What one step of [`Drive::scrub_records`] did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,7 +32,9 @@ impl Drive {
         let engine = &*self.engine;
         engine.health()?;
         // Mending the log takes a checkpoint, which needs a sound index.
-        for name in [INDEX_FILE, LOG_FILE] {
+        for name in
+            [INDEX_FILE, LOG_FILE].into_iter().chain(engine.log.has_mirror().then_some(LOG_MIRROR_FILE))
+        {
             let cached = engine.vital(engine.directory.open(name))?;
             let file = Records { engine, name, direct: engine.vital(cached.uncached())?, cached };
             let mut offset = 0;
@@ -81,8 +83,8 @@ impl Records<'_> {
         };
         match self.name {
             _ if bad.is_empty() => {}
-            LOG_FILE => self.engine.with_log_filed(mend_all)?,
-            _ => self.engine.between_checkpoints(mend_all)?,
+            INDEX_FILE => self.engine.between_checkpoints(mend_all)?,
+            _ => self.engine.with_log_filed(mend_all)?,
         }
         Ok(scrubbed)
     }
@@ -90,21 +92,25 @@ impl Records<'_> {
     /// With the number of bytes that the file has there.
     fn bad_sectors(&self, offset: u64) -> Result<(u32, Vec<u64>)> {
         let mut buffer = Buffer::new(STEP_BYTES);
-        let length = self.direct.read_some(offset, &mut buffer)?;
+        let length = self.direct.read_past_errors(offset, &mut buffer)?;
         let sectors = (offset / SECTOR_BYTES as u64..).zip(buffer[..length].chunks_exact(SECTOR_BYTES));
         let bad = sectors.filter(|&(number, bytes)| !sector::is_sound(number, bytes));
         Ok((length as u32, bad.map(|(number, _)| number).collect()))
     }
 
+    /// Writes the sector's whole page, since the kernel would first try to read a page that is only partly written.
     fn mend(&self, number: u64) -> Result<bool> {
-        let (offset, mut bytes) = (number * SECTOR_BYTES as u64, [0; SECTOR_BYTES]);
+        let offset = number * SECTOR_BYTES as u64;
+        let (start, mut page) = (offset / ALIGNMENT * ALIGNMENT, vec![0; PAGE_BYTES]);
         if self.name == INDEX_FILE {
-            self.cached.read(offset, &mut bytes)?;
-            if !sector::correct(number, &mut bytes) {
+            let Ok(length) = self.cached.read_some(start, &mut page) else { return Ok(false) };
+            page.truncate(length);
+            let sector = page.as_chunks_mut().0.get_mut((offset - start) as usize / SECTOR_BYTES);
+            if !sector.is_some_and(|sector| sector::correct(number, sector)) {
                 return Ok(false);
             }
         }
-        self.cached.write(offset, &bytes)?;
+        self.cached.write(start, &page)?;
         Ok(true)
     }
 }

@@ -8,11 +8,12 @@ use std::{fs, io, thread};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// While a drive's directory has this file, its data moves at the MiB/s written there. Zero stalls it.
+/// It has no effect without [`Options::inject_faults`](crate::Options::inject_faults).
 pub const THROTTLE_FILE: &str = "throttle";
 const REREAD_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Throttle {
-    path: PathBuf,
+    path: Option<PathBuf>,
     depth: AtomicUsize,
     read_bytes: AtomicU64,
     queue: Mutex<Queue>,
@@ -38,12 +39,13 @@ impl Drop for Transfer<'_> {
 }
 
 impl Throttle {
-    pub fn new(directory: &Path) -> Self {
+    /// Without a directory it only counts transfers.
+    pub fn new(directory: Option<&Path>) -> Self {
         let now = Instant::now();
         let queue =
             Queue { bytes_per_second: None, reread_at: now, next_ticket: 0, serving: 0, busy_until: now };
         Self {
-            path: directory.join(THROTTLE_FILE),
+            path: directory.map(|directory| directory.join(THROTTLE_FILE)),
             depth: 0.into(),
             read_bytes: 0.into(),
             queue: queue.into(),
@@ -103,10 +105,10 @@ impl Throttle {
 
     /// Reads the file under the lock, or others would slip past at the old rate meanwhile.
     fn rate(&self, queue: &mut Queue) -> Option<f64> {
-        let now = Instant::now();
+        let (path, now) = (self.path.as_ref()?, Instant::now());
         if now >= queue.reread_at {
             queue.reread_at = now + REREAD_INTERVAL;
-            match fs::read_to_string(&self.path) {
+            match fs::read_to_string(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => queue.bytes_per_second = None,
                 // A file that is being rewritten may be empty for a moment: keep the old rate.
                 text => queue.bytes_per_second = text.ok().and_then(parse_rate).or(queue.bytes_per_second),

@@ -11,6 +11,7 @@ use catena_types::Patch;
 use parking_lot::{Condvar, Mutex};
 
 use crate::engine::Engine;
+use crate::log::MIRROR_LAG;
 use crate::record::Key;
 use crate::runs::{Run, length};
 use crate::slack::{Priority, Usage, slack_bytes};
@@ -101,7 +102,8 @@ impl Drop for Upkeep {
 }
 
 fn keep_log(engine: &Engine) -> Result<()> {
-    while engine.log_alarm.wait(Duration::from_secs(3600)) {
+    while engine.log_alarm.wait(MIRROR_LAG / 2) {
+        engine.log.sync_mirror()?;
         engine.checkpoint_beyond(engine.checkpoint_pages())?;
         let ticket = engine.catalog.lock().submitted;
         if engine.log_alarm.sleep(LAZY_DELAY) && engine.catalog.lock().durable < ticket {

@@ -182,7 +182,7 @@ fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 }
 
 /// Readers see the old text or the new one.
-fn replace(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
     let folder = path.parent().context("a file has a parent")?;
     create(folder)?;
     let draft = folder.join(format!(".draft-{:x}", rand::random::<u64>()));

@@ -75,20 +75,26 @@ impl Lab {
 
     /// Sets one drive's bandwidth. Zero stalls it, and none restores the lab's own.
     pub fn slow(&self, server: Node, drive: u16, mibps: Option<u32>) -> Result<()> {
-        let plan = self.plan();
-        plan.check_has(server)?;
-        ensure!(server.kind == Kind::Storage, "only storage nodes have drives to slow down");
-        ensure!(drive < plan.drives, "{server} has drives 0 to {}", plan.drives - 1);
-        self.directory.throttle(server, drive, mibps.or(plan.drive_mibps))
+        self.check_has_drive(server, drive)?;
+        self.directory.throttle(server, drive, mibps.or(self.plan().drive_mibps))
     }
 
-    /// Resumes every node, heals every cut, and restores every drive's bandwidth. Starts nothing.
+    pub(crate) fn check_has_drive(&self, server: Node, drive: u16) -> Result<()> {
+        let plan = self.plan();
+        plan.check_has(server)?;
+        ensure!(server.kind == Kind::Storage, "only storage nodes have drives");
+        ensure!(drive < plan.drives, "{server} has drives 0 to {}", plan.drives - 1);
+        Ok(())
+    }
+
+    /// Resumes every node, heals every cut, and ends every drive's slowness and fault. Starts nothing.
     pub fn end_faults(&self) -> Result<()> {
         let _lock = self.directory.lock()?;
         let plan = self.plan();
         self.change_cuts(Vec::clear)?;
         for server in plan.nodes(Kind::Storage) {
             (0..plan.drives).try_for_each(|drive| self.slow(server, drive, None))?;
+            (0..plan.drives).try_for_each(|drive| self.drive_fault(server, drive, None))?;
         }
         self.signal(&plan.all_nodes(), Signal::CONT)
     }

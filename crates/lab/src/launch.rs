@@ -1,4 +1,5 @@
-//! Each node's command line. Only the wait before rebuilding differs from production.
+//! Each node's command line. It differs from production only in the wait before rebuilding, and in that storage
+//! servers accept injected faults.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -48,6 +49,7 @@ fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
     for drive in 0..plan.drives {
         command.arg("--drive").arg(lab.directory.drive(node, drive));
     }
+    command.arg("--inject-faults");
     command.arg("--run-dir").arg(lab.directory.memory(node));
     command.args(plan.drive_gib.map(|gib| format!("--drive-gib={gib}")));
     command

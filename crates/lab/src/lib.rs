@@ -5,6 +5,7 @@
 
 mod confinement;
 mod directory;
+mod drive_faults;
 mod etcd;
 mod faults;
 mod fuse;
@@ -22,6 +23,7 @@ use std::time::{Duration, Instant};
 
 pub use confinement::Confinement;
 pub use directory::Directory;
+pub use drive_faults::DriveFault;
 pub use lab::Lab;
 pub use network::{Cut, Drops, RELAY_MARK, isolate};
 pub use node::{Kind, Node};

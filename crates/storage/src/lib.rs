@@ -13,6 +13,7 @@
 //! few of the threads that other drives use, so a hung drive takes out only its own target.
 
 mod budget;
+mod condition;
 mod congestion;
 mod errands;
 mod forward;
@@ -79,6 +80,9 @@ pub struct Config {
     /// Encrypt chunks on the network too; everything else always is
     #[arg(long)]
     pub encrypt_bulk: bool,
+    /// Obey the files `fault` and `throttle` in each drive's directory, which make it fail or slow down; for tests only
+    #[arg(long)]
+    pub inject_faults: bool,
     /// The address that outgoing connections come from [default: the one it listens on]
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,

@@ -55,7 +55,9 @@ pub fn measure(server: &Server, sheet: &mut Sheet) {
 }
 
 #[rustfmt::skip]
-fn measure_drive(Target { drive, meter, .. }: &Target, labels: Labels, sheet: &mut Sheet) {
+fn measure_drive(target: &Target, labels: Labels, sheet: &mut Sheet) {
+    let Target { drive, meter, .. } = target;
+    sheet.gauge("catena_drive_has_read_errors", labels, target.has_recent_read_errors(), "It has media errors, and damage was last found within an hour.");
     let (counters, (capacity, free)) = (meter.counters(drive), drive.space());
     sheet.gauge("catena_drive_capacity_bytes", labels, capacity, "Its size.");
     sheet.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
@@ -71,6 +73,7 @@ fn measure_drive(Target { drive, meter, .. }: &Target, labels: Labels, sheet: &m
         ("catena_drive_version_queries_total", counters.version_queries, "Questions to tails."),
         ("catena_drive_copied_bytes_total", counters.copied_bytes, "Received in repairs and moves."),
         ("catena_drive_scrubbed_bytes_total", counters.scrubbed_bytes, "Verified by the scrubber."),
+        ("catena_drive_read_errors_total", drive.read_errors(), "Reads that the device failed."),
         ("catena_drive_mended_total", counters.repaired_chunks, "Corrupt chunks and sectors that were mended."),
         ("catena_drive_unmendable_total", meter.unmendable.load(Relaxed), "Times that a block was corrupt in every copy."),
     ] {

@@ -1,4 +1,4 @@
-//! Mends a copy whose bytes no longer match their checksums, from other members' copies of the same version.
+//! Mends a copy whose bytes are unreadable or fail their checksums, from other members' copies of the same version.
 //!
 //! It works block by block, so a chunk survives damage to every copy unless all lose the same block. The chain
 //! does not take part: the version stays what it is, so no reader can tell.
@@ -9,9 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, Pinned};
-use catena_types::{
-    BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, Version, block_pieces, checksum,
-};
+use catena_types::{BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, Version, checksum};
 use catena_wire::storage::{Read, Request, Response, Route};
 
 use crate::slot::Slot;
@@ -35,12 +33,7 @@ struct Puzzle {
 
 impl Puzzle {
     fn from_own_copy(pinned: &Pinned) -> Self {
-        let mut bytes = vec![0; pinned.length() as usize];
-        let mut missing: Vec<_> = block_pieces(0, bytes.len()).collect();
-        missing.retain(|block| {
-            let read = pinned.read(block.start as u32..block.end as u32);
-            read.map(|good| bytes[block.clone()].copy_from_slice(good.bytes())).is_err()
-        });
+        let (bytes, missing) = pinned.read_intact(0..pinned.length());
         Self { bytes, missing }
     }
 
@@ -107,14 +100,14 @@ impl Slot {
         }
         let salvage = puzzle.finish();
         if !salvage.lost_blocks.is_empty() {
-            tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt, and no member has a good one now");
+            tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
             target.meter.unmendable.fetch_add(all_answered.into(), Relaxed);
             return all_answered.then_some(salvage);
         }
         match target.drive.repair(pinned, &salvage.payload) {
             Ok(()) => {
                 target.meter.count(|counters| counters.repaired_chunks += 1);
-                tracing::warn!(target = %target.id, %chunk, "found and mended a corrupt copy");
+                tracing::warn!(target = %target.id, %chunk, "found and mended a corrupt or unreadable copy");
             }
             Err(Error::NoSpace) => {}
             failed => _ = target.check(failed),

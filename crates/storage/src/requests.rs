@@ -1,6 +1,7 @@
 //! Clients' reads, writes and listings, each served on its lane's own thread.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -215,11 +216,34 @@ fn send_unread(lane: &mut Lane, slot: &Slot, pinned: &Pinned, data: Data) -> io:
     let plan = pinned.plan(data.offset..data.offset + data.length);
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
     lane.queue(&Response::Data(Data { checksums: plan.checksums, was_cached: plan.is_cached, ..data }))?;
-    plan.spans.iter().try_for_each(|span| match span {
-        Span::File { file, offset, length } => lane.send_file(file, *offset, *length as usize),
-        Span::Memory(bytes) => send_in_turn(lane, slot, bytes),
-        Span::Zeros(length) => pieces(*length).try_for_each(|piece| lane.send_bytes(&ZEROS[..piece])),
-    })
+    let mut sent = 0;
+    for span in &plan.spans {
+        let (length, taken) = match span {
+            Span::File { file, offset, length } => {
+                (*length, lane.send_file(file, *offset, *length as usize)? as u32)
+            }
+            Span::Memory(bytes) => {
+                send_in_turn(lane, slot, bytes).map(|()| (bytes.len() as u32, bytes.len() as u32))?
+            }
+            Span::Zeros(length) => pieces(*length)
+                .try_for_each(|piece| lane.send_bytes(&ZEROS[..piece]))
+                .map(|()| (*length, *length))?,
+        };
+        sent += taken;
+        if taken < length {
+            return send_intact(lane, pinned, plan.offset..plan.offset + plan.length, sent);
+        }
+    }
+    Ok(())
+}
+
+/// Finishes an answer after a media error, with zeros for the blocks that cannot be read. They fail the reader's
+/// checksums, so the reader goes to another replica and has this one repaired, exactly as after a flipped bit. A peer
+/// that is repairing its own copy still gets every good block.
+fn send_intact(lane: &mut Lane, pinned: &Pinned, range: Range<u32>, already_sent: u32) -> io::Result<()> {
+    let (bytes, _) = pinned.read_intact(range);
+    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.send_bytes(&bytes[already_sent as usize..])
 }
 
 /// No drive holds back the readers of a hot chunk, so hundreds would be runnable at once, and each step of a write

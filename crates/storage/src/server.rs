@@ -160,7 +160,11 @@ impl Server {
 
     fn options(&self) -> Options {
         let capacity_bytes = self.config.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64);
-        Options { capacity_bytes, tally_directory: Some(self.config.run_dir.clone()) }
+        Options {
+            capacity_bytes,
+            tally_directory: Some(self.config.run_dir.clone()),
+            inject_faults: self.config.inject_faults,
+        }
     }
 }
 

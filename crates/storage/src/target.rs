@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
+use crate::condition::DamageClock;
 use crate::errands;
 use crate::lineage::Witness;
 use crate::meter::Meter;
@@ -42,6 +43,7 @@ pub struct Target {
     pub drive: Drive,
     pub peers: Arc<Peers>,
     pub meter: Meter,
+    pub damage_clock: DamageClock,
     /// Held by the reader that is sending a hot chunk's bytes.
     pub hot_turn: parking_lot::FairMutex<()>,
     pub prober: Prober,
@@ -74,6 +76,7 @@ impl Target {
             drive,
             peers,
             meter: Meter::default(),
+            damage_clock: DamageClock::default(),
             hot_turn: ().into(),
             prober: Prober::default(),
             tombstones: Tombstones::default(),
@@ -146,6 +149,7 @@ impl Target {
             capacity_bytes,
             free_bytes,
             failure: self.failure.get().cloned(),
+            warning: self.warning(),
             counters: self.meter.counters(&self.drive),
             probe: self.latest_probe(),
             holdings: with_holdings.then(|| self.drive.holdings()),

@@ -55,6 +55,8 @@ pub struct TargetReport {
     pub free_bytes: u64,
     /// Why the target has stopped for the rest of this incarnation, if it has.
     pub failure: Option<String>,
+    /// What the operator should know about a target that still works.
+    pub warning: Option<String>,
     pub counters: Counters,
     pub probe: Probe,
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.

@@ -335,7 +335,7 @@ pub struct TargetStatus {
     pub id: TargetId,
     pub slot: u16,
     pub state: TargetState,
-    /// Why it is failed, slow or cut off.
+    /// Why it is failed, slow or cut off; or what is wrong with a drive that is up.
     pub reason: Option<String>,
     /// The number of chains that it is a member of.
     pub chains: u32,

@@ -147,7 +147,8 @@ pub fn troubled_drives(status: &Status) -> Vec<String> {
         if !server.up {
             return vec![format!("{}: down, silent for {}", server.name, span(server.silent_ms / 1000))];
         }
-        let troubled = server.targets.iter().filter(|target| target.state != TargetState::Up);
+        let troubled =
+            server.targets.iter().filter(|target| target.state != TargetState::Up || target.reason.is_some());
         let line = |target: &TargetStatus| {
             let reason = target.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
             format!("{} drive {}: {}{reason}", server.name, target.slot, target.state)

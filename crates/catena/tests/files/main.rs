@@ -3,6 +3,7 @@
 mod backups;
 mod cluster;
 mod credentials;
+mod drives;
 mod faults;
 mod fsck;
 mod gifts;

@@ -24,41 +24,41 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const WATCH: Duration = Duration::from_secs(1);
 const BLOCK: usize = BLOCK_BYTES as usize;
 
-fn server(index: u16) -> Node {
+pub fn server(index: u16) -> Node {
     Kind::Storage.node(index)
 }
 
 impl Cluster {
-    fn of(servers: u16, drives: u16) -> Self {
+    pub fn of(servers: u16, drives: u16) -> Self {
         Self::with(Options { servers: Some(servers), drives: Some(drives), ..Options::default() })
     }
 
-    fn now(&self) -> Status {
+    pub fn now(&self) -> Status {
         self.status().unwrap()
     }
 
-    fn drives(&self, index: u16) -> Vec<TargetStatus> {
+    pub fn drives(&self, index: u16) -> Vec<TargetStatus> {
         self.now().servers.into_iter().find(|it| it.name == server(index).to_string()).unwrap().targets
     }
 
-    fn whole(&self) {
+    pub fn whole(&self) {
         self.wait(Goal::Whole, PATIENCE).unwrap();
     }
 
-    fn start_all(&self, servers: &[u16]) {
+    pub fn start_all(&self, servers: &[u16]) {
         servers.iter().for_each(|&index| self.start(server(index)).unwrap());
     }
 
-    fn wipe_all(&self, servers: &[u16]) {
+    pub fn wipe_all(&self, servers: &[u16]) {
         servers.iter().for_each(|&index| self.wipe(server(index)).unwrap());
     }
 
-    fn evict(&self, index: u16) {
+    pub fn evict(&self, index: u16) {
         self.kill(server(index)).unwrap();
         eventually("it has left its chains", || self.drives(index).iter().all(|drive| drive.chains == 0));
     }
 
-    fn assert_holds(&self, files: &[Vec<u8>]) {
+    pub fn assert_holds(&self, files: &[Vec<u8>]) {
         let client = self.client();
         files
             .iter()
@@ -83,13 +83,13 @@ impl Cluster {
         chain.members.iter().map(|member| self.plan().node_at(member.address).unwrap().index).collect()
     }
 
-    fn has_mended(&self, index: u16) -> bool {
+    pub fn has_mended(&self, index: u16) -> bool {
         self.drives(index)[0].counters.repaired_chunks > 0
     }
 }
 
 /// Small files named by their numbers, enough of them to be on most chains.
-fn populate(client: &Client, seed: u64) -> Vec<Vec<u8>> {
+pub fn populate(client: &Client, seed: u64) -> Vec<Vec<u8>> {
     let files: Vec<_> = (0..48).map(|name| pattern(seed * 100 + name, 3 * BLOCK + 77)).collect();
     files.iter().enumerate().for_each(|(name, bytes)| store(client, &name.to_string(), bytes));
     files
@@ -385,14 +385,16 @@ fn a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it
 fn a_drive_with_flipped_bits_in_its_index_or_log_is_refilled_and_its_neighbour_is_not() {
     let cluster = Cluster::of(3, 2);
     let files = populate(&cluster.client(), 1);
-    for (slot, name) in [(0, "index"), (1, "log")] {
+    for (slot, names) in [(0, &["index"][..]), (1, &["log", "log-mirror"])] {
         let ids = || cluster.drives(0).iter().map(|drive| drive.id).collect::<BTreeSet<_>>();
         let (damaged, intact) = (cluster.drives(0)[slot].id, cluster.drives(0)[1 - slot].id);
         cluster.kill(server(0)).unwrap();
-        let path = cluster.directory().drive(server(0), slot as u16).join(name);
-        let mut bytes = fs::read(&path).unwrap();
-        bytes.iter_mut().skip(100).step_by(4096).for_each(|byte| *byte ^= 4);
-        fs::write(path, bytes).unwrap();
+        for name in names {
+            let path = cluster.directory().drive(server(0), slot as u16).join(name);
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().skip(100).step_by(4096).for_each(|byte| *byte ^= 4);
+            fs::write(path, bytes).unwrap();
+        }
         cluster.start_all(&[0]);
         eventually("it has started over", || !ids().contains(&damaged) && ids().len() == 2);
         assert!(ids().contains(&intact));

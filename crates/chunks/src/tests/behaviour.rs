@@ -274,7 +274,9 @@ fn the_throttle_stalls_data_but_not_lookups_and_shares_its_rate() {
     let directory = scratch();
     write(&open(directory.path()).unwrap(), 0, 1, Patch::replace(CHUNK_BYTES)).unwrap();
     fs::write(directory.path().join(THROTTLE_FILE), "0\n").unwrap();
-    let drive = open(directory.path()).unwrap();
+    write(&open(directory.path()).unwrap(), 1, 1, Patch::replace(CHUNK_BYTES))
+        .expect("it takes a flag to stall a drive");
+    let drive = open_with_faults(directory.path()).unwrap();
     let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
     let released = thread::scope(|scope| {
         scope.spawn(|| pinned.plan(0..CHUNK_BYTES));

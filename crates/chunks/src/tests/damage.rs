@@ -81,7 +81,7 @@ fn a_bit_flipped_in_any_sector_of_the_index_or_log_is_harmless_or_reported() {
             noticed +=
                 usize::from(notices(image, &expected, |path| flip(&writable(&path.join(name)), offset, bit)));
         }
-        assert!(noticed > 0, "no flip in the {name} was noticed");
+        assert_eq!(noticed == 0, name == "log", "only the log has a mirror; {noticed} flips hurt the {name}");
     }
 }
 
@@ -241,4 +241,59 @@ fn the_scrubber_finds_nothing_in_records_that_are_being_written() {
             assert_eq!(scrub_records(&drive), (0, 0));
         }
     });
+}
+
+#[test]
+fn any_one_unreadable_page_of_the_log_loses_nothing_and_bad_pages_in_both_copies_are_damage() {
+    let ([killed, _], workload) = used_drives();
+    let mut refusals = 0;
+    for start in (0..32 * 4096).step_by(4096) {
+        let directory = scratch();
+        let reopen = |harm: &dyn Fn(&Path)| {
+            killed.write_to(directory.path());
+            harm(directory.path());
+            let fault = format!("unreadable log {start} {}", start + 4096);
+            fs::write(directory.path().join(crate::FAULT_FILE), fault).unwrap();
+            open_with_faults(directory.path()).and_then(|drive| Contents::of(&drive))
+        };
+        assert_eq!(reopen(&|_| ()).as_ref(), Ok(workload.now()), "the page at {start}");
+        match reopen(&|path| flip(&writable(&path.join("log-mirror")), start + 3, 0)) {
+            Err(Error::Damaged(_)) => refusals += 1,
+            contents => assert_eq!(contents.as_ref(), Ok(workload.now())),
+        }
+    }
+    assert!(refusals > 1);
+}
+
+#[test]
+fn a_last_batch_lost_from_both_copies_of_the_log_costs_the_drive_its_proof_of_being_current() {
+    let (directory, tallies) = (scratch(), scratch());
+    let options =
+        Options { inject_faults: true, tally_directory: Some(tallies.path().into()), ..Options::default() };
+    let open = || Drive::open(directory.path(), CLUSTER, options.clone()).unwrap();
+    let drive = open();
+    write(&drive, 0, 1, Patch::replace(10)).unwrap();
+    drive.engine.flush().unwrap();
+    let (stamp, last) = (drive.stamp(), drive.mark() - 1);
+    drop(drive);
+    // A power cut can leave the mirror behind the log.
+    writable(&directory.path().join("log-mirror")).write_all_at(&[0; 4096], last * 4096).unwrap();
+    inject(directory.path(), &format!("unreadable log {} {}", last * 4096, u64::MAX));
+    assert_ne!(open().stamp(), stamp);
+}
+
+#[test]
+fn the_scrubber_rewrites_unreadable_pages_of_the_log_and_the_drive_carries_on() {
+    let directory = scratch();
+    let drive = open_with_faults(directory.path()).unwrap();
+    (0..9).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
+    let expected = Contents::of(&drive);
+    inject(directory.path(), "unreadable log 4096 8192");
+    assert_eq!([scrub_records(&drive), scrub_records(&drive)], [(8, 0), (0, 0)]);
+    inject(directory.path(), "unreadable index 8192 8193");
+    assert_eq!(scrub_records(&drive), (0, 8));
+    assert!(drive.read_errors() > 0 && drive.failure().is_none());
+    inject(directory.path(), "");
+    drop(drive);
+    assert_eq!(Contents::of(&open(directory.path()).unwrap()), expected);
 }

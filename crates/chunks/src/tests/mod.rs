@@ -38,6 +38,16 @@ fn open(path: &Path) -> Result<Drive> {
     Drive::open(path, CLUSTER, Options::default())
 }
 
+fn open_with_faults(path: &Path) -> Result<Drive> {
+    Drive::open(path, CLUSTER, Options { inject_faults: true, ..Options::default() })
+}
+
+/// Returns once the fault is in force.
+fn inject(path: &Path, fault: &str) {
+    std::fs::write(path.join(crate::FAULT_FILE), fault).unwrap();
+    std::thread::sleep(Duration::from_millis(110));
+}
+
 fn open_on(disk: Arc<dyn Disk>, path: &Path) -> Result<Drive> {
     Drive::open_on(disk, path, CLUSTER, &Options::default(), sizes(LOG_PAGES))
 }

@@ -104,6 +104,7 @@ pub(super) struct Report {
     pub mark: u64,
     pub free_bytes: u64,
     pub failure: Option<String>,
+    pub warning: Option<String>,
     pub holdings: Option<BTreeMap<ChainId, Holding>>,
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
@@ -119,6 +120,7 @@ impl Report {
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
         self.probe = report.probe;
+        self.warning.clone_from(&report.warning);
         self.counters_at_measure.get_or_insert(report.counters);
         self.notes.clone_from(&report.notes);
         if self.failure.is_none() {

@@ -257,7 +257,7 @@ impl Planner {
         } else if let Some(reason) = target.pace.reason() {
             (TargetState::Slow, Some(reason))
         } else {
-            (if is_draining { TargetState::Draining } else { TargetState::Up }, None)
+            (if is_draining { TargetState::Draining } else { TargetState::Up }, target.report.warning.clone())
         }
     }
 

@@ -125,7 +125,10 @@ impl Lane {
     ///
     /// The kernel reads the file's cached pages until the peer has received them, which may be after this
     /// returns. If the span is overwritten meanwhile, only the peer's checksums will tell.
-    pub fn send_file(&mut self, file: impl AsFd, mut offset: u64, length: usize) -> io::Result<()> {
+    ///
+    /// Returns how many bytes were sent: fewer than `length` if the file could not be read further. `sendfile` does not
+    /// say which of its two descriptors failed, so an error of the socket may show only at the next send.
+    pub fn send_file(&mut self, file: impl AsFd, mut offset: u64, length: usize) -> io::Result<usize> {
         if self.is_encrypted() || length == 0 {
             return self.copy_file(file.as_fd(), offset, length);
         }
@@ -138,26 +141,28 @@ impl Lane {
         let end = offset + length as u64;
         while offset < end {
             let left = (end - offset) as usize;
-            if self.transport.try_send_file(file.as_fd(), &mut offset, left)? == 0 {
-                self.wait(PollFlags::OUT)?;
+            match self.transport.try_send_file(file.as_fd(), &mut offset, left) {
+                Ok(0) => self.wait(PollFlags::OUT)?,
+                Ok(_) => {}
+                Err(error) if is_disconnection(&error) => return Err(error),
+                Err(_) => return Ok(length - left),
             }
         }
-        Ok(())
+        Ok(length)
     }
 
-    fn copy_file(&mut self, file: BorrowedFd<'_>, offset: u64, length: usize) -> io::Result<()> {
+    fn copy_file(&mut self, file: BorrowedFd<'_>, offset: u64, length: usize) -> io::Result<usize> {
         let mut buffer = Buffer::new(length.min(ENCRYPT_STEP_BYTES));
         let mut done = 0;
         while done < length {
             let step = (length - done).min(buffer.len());
-            let read = rustix::io::pread(file, &mut buffer[..step], offset + done as u64)?;
-            if read == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
+            let Ok(read @ 1..) = rustix::io::pread(file, &mut buffer[..step], offset + done as u64) else {
+                break;
+            };
             self.send_bytes(&buffer[..read])?;
             done += read;
         }
-        self.send_bytes(&[])
+        self.send_bytes(&[]).map(|()| done)
     }
 
     /// Sends what fits of the queued headers and of `bytes`, which it advances. True once all has gone.
@@ -277,4 +282,8 @@ impl AsFd for Lane {
 fn ready_within(descriptor: BorrowedFd<'_>, event: PollFlags, limit: Duration) -> bool {
     let limit = Timespec::try_from(limit).ok();
     poll(&mut [PollFd::from_borrowed_fd(descriptor, event)], limit.as_ref()).is_ok_and(|ready| ready > 0)
+}
+
+fn is_disconnection(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
 }

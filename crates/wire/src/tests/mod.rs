@@ -86,7 +86,7 @@ impl LaneHandler for Node {
         let mut file = tempfile::tempfile()?;
         file.write_all(&[b"skip", &bytes[..]].concat())?;
         lane.queue(&lane.peer().role)?;
-        lane.send_file(&file, 4, bytes.len())
+        lane.send_file(&file, 4, bytes.len()).map(|sent| assert_eq!(sent, bytes.len()))
     }
 }
 

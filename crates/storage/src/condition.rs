@@ -1,0 +1,56 @@
+//! What is wrong with a drive that still works, for `catena status` and the alerts.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::target::Target;
+
+/// Damage is reported for this long after the last of it was found.
+const REPORTED_FOR: Duration = Duration::from_secs(3600);
+
+/// The damage that a drive has shown since it was opened.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Damage {
+    read_errors: u64,
+    mended: u64,
+    unmendable: u64,
+}
+
+/// Remembers when the damage last grew.
+#[derive(Default)]
+pub struct DamageClock(Mutex<(Damage, Option<Instant>)>);
+
+impl Target {
+    /// A sentence for the operator. It takes no lock that is held across disk I/O.
+    pub fn warning(&self) -> Option<String> {
+        self.recent_damage().map(|Damage { read_errors, mended, unmendable }| {
+            let found =
+                format!("{read_errors} reads failed with media errors, and {mended} repairs were made");
+            match unmendable {
+                0 => found,
+                _ => format!(
+                    "{found}; DATA IS LOST: no replica has a good copy of some blocks, see `catena fsck`"
+                ),
+            }
+        })
+    }
+
+    pub fn has_recent_read_errors(&self) -> bool {
+        self.recent_damage().is_some_and(|damage| damage.read_errors > 0)
+    }
+
+    fn recent_damage(&self) -> Option<Damage> {
+        let damage = Damage {
+            read_errors: self.drive.read_errors(),
+            mended: self.meter.counters(&self.drive).repaired_chunks,
+            unmendable: self.meter.unmendable.load(Relaxed),
+        };
+        let mut last = self.damage_clock.0.lock();
+        if last.0 != damage {
+            *last = (damage, Some(Instant::now()));
+        }
+        last.1.is_some_and(|found| found.elapsed() < REPORTED_FOR).then_some(damage)
+    }
+}
