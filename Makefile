@@ -7,7 +7,7 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build package test test-python test-pytorch test-monitoring conformance fuzz demo lint
+.PHONY: build package test test-confined test-python test-pytorch test-monitoring conformance fuzz demo lint
 
 build:
 	@scripts/provide compiler
@@ -16,6 +16,11 @@ build:
 test:
 	@scripts/provide compiler linters fuse etcd nftables conformance
 	@scripts/test
+
+# The mount tests, races and chaos again, with mounts that cannot inspect their callers. Needs root.
+test-confined: build
+	@scripts/provide fuse etcd nftables
+	@scripts/test-confined target/release/catena
 
 package: build
 	@scripts/provide packaging

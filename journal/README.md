@@ -49,6 +49,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
 | [Unmarked appends](unmarked-appends.md) | Finding `RWF_APPEND` in a caller's ring, refusing when that fails, and the one case that FUSE leaves open |
+| [Ambiguous writes and truncates](ambiguous-writes.md) | Refusing what may rest on the kernel's stale size without needing `/proc`, why the error is `EINTR`, and a deadlock with `execve` |
 | [Permission checks that a race defeated](rename-permissions.md) | Why meta checks sticky directories, and how it copes with groups that FUSE does not report |
 | [Two winners of one rename](rename-races.md) | A kernel node for each set of hard links, in place of a look into `/proc` |
 | [Moved directories](moved-directories.md) | A rename that gave `ESTALE` with no fault at all |

@@ -97,3 +97,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a mapping stayed stale for as long as its host was cut off, or the file stayed shared | No lease ended, as far as the client had been told | Pages are dropped when the session runs out, and each second while shared | `pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta`, `a_mapping_is_refreshed_while_the_file_stays_shared` |
 | `EIO` injected with `strace`: **a read hung** when every copy was unreadable, and nothing was repaired | `sendfile` failed after the header had gone, which the client took for a network fault | [The answer is finished with blocks that fail their checksums](media-errors.md) | `media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_readable` |
 | The same: one bad sector of the log failed a drive with the last copies | Any read error in the scrubber or in recovery was fatal | The scrubber rewrites the page, and recovery reads a mirror | `the_last_copies_survive_a_restart_with_an_unreadable_log` |
+| Review: **`RWF_APPEND` lost 1,000 of 2,000 synced records** in a container. A 32-bit caller, a late asynchronous append, or the second part of a long one could overwrite too | A write whose caller could not be inspected was taken for a plain one | [It is refused if it would replace data](ambiguous-writes.md) | `flagged_appends_from_two_hosts_all_land_and_the_mount_warns_once`, `a_32_bit_append_overwrites_nothing`, `a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it_comes`, `no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes` |
+| Review: **a failed `io_submit` cut another host's synced 8,192 bytes to 5** | Any `getxattr("security.capability")` passed for the sign of a real truncate | A truncate to a size that the kernel may have cached is refused once | `a_failed_asynchronous_write_changes_no_size_but_ftruncate_does` |
+| Review: **two ambiguous writes both replaced the same zeros**, and one that crossed the end of the file overwrote an append | The zeros were checked without owning the file, and not again after a wait | The check is made as owner, and repeated if the lease or the size changes | `of_two_hosts_that_find_the_same_zeros_only_one_replaces_them`, `one_that_waits_to_cross_the_end_does_not_overwrite_an_append_made_meanwhile` |
+| Review: `execve` after `io_submit` could deadlock with the mount on Linux 6.x | The mount waited in `/proc` for a lock that the caller held while it waited for the mount | [Such a caller is inspected on another thread, with a deadline](ambiguous-writes.md#a-deadlock-with-execve) | Found in the kernel's source and not reproduced. `work_that_waits_for_its_own_caller_is_given_up` covers the deadline |

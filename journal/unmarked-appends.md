@@ -1,5 +1,7 @@
 # Unmarked appends
 
+*The cases that this design left open have since been closed: see [ambiguous writes and truncates](ambiguous-writes.md).*
+
 **Problem.** `RWF_APPEND` is a flag of one call. In the kernel (read in 6.12's source, run on 6.18) `generic_write_checks` turns it into an offset, the size
 that the kernel last saw, and `fuse_write_flags` passes on the descriptor's flags and the two sync flags, but not this one. So it arrives as the very request that
 `pwrite` at that offset would send, and both are in use: one appends to a shared log, the other writes its slice of a shared file. For `pwritev2`

@@ -4,13 +4,16 @@
 
 use std::process::Command;
 
-use catena_lab::{Options, ScratchLab};
+use catena_lab::{Confinement, Options, ScratchLab};
 
 const CATENA: &str = env!("CARGO_BIN_EXE_catena");
 
 fn chaos(mounts: u16, etcd: bool, flags: &str) {
-    let options =
-        Options { servers: Some(4), drives: Some(1), mounts: Some(mounts), etcd, ..Options::default() };
+    chaos_on(Options { mounts: Some(mounts), etcd, ..Options::default() }, flags);
+}
+
+fn chaos_on(options: Options, flags: &str) {
+    let options = Options { servers: Some(4), drives: Some(1), ..options };
     let lab = ScratchLab::up(CATENA, &options).unwrap();
     let mut command = Command::new(CATENA);
     command
@@ -31,6 +34,15 @@ fn three_mounts_see_one_state() {
 #[test]
 fn eight_mounts_append_to_one_file_and_fill_another_in_slices() {
     chaos(8, false, "--seconds=6 --overlap=0 --gibps=0 --workloads=append,slices");
+}
+
+#[test]
+fn mounts_that_cannot_inspect_their_callers_lose_nothing() {
+    let confine_mounts = rustix::process::geteuid().is_root().then_some(Confinement::PidNamespace);
+    chaos_on(
+        Options { mounts: Some(3), confine_mounts, ..Options::default() },
+        "--seconds=3 --overlap=0 --gibps=0 --workloads=append,slices,overwrite,resize,names",
+    );
 }
 
 #[test]

@@ -94,10 +94,8 @@ impl OpenFile {
     pub fn check_may_resize(&self) -> Result<()> {
         self.check_writes(&*self.lock_when_in_touch()?)?;
         match self.refused_write.get() {
-            // These two would be retried for ever.
-            Some(error) if error.is_errno(Errno::INTR) || error.is_errno(Errno::AGAIN) => {
-                Err(Error::io("an earlier write did not finish"))
-            }
+            // The caller would retry it for ever.
+            Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
             refused => refused.cloned().map_or(Ok(()), Err),
         }
     }

@@ -193,7 +193,7 @@ fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leade
     let append = |number: u8| {
         let (file, aim) = (
             &files[usize::from(number % 2)],
-            Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append },
+            Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append },
         );
         file.client.write_for_kernel(file.handle, aim, &[number], Shortcuts::default()).unwrap();
     };

@@ -9,7 +9,7 @@ use crate::cluster::*;
 /// Returns the gift's bytes, which are unique again once the client has let go of them.
 fn give(file: &File, offset: usize, bytes: &[u8], memory_bytes: usize) -> Bytes {
     let gift = Gift { bytes: [b"header", bytes].concat().into(), memory_bytes };
-    let aim = Aim { offset: offset as u64, may_append_inside: false, meaning: &|| Meaning::Offset };
+    let aim = Aim { offset: offset as u64, expected_size: None, meaning: &|| Meaning::Offset };
     let shortcuts = Shortcuts { accepted: None, gift: Some(&gift) };
     file.client.write_for_kernel(file.handle, aim, &gift.bytes[6..], shortcuts).unwrap();
     gift.bytes

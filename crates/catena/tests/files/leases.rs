@@ -69,7 +69,7 @@ fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_ma
     let (chain, last) = chains.chunks_of(appender.inode).into_iter().find(|(_, it)| it.index == 1).unwrap();
     chains.0.delete(chain, last, Epoch(u64::MAX), Patience::default()).unwrap();
     let append = |bytes: &[u8]| {
-        let aim = Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append };
+        let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
         appender.client.write_for_kernel(appender.handle, aim, bytes, Shortcuts::default())
     };
     // These two keep the file shared.

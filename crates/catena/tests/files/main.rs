@@ -1,5 +1,6 @@
 //! The file layer, unmounted, on real processes. Each client stands for one host.
 
+mod ambiguous_writes;
 mod backups;
 mod cluster;
 mod credentials;

@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
+use catena_lab::{Confinement, Lab};
 use io_uring::{IoUring, opcode, squeue, types};
 use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
@@ -13,10 +14,28 @@ use rustix::io::ReadWriteFlags;
 use crate::{MIB, lab, lacks, open};
 
 const AIO_READ: u16 = 0;
-const AIO_WRITE: u16 = 1;
+pub const AIO_WRITE: u16 = 1;
 
-fn open_direct(path: &Path) -> File {
+pub fn open_direct(path: &Path) -> File {
     OpenOptions::new().read(true).write(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
+}
+
+fn sees_callers(lab: &Lab) -> bool {
+    lab.plan().confine_mounts == Confinement::None
+}
+
+/// Makes a call that returns a negated error number. A mount that cannot see its caller may refuse it once.
+fn retried(lab: &Lab, mut call: impl FnMut() -> i64) -> i64 {
+    Some(call())
+        .filter(|&outcome| sees_callers(lab) || outcome != -i64::from(libc::EINTR))
+        .unwrap_or_else(call)
+}
+
+/// `pwritev2` with `RWF_APPEND`. Returns the length, or a negated error number.
+pub fn flagged_append(file: &File, bytes: &[u8]) -> i64 {
+    let vector = [IoSlice::new(&[]), IoSlice::new(bytes)];
+    rustix::io::pwritev2(file, &vector, 0, ReadWriteFlags::APPEND)
+        .map_or_else(|errno| -i64::from(errno.raw_os_error()), |length| length as i64)
 }
 
 /// Gives a call that will block the time to get there.
@@ -29,7 +48,7 @@ fn asynchronously(operation: u16, file: &File, buffer: *mut u8, length: u64, off
     with_flags(0, operation, file, buffer, length, offset)
 }
 
-fn with_flags(flags: i32, operation: u16, file: &File, buffer: *mut u8, length: u64, offset: u64) -> i64 {
+pub fn with_flags(flags: i32, operation: u16, file: &File, buffer: *mut u8, length: u64, offset: u64) -> i64 {
     let kind_and_file = u64::from(operation) | (file.as_raw_fd() as u64) << 32;
     let request: [u64; 8] = [0, (flags as u64) << 32, kind_and_file, buffer as u64, length, offset, 0, 0];
     let (mut context, mut event) = (0_u64, [0_i64; 4]);
@@ -68,12 +87,10 @@ fn reads_and_appends_ignore_it_but_the_position_after_an_append_does_not() {
 
 #[test]
 fn an_append_asked_of_one_call_goes_to_the_true_end() {
-    let (_lab, here, there) = lab();
+    let (lab, here, there) = lab();
     let (near, far) = (open(&here), open(&there));
-    let append = |file, bytes: &[u8]| {
-        let vector = [IoSlice::new(&[]), IoSlice::new(bytes)];
-        assert_eq!(rustix::io::pwritev2(file, &vector, 0, ReadWriteFlags::APPEND), Ok(bytes.len()));
-    };
+    let append =
+        |file, bytes: &[u8]| assert_eq!(retried(&lab, || flagged_append(file, bytes)), bytes.len() as i64);
     near.write_all_at(b"1", 0).unwrap();
     for (file, record) in [(&far, b"22"), (&near, b"33"), (&near, b"44"), (&far, b"55")] {
         append(file, record);
@@ -93,18 +110,20 @@ fn ring_write(file: &File, bytes: &'static [u8], offset: u64, flags: i32) -> squ
 
 #[test]
 fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_place() {
-    let (_lab, here, there) = lab();
+    let (lab, here, there) = lab();
     let has_rings =
         !lacks(IoUring::new(8).is_ok() && kernel_is_at_least(6, 10), "io_uring of Linux 6.10, in part");
     for (is_direct, by_ring) in [(false, false), (true, false), (false, has_rings), (true, has_rings)] {
         fs::write(&here, "").unwrap();
         let (near, far) = (if is_direct { open_direct(&here) } else { open(&here) }, open(&there));
         let mut ring = by_ring.then(|| IoUring::new(8).unwrap());
-        let mut write = |bytes: &'static [u8], offset, flags| match &mut ring {
-            Some(ring) => i64::from(through(ring, ring_write(&near, bytes, offset, flags))),
-            None => {
-                with_flags(flags, AIO_WRITE, &near, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
-            }
+        let mut write = |bytes: &'static [u8], offset, flags| {
+            retried(&lab, || match &mut ring {
+                Some(ring) => i64::from(through(ring, ring_write(&near, bytes, offset, flags))),
+                None => {
+                    with_flags(flags, AIO_WRITE, &near, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
+                }
+            })
         };
         far.write_all_at(b"theirs", 0).unwrap();
         assert_eq!(write(b"T", 0, 0), 1);
@@ -114,32 +133,6 @@ fn so_does_an_asynchronous_one_while_a_plain_write_at_the_same_size_stays_in_pla
         let found = fs::read_to_string(&there).unwrap();
         assert_eq!(found, "Theirs ours again!", "direct: {is_direct}, by ring: {by_ring}");
     }
-}
-
-/// A `stat` between two steps of `io_submit` makes the kernel let go of an append. That is too brief to arrange, but what
-/// then arrives is a write at the old size whose caller has moved on, as here.
-#[test]
-fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_but_only_where_appends_are_made() {
-    let (_lab, here, there) = lab();
-    fs::write(&here, "").unwrap();
-    let (appender, plain, far) = (open_direct(&here), open_direct(&here), open(&there));
-    let write = |file, bytes: &[u8], offset, flags| {
-        with_flags(flags, AIO_WRITE, file, bytes.as_ptr().cast_mut(), bytes.len() as u64, offset)
-    };
-    let overtake = |bytes, offset| far.write_all_at(bytes, offset).and_then(|()| plain.metadata()).unwrap();
-    far.write_all_at(b"11", 0).unwrap();
-    assert_eq!([write(&appender, b"22", 0, libc::RWF_APPEND), write(&plain, b"0", 0, 0)], [2, 1]);
-    plain.metadata().unwrap();
-    overtake(b"33", 4);
-    assert_eq!(write(&plain, b"4", 4, 0), 1);
-    let began = std::time::Instant::now();
-    overtake(b"55", 6);
-    let outcome = write(&appender, b"6", 6, 0);
-    if lacks(began.elapsed().as_secs() < 2, "a machine that is less busy") {
-        return;
-    }
-    assert_eq!([outcome, write(&appender, b"7", 6, 0)], [-i64::from(libc::EAGAIN), 1]);
-    assert_eq!(fs::read(&there).unwrap(), b"01224375");
 }
 
 fn kernel_is_at_least(major: u32, minor: u32) -> bool {
@@ -176,36 +169,76 @@ fn a_rings_write_that_may_be_an_append_is_refused_rather_than_lose_anything() {
     // Slices of one file.
     far.write_all_at(b"33", 4).unwrap();
     assert_eq!([write(b"11", 0, 0), write(b"22", 2, 0)], [2, 2]);
-    // The kernel's size is 4.
-    assert_eq!([write(b"44", 0, libc::RWF_APPEND), write(b"44", 0, libc::RWF_APPEND)], [-libc::EAGAIN, 2]);
-    far.write_all_at(b"55", 8).unwrap();
-    assert_eq!([write(b"6", 8, 0), write(b"6", 8, 0)], [-libc::EAGAIN, 1]);
-    assert_eq!(fs::read(&there).unwrap(), b"1122334465");
+    far.write_all_at(b"00", 6).unwrap();
+    // The kernel's size is 6.
+    assert_eq!([write(b"44", 0, libc::RWF_APPEND), write(b"44", 0, libc::RWF_APPEND)], [-libc::EINTR, 2]);
+    far.write_all_at(b"55", 10).unwrap();
+    assert_eq!([write(b"6", 10, 0), write(b"6", 10, 0)], [-libc::EINTR, 1]);
+    assert_eq!(fs::read(&there).unwrap(), b"112233004465");
+}
+
+/// A `stat` between two steps of `io_submit` makes the kernel let go of an append. That is too brief to arrange, but what
+/// then arrives is a write at the old size whose caller has moved on, as here. Neither the descriptor's earlier plain
+/// writes nor the time since the `stat` show that it is no append.
+#[test]
+fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it_comes() {
+    let ring = IoUring::new(2);
+    if lacks(ring.is_ok(), "io_uring") {
+        return;
+    }
+    let (mut ring, (_lab, here, there)) = (ring.unwrap(), lab());
+    let (near, far) = (open(&here), open(&there));
+    near.write_all_at(b"11", 0).unwrap();
+    far.write_all_at(b"22", 2).unwrap();
+    near.metadata().unwrap();
+    near.write_all_at(b"33", 4).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(2100));
+    let mut write = |bytes, offset| without_trace(&mut ring, ring_write(&near, bytes, offset, 0));
+    assert_eq!([write(b"4", 3), write(b"5", 2)], [1, -libc::EINTR]);
+    assert_eq!(fs::read(&there).unwrap(), b"112433");
+    assert_eq!(write(b"5", 2), 1);
+    assert_eq!(fs::read(&there).unwrap(), b"115433");
+}
+
+/// The kernel cuts it in two, and the second part is not at any size that the file has had.
+#[test]
+fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
+    let (_lab, here, there) = lab();
+    fs::write(&here, "").unwrap();
+    let (near, theirs, mut ours) = (open_direct(&here), vec![1; 18 * MIB], vec![2; 17 * MIB]);
+    fs::write(&there, &theirs).unwrap();
+    let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
+    assert_eq!(outcome, -i64::from(libc::EINTR));
+    assert!(fs::read(&there).unwrap() == theirs);
 }
 
 /// After another host's `chmod` the kernel has two nodes for the file, and a size for each.
 #[test]
 fn an_append_asked_of_one_call_ignores_the_size_of_either_node() {
-    let (_lab, here, there) = lab();
+    let (lab, here, there) = lab();
     let older = open(&here);
     fs::set_permissions(&there, fs::Permissions::from_mode(0o660)).unwrap();
     let newer = open(&here);
     newer.write_all_at(b"1", 0).unwrap();
     for (file, record) in [(&older, b"22"), (&newer, b"33"), (&older, b"44")] {
-        assert_eq!(rustix::io::pwritev2(file, &[IoSlice::new(record)], 0, ReadWriteFlags::APPEND), Ok(2));
+        assert_eq!(retried(&lab, || flagged_append(file, record)), 2);
     }
     assert_eq!(fs::read(&there).unwrap(), b"1223344");
 }
 
 #[test]
 fn one_call_can_ask_not_to_append() {
-    let (_lab, here, there) = lab();
+    let (lab, here, there) = lab();
     let appender = OpenOptions::new().append(true).create(true).open(&here).unwrap();
     (&appender).write_all(b"ours ").unwrap();
     let overwrite = |bytes: &[u8], offset| {
         let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
         rustix::io::pwritev2(&appender, &[IoSlice::new(bytes)], offset, flags)
     };
+    if !sees_callers(&lab) {
+        assert_eq!(overwrite(b"O", 0), Err(rustix::io::Errno::OPNOTSUPP));
+        return assert_eq!(fs::read(&there).unwrap(), b"ours ");
+    }
     if lacks(overwrite(b"O", 0) != Err(rustix::io::Errno::OPNOTSUPP), "Linux 6.9") {
         return;
     }

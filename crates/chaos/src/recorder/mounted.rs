@@ -66,13 +66,15 @@ impl Host for Mounted {
 
 impl Descriptor for Opened {
     fn write(&self, bytes: &[u8], offset: u64) -> Result<Reply> {
-        io::pwrite(&self.descriptor, bytes, offset).map(|count| written(bytes, count))
+        io::retry_on_intr(|| io::pwrite(&self.descriptor, bytes, offset)).map(|count| written(bytes, count))
     }
 
     fn append(&self, bytes: &[u8]) -> Result<Reply> {
         let count = match self.access {
             Access::Append => io::write(&self.descriptor, bytes),
-            _ => io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND),
+            _ => io::retry_on_intr(|| {
+                io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)
+            }),
         };
         count.map(|count| written(bytes, count))
     }
@@ -86,7 +88,7 @@ impl Descriptor for Opened {
     }
 
     fn truncate(&self, size: u64) -> Result<()> {
-        fs::ftruncate(&self.descriptor, size)
+        io::retry_on_intr(|| fs::ftruncate(&self.descriptor, size))
     }
 
     fn sync(&self, data_only: bool) -> Result<()> {

@@ -54,10 +54,10 @@ enum Position<'caller> {
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
     Aimed(Aim<'caller>),
-    /// Only for an owner, and only while the file is no longer than what has been found to hold nothing.
+    /// Only for an owner, and only over zeros. That was last `checked` at this tenure and this size of the file.
     Blank {
         offset: u64,
-        checked_to: u64,
+        checked: Option<(u64, u64)>,
     },
 }
 
@@ -78,8 +78,8 @@ impl Position<'_> {
 #[derive(Clone, Copy)]
 pub struct Aim<'caller> {
     pub offset: u64,
-    /// The handle was opened to append, or this kernel may not have counted all of this host's writes in its size.
-    pub may_append_inside: bool,
+    /// `None` if the write cannot be an append. Otherwise, the size of the file at which `offset` is right either way.
+    pub expected_size: Option<u64>,
     /// Finds out, at some cost. Not called where the answer is known or makes no difference.
     pub meaning: &'caller dyn Fn() -> Meaning,
 }
@@ -103,11 +103,9 @@ pub struct Shortcuts<'caller> {
 }
 
 impl Aim<'_> {
-    /// Whether the offset is right whatever was meant. Only an owner can know.
+    /// Whether the offset is right whatever was meant. Only an owner knows the size for certain.
     fn is_certain(&self, state: &State) -> bool {
-        state.owner.as_ref().is_some_and(|owner| {
-            self.offset == state.attributes.size || (!self.may_append_inside && self.offset < owner.reached)
-        })
+        self.expected_size.is_none_or(|size| state.owner.is_some() && size == state.attributes.size)
     }
 }
 
@@ -181,7 +179,12 @@ impl Client {
         let file = self.core.handles.writable(handle)?;
         file.check_writes(&file.inode.state.lock())?;
         let outcome = change(&file).map_err(Error::for_open_file);
-        let value = outcome.inspect_err(|error| _ = file.refused_write.set(error.clone()))?;
+        let value = outcome.inspect_err(|error| {
+            // A write of unknown meaning is refused before it begins, and its caller goes on.
+            if !error.is_errno(Errno::AGAIN) {
+                _ = file.refused_write.set(error.clone());
+            }
+        })?;
         if file.options.sync {
             self.fsync(handle)?;
         }
@@ -236,12 +239,14 @@ impl Core {
                     write.position = match Guard::unlocked(state, aim.meaning) {
                         Meaning::Offset => Position::At(aim.offset),
                         Meaning::Append => Position::AnyEnd,
-                        Meaning::Unknown => self.check_blank(state, &mut write, aim.offset)?,
+                        Meaning::Unknown => Position::Blank { offset: aim.offset, checked: None },
                     };
                     None
                 }
-                Position::Blank { offset, checked_to } if state.attributes.size > checked_to => {
-                    write.position = self.check_blank(state, &mut write, offset)?;
+                Position::Blank { offset, checked }
+                    if checked != Some((state.tenure, state.attributes.size)) || state.owner.is_none() =>
+                {
+                    self.check_blank(state, &mut write, offset)?;
                     None
                 }
                 _ if state.owner.is_some() => self.attempt_as_owner(state, &mut write)?,
@@ -253,23 +258,20 @@ impl Core {
         }
     }
 
-    /// Other hosts' appends can land only past the end, so that is where the write needs the file to itself.
-    fn check_blank<'caller>(
-        self: &Arc<Self>,
-        state: &mut Guard<'_>,
-        write: &mut Write,
-        offset: u64,
-    ) -> Result<Position<'caller>> {
-        let mut present = vec![0; write.bytes.len()];
-        let length = Guard::unlocked(state, || self.read(write.file, offset, &mut present))?;
-        if present[..length].iter().any(|&byte| byte != 0) {
-            return Err(Errno::AGAIN.into());
+    /// A refusal can be made under any lease. But zeros count only if an owner found them, or another host could write
+    /// there between the check and the write.
+    fn check_blank(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write, offset: u64) -> Result<()> {
+        let (size, is_owner) = (state.attributes.size, state.owner.is_some());
+        let checked = is_owner.then_some((state.tenure, size));
+        if offset < size || !is_owner {
+            let mut present = vec![0; write.bytes.len()];
+            let length = Guard::unlocked(state, || self.read(write.file, offset, &mut present))?;
+            if present[..length].iter().any(|&byte| byte != 0) {
+                return Err(Errno::AGAIN.into());
+            }
         }
-        if length == present.len() {
-            return Ok(Position::At(offset));
-        }
-        write.want = Want::Own;
-        Ok(Position::Blank { offset, checked_to: offset + length as u64 })
+        (write.position, write.want) = (Position::Blank { offset, checked }, Want::Own);
+        Ok(())
     }
 
     fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
@@ -314,13 +316,14 @@ impl Core {
         let surplus_bytes =
             if crosses { CHUNK as usize } else { uncopied.as_ref().map_or(0, Uncopied::surplus_bytes) };
         let Some(mut credit) = self.credit_for(state, write, &range, surplus_bytes)? else { return Ok(None) };
-        if crosses && !self.prepare_to_cross(inode, state, &range, &mut credit)? {
+        // The position was judged by this size, and another thread may write while the crossing is prepared.
+        let size = state.attributes.size;
+        if crosses
+            && !(self.prepare_to_cross(inode, state, &range, &mut credit)? && state.attributes.size == size)
+        {
             return Ok(None);
         }
         write.shortcuts.accepted.inspect(|accepted| accepted());
-        if let Position::At(_) | Position::Aimed(_) | Position::Blank { .. } = write.position {
-            state.note_reached(range.end);
-        }
         let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];

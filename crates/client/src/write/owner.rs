@@ -28,9 +28,6 @@ use crate::{Error, Result, interrupt};
 pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
-    /// The furthest offset that callers have themselves written or grown the file to. Nothing shrinks a file
-    /// while it is owned, so their kernel takes it for at least this long.
-    pub(super) reached: u64,
     /// The allocated size up to which it may grow the file without asking.
     pub(super) allowance: u64,
     pub(super) sends: Arc<Sends>,
@@ -69,7 +66,6 @@ impl Owner {
         Self {
             epoch,
             since: Moment::now(),
-            reached: 0,
             allowance,
             sends: Arc::default(),
             outbox: Outbox::default(),
@@ -116,12 +112,6 @@ impl Drop for Owner {
 impl State {
     pub(super) fn owner_at(&mut self, epoch: Epoch) -> Option<&mut Owner> {
         self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
-    }
-
-    pub(super) fn note_reached(&mut self, end: u64) {
-        if let Some(owner) = &mut self.owner {
-            owner.reached = owner.reached.max(end);
-        }
     }
 
     /// `cp --sparse` and `tar` take a file with no blocks for one hole, so buffered chunks must count.
@@ -387,13 +377,10 @@ impl Core {
         if state.lacking_allowance(&(size..size)).is_some() {
             return Ok(false);
         }
-        let (faults, tenure) = (state.faults.clone(), state.tenure);
+        let faults = state.faults.clone();
         state.note_written(size);
         self.sync(inode, state)?;
         state.faults.check_writes_since(&faults)?;
-        if state.tenure == tenure {
-            state.note_reached(size);
-        }
         Ok(true)
     }
 

@@ -65,9 +65,6 @@ fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
 impl Adapter {
     pub(super) fn setattr(&self, node: u64, header: InHeader, request: SetattrIn) -> Result<Vec<u8>> {
         let (inode, has) = (InodeId(header.node), |bit| request.valid & bit != 0);
-        if self.is_kernels_truncate(header, &request) {
-            return Err(Errno::IO);
-        }
         let time = |given, now, seconds, nanoseconds| match (has(given), has(now)) {
             (_, true) => Ok(Some(NewTime::Now)),
             (true, _) => {
@@ -83,6 +80,10 @@ impl Adapter {
             accessed: time(set::ATIME, set::ATIME_NOW, request.atime, request.atime_ns)?,
             modified: time(set::MTIME, set::MTIME_NOW, request.mtime, request.mtime_ns)?,
         };
+        if has(set::HANDLE) {
+            self.files.note_use(node, Handle(request.handle));
+            changes = self.check_truncate(node, header, changes)?;
+        }
         if has(set::KILL_SUIDGID) && !has(set::MODE) {
             let old = self.client.getattr(inode).errno()?;
             changes.permissions = if has(set::SIZE) {
@@ -117,7 +118,6 @@ impl Adapter {
     pub(super) fn getxattr(&self, header: InHeader, room: XattrSize, name: &[u8]) -> Result<Vec<u8>> {
         // The kernel asks for this before a truncate or a chown, and takes only ENODATA for "none".
         if name == FILE_CAPABILITIES {
-            self.note_announcement(header);
             return Err(Errno::NODATA);
         }
         fit(self.client.getxattr(InodeId(header.node), supported(name)?).errno()?, room)

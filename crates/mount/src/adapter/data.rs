@@ -2,11 +2,11 @@
 
 use std::cell::Cell;
 
-use catena_client::{Aim, Gift, Handle, InodeId, OpenOptions, Shortcuts};
+use catena_client::{Aim, Gift, Handle, InodeId, Meaning, OpenOptions, Shortcuts};
 use rustix::io::{Errno, Result};
 
 use super::aim::Received;
-use super::{Adapter, ToErrno};
+use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
@@ -33,11 +33,10 @@ impl Adapter {
         {
             return Err(Errno::STALE);
         }
-        self.files.settle(node, || self.client.is_open_for_writing(inode));
+        let is_alone = self.files.settle(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
         if request.flags & libc::O_TRUNC != 0 {
-            self.note_truncating_open(header);
-            self.files.note_emptied(node);
+            self.files.note_emptied(node, Handle(open.handle), is_alone);
         }
         Ok(open)
     }
@@ -50,11 +49,10 @@ impl Adapter {
         Ok(opened(handle))
     }
 
-    pub(super) fn release(&self, inode: InodeId, handle: Handle) -> Result<()> {
+    pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
+        self.files.note_use(node, handle);
         self.unprivileged.note_release(handle);
-        let outcome = self.client.release(handle).errno();
-        self.forget_signs(inode, handle);
-        outcome
+        self.client.release(handle).errno()
     }
 
     pub(super) fn read<'memory>(
@@ -87,67 +85,90 @@ impl Adapter {
         gift: Option<&Gift>,
         reply: &dyn Fn(WriteOut),
     ) -> Result<Option<WriteOut>> {
-        let unsent = Cell::new(Some(WriteOut { size: request.size, _pad: 0 }));
+        let written = WriteOut { size: request.size, _pad: 0 };
         let (handle, bytes) = (Handle(request.handle), rest.bytes(request.size as usize)?);
-        let is_of_pages = request.transfer_flags & abi::WRITE_CACHE != 0;
-        let answer = || {
-            let written = unsent.take()?;
-            if !is_of_pages {
-                self.files.note_write(node, request.offset + u64::from(request.size));
-            }
-            Some(written)
-        };
         if request.transfer_flags & abi::WRITE_KILL_SUIDGID != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
+        let range = request.offset..request.offset.saturating_add(request.size.into());
+        let (is_answered, is_unexplained) = (Cell::new(false), Cell::new(false));
+        let is_of_pages = request.transfer_flags & abi::WRITE_CACHE != 0;
         if is_of_pages {
             // A mapping never extends its file, but the kernel may not know that another host has shortened it.
             self.client.write_inside(handle, request.offset, bytes).errno()?;
         } else {
-            let is_overtaken = self.files.was_overtaken(node, request.offset);
-            let aim = Aim {
-                offset: request.offset,
-                may_append_inside: request.flags & libc::O_APPEND != 0
-                    || is_overtaken
-                    || self.files.has_had_twin(node),
-                meaning: &|| self.meaning(Received { node, header, request, bytes, is_overtaken }),
-            };
             let accepted = || {
-                if request.flags & libc::O_DSYNC == 0 && bytes.len() >= LEAST_EARLY_REPLY_BYTES {
-                    answer().into_iter().for_each(reply);
+                let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_unexplained.get();
+                if !has_more_to_do && bytes.len() >= LEAST_EARLY_REPLY_BYTES {
+                    self.files.note_write(node, range.clone(), false);
+                    is_answered.set(true);
+                    reply(written);
                 }
             };
             let shortcuts = Shortcuts { accepted: Some(&accepted), gift };
-            let outcome = self.client.write_for_kernel(handle, aim, bytes, shortcuts).errno();
-            if outcome == Err(Errno::AGAIN) {
-                self.prepare_for_retry(node, header, request.offset)?;
-            }
-            outcome?;
+            self.write_or_refuse(node, Received { header, request, bytes }, shortcuts, &is_unexplained)?;
+        }
+        if is_answered.get() {
+            return Ok(None);
         }
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         if request.flags & libc::O_DSYNC != 0 {
             self.client.fsync(handle).errno()?;
         }
-        Ok(answer())
+        if !is_of_pages {
+            self.files.note_write(node, range, is_unexplained.get());
+        }
+        Ok(Some(written))
     }
 
-    /// After a write of unknown meaning was refused. With the true size in the kernel, an append will come at another
-    /// offset, so whatever comes at the same one is meant for it.
-    fn prepare_for_retry(&self, node: u64, header: InHeader, offset: u64) -> Result<()> {
-        self.files.report(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
-        self.files.rule_out(node, offset);
-        Ok(())
+    /// Sets `is_unexplained` if the write may be an append, and its caller could not be asked.
+    fn write_or_refuse(
+        &self,
+        node: u64,
+        write: Received,
+        shortcuts: Shortcuts,
+        is_unexplained: &Cell<bool>,
+    ) -> Result<()> {
+        let Received { header, request, bytes } = write;
+        let (handle, offset) = (Handle(request.handle), request.offset);
+        let range = offset..offset.saturating_add(request.size.into());
+        self.files.note_use(node, handle);
+        let (mut expected_size, caller_waits) = self.files.check_write(node, &range);
+        if write.has_o_append() {
+            expected_size = Some(offset);
+            // It must have `RWF_NOAPPEND`. Unless its caller confirms that, it fails as on a kernel without the flag.
+            if self.files.is_passed(node, offset) {
+                (write.meaning(caller_waits) == Meaning::Offset).then_some(()).ok_or(Errno::OPNOTSUPP)?;
+                expected_size = None;
+            }
+        }
+        let meaning = &|| {
+            let meaning = write.meaning(caller_waits);
+            is_unexplained.set(meaning == Meaning::Unknown);
+            meaning
+        };
+        let aim = Aim { offset, expected_size, meaning };
+        let outcome = self.client.write_for_kernel(handle, aim, bytes, shortcuts).errno();
+        if is_unexplained.get() {
+            // With the true size in the kernel, the next append comes at another offset than a plain write.
+            self.files.report(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
+        }
+        if outcome == Err(Errno::AGAIN) {
+            self.files.note_refused_write(node, &range);
+            return Err(AMBIGUOUS);
+        }
+        outcome
     }
 
     pub(super) fn fallocate(&self, node: u64, header: InHeader, request: FallocateIn) -> Result<()> {
         let handle = Handle(request.handle);
-        self.note_announcements_may_stop(InodeId(header.node), header.pid);
+        self.files.note_use(node, handle);
         if header.uid != 0 {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
         self.client.fallocate(handle, request.offset, request.length, request.mode).errno()?;
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.files.note_write(node, request.offset.saturating_add(request.length));
+            self.files.note_growth(node, request.offset.saturating_add(request.length));
         }
         Ok(())
     }
@@ -161,7 +182,7 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<WriteOut> {
         let target = self.nodes.inode(request.target_node);
-        self.note_announcements_may_stop(target, header.pid);
+        self.files.note_use(request.target_node, Handle(request.target));
         // The kernel misses this when it has two nodes for the file.
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
@@ -200,7 +221,7 @@ impl Adapter {
             }
         }
         if copied > 0 {
-            self.files.note_write(request.target_node, request.target_offset + copied);
+            self.files.note_growth(request.target_node, request.target_offset + copied);
         }
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }

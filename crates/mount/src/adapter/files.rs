@@ -12,18 +12,19 @@
 //!   pages is still shown to those whose rights did not change, and to all while no write makes the kernel ignore us.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, InodeId};
+use catena_client::{Attributes, Handle, InodeId};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
 use super::access::Access;
 use super::nodes::{Nodes, Place};
-use super::sizes::{Overtaken, Sizes};
+use super::sizes::{Sizes, Unexplained};
 use crate::fuse::abi::{self, TransferIn};
-use crate::fuse::{Device, caller};
+use crate::fuse::{Device, caller, with_deadline};
 
 /// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
 const LONGEST_WAKING: Duration = Duration::from_secs(1);
@@ -37,19 +38,15 @@ pub struct Files {
     /// By node. Locked before `nodes`.
     table: Mutex<HashMap<u64, Remembered>>,
     imposed: Condvar,
-    /// Locked after `table`.
-    overtaken: Mutex<Overtaken>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Remembered {
     /// The kernel's size is no less than this, once it has acted on the answers that have left.
     least: u64,
     /// The kernel's size, unless it ignored an answer.
     latest: u64,
     sizes: Sizes,
-    /// No write that is still to come was aimed before this.
-    aimed_after: Option<Instant>,
     /// Counts the times that `least` fell.
     falls: u64,
     impositions_begun: u64,
@@ -62,8 +59,6 @@ struct Remembered {
     has_pages: bool,
     /// The thread that was told to repeat its `open` and find this node, and when, until it has.
     awaited_thread: Option<(u32, Instant)>,
-    /// The file has had another node too, whose writes do not raise this one's size.
-    has_had_twin: bool,
 }
 
 impl Remembered {
@@ -86,9 +81,14 @@ impl Remembered {
         self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
     }
 
-    fn tell(&mut self, size: u64) {
+    /// For an answer that takes no lock in the kernel, with a size that was fetched after `asked`.
+    fn tell(&mut self, size: u64, asked: Instant) {
+        self.sizes.hear(size, asked);
+        self.set_latest(size);
+    }
+
+    fn set_latest(&mut self, size: u64) {
         self.latest = size;
-        self.sizes.hear(size);
         if size < self.least {
             self.least = size;
             self.falls += 1;
@@ -98,7 +98,7 @@ impl Remembered {
 
 impl Files {
     pub fn new(device: Arc<Device>, nodes: Arc<Nodes>) -> Self {
-        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new(), overtaken: Mutex::default() }
+        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new() }
     }
 
     /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
@@ -119,13 +119,7 @@ impl Files {
         let suits = |node| files.get(&node).is_some_and(|file| file.suits(user));
         let node = self.nodes.show(inode, place, verified, suits);
         let file = files.entry(node).or_insert_with(|| Remembered::new(attributes));
-        self.before_news(node, file, attributes.size);
-        file.tell(attributes.size);
-        if !known.is_empty() && !known.contains(&node) {
-            for twin in known.iter().chain([&node]) {
-                files.entry(*twin).and_modify(|file| file.has_had_twin = true);
-            }
-        }
+        file.tell(attributes.size, asked);
         node
     }
 
@@ -153,69 +147,102 @@ impl Files {
         self.get(node).is_some_and(|file| file.has_pages && !file.suits(user))
     }
 
-    pub fn sizes(&self, node: u64) -> Sizes {
-        self.get(node).unwrap_or_default().sizes
-    }
-
-    /// Call before a file is opened. Unless it `is_writable` already, no write to it can be on its way.
-    pub fn settle(&self, node: u64, is_writable: impl FnOnce() -> bool) {
-        let (Some(Remembered { least, .. }), now) = (self.get(node), Instant::now()) else { return };
-        if !is_writable() {
-            self.change(node, |file| {
-                file.sizes.settle(least.min(file.least));
-                file.aimed_after = Some(now);
-            });
+    /// Call before a file is opened. Unless it `is_writable` already, no write to it can be on its way. Returns whether
+    /// that is so.
+    pub fn settle(&self, node: u64, is_writable: impl FnOnce() -> bool) -> bool {
+        let Some(Remembered { least, .. }) = self.get(node) else { return false };
+        let is_alone = !is_writable();
+        if is_alone {
+            self.change(node, |file| file.sizes.settle(least.min(file.least)));
         }
+        is_alone
     }
 
-    /// Call once the kernel has the true size, when a write at `offset` was refused.
-    pub fn rule_out(&self, node: u64, offset: u64) {
-        self.change(node, |file| file.sizes.settle(file.least));
-        self.overtaken.lock().forget(node, offset);
+    pub fn may_have_had_size(&self, node: u64, size: u64) -> bool {
+        self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been(size))
     }
 
-    /// Whether an append may have been aimed at `offset`, and then let go of by the kernel.
-    pub fn was_overtaken(&self, node: u64, offset: u64) -> bool {
-        let time = self.overtaken.lock().lately(node, offset);
-        time.is_some() && self.get(node).is_some_and(|file| file.aimed_after < time)
+    pub fn is_passed(&self, node: u64, offset: u64) -> bool {
+        self.table.lock().get(&node).is_some_and(|file| file.sizes.is_passed(offset))
     }
 
-    fn before_news(&self, node: u64, file: &Remembered, size: u64) {
-        if file.least < size {
-            self.overtaken.lock().note(node, file.sizes, size);
+    /// What [`Sizes::check_write`] says, and whether the kernel is sure to keep the write's caller waiting.
+    pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
+        let mut table = self.table.lock();
+        let Some(Remembered { sizes, .. }) = table.get_mut(&node) else { return (Some(write.start), false) };
+        (sizes.check_write(write, self.device.least_part_bytes()), sizes.is_extended_by(write.end))
+    }
+
+    /// Call once the kernel has the true size.
+    pub fn note_refused_write(&self, node: u64, write: &Range<u64>) {
+        self.change(node, |file| file.sizes.note_refusal(self.unexplained(write, file.least)));
+    }
+
+    fn unexplained(&self, write: &Range<u64>, raised_to: u64) -> Unexplained {
+        let ends_call = write.end - write.start < self.device.least_part_bytes();
+        Unexplained { offset: write.start, ends_call, raised_to }
+    }
+
+    /// Makes the kernel's size differ from `refused`, so that a second truncate to that can only be a caller's. The
+    /// kernel's size can only be raised, so if the file is shorter it is made one byte more, until the next `stat`.
+    pub fn prepare_to_retry_truncate(&self, node: u64, refused: u64, true_size: u64) {
+        let (size, device) = (true_size.max(refused + 1), self.device.clone());
+        let has_pages = self.get(node).is_some_and(|file| file.has_pages);
+        self.change(node, |file| file.tell(size, Instant::now()));
+        // Both can wait for the write-back of a page, which the kernel holds up during a truncate.
+        if with_deadline(move || device.raise_size(node, size)).is_some() {
+            self.change(node, |file| file.sizes.rule_out(refused));
         }
-    }
-
-    pub fn has_had_twin(&self, node: u64) -> bool {
-        self.get(node).is_some_and(|file| file.has_had_twin)
+        if has_pages {
+            let device = self.device.clone();
+            with_deadline(move || device.drop_pages(node));
+        }
     }
 
     pub fn note_imposed(&self, node: u64, attributes: &Attributes) {
         self.change(node, |file| {
-            file.tell(attributes.size);
-            file.sizes.settle(attributes.size);
+            file.set_latest(attributes.size);
+            file.sizes.replace(attributes.size);
             file.access = Access::certain(attributes);
         });
     }
 
-    pub fn note_emptied(&self, node: u64) {
-        self.change(node, |file| file.tell(0));
+    /// For `O_TRUNC`. The kernel takes the file's lock only later, so another descriptor can still use the old size.
+    pub fn note_emptied(&self, node: u64, handle: Handle, is_alone: bool) {
+        self.change(node, |file| {
+            if is_alone {
+                file.sizes = Sizes::only(0);
+            }
+            file.tell(0, Instant::now());
+            file.sizes.note_truncating_open(handle);
+        });
     }
 
-    /// `end` is where the kernel believes that the write ends.
-    pub fn note_write(&self, node: u64, end: u64) {
+    pub fn note_use(&self, node: u64, handle: Handle) {
+        self.change(node, |file| file.sizes.note_use(handle));
+    }
+
+    /// `write` is where the kernel believes that the bytes went.
+    pub fn note_write(&self, node: u64, write: Range<u64>, is_unexplained: bool) {
         self.change(node, |file| {
-            (file.least, file.latest) = (file.least.max(end), file.latest.max(end));
-            file.sizes.settle(end);
+            let (least, end) = (file.least, write.end);
+            (file.least, file.latest) = (least.max(end), file.latest.max(end));
+            let unexplained = is_unexplained.then(|| self.unexplained(&write, file.least));
+            file.sizes.note_write(write, least, unexplained);
             file.written_at = Some(Instant::now());
         });
+    }
+
+    /// For a call other than a write that makes the kernel's size at least `end`.
+    pub fn note_growth(&self, node: u64, end: u64) {
+        self.note_write(node, end..end, false);
     }
 
     /// The kernel takes a short answer to a read of pages for the end of the file.
     pub fn note_end_of_pages(&self, node: u64, end: u64) {
         self.change(node, |file| {
             if end < file.latest.max(file.least) {
-                file.tell(end);
+                file.tell(end, Instant::now());
             }
         });
     }
@@ -288,8 +315,8 @@ impl Files {
         let asked = Instant::now();
         let attributes = fetch()?;
         let size = attributes.size;
-        let now = self.get(node).unwrap_or(before);
-        self.before_news(node, &now, size);
+        self.change(node, |file| file.sizes.hear(size, asked));
+        let now = self.get(node).unwrap_or_else(|| before.clone());
         if before.least.max(now.least) < size {
             before.imposer.filter(|&imposer| imposer != thread).into_iter().for_each(caller::await_progress);
             self.device.raise_size(node, size);
@@ -304,7 +331,7 @@ impl Files {
             });
         }
         self.change(node, |file| {
-            file.tell(size);
+            file.tell(size, asked);
             file.check_access(&attributes, asked);
         });
         Ok(attributes)
@@ -317,11 +344,11 @@ impl Files {
         self.imposed.wait_while(&mut table, |table| {
             table.get(&node).is_some_and(|it| it.impositions_answered < begun)
         });
-        table.get(&node).copied()
+        table.get(&node).cloned()
     }
 
     fn get(&self, node: u64) -> Option<Remembered> {
-        self.table.lock().get(&node).copied()
+        self.table.lock().get(&node).cloned()
     }
 
     fn change(&self, node: u64, change: impl FnOnce(&mut Remembered)) {

@@ -10,12 +10,12 @@ mod approvals;
 mod attributes;
 mod data;
 mod files;
-mod intent;
 mod locks;
 mod names;
 mod nodes;
 mod privileges;
 mod sizes;
+mod truncate;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -28,7 +28,6 @@ use zerocopy::{Immutable, IntoBytes};
 
 use self::approvals::Approvals;
 use self::files::Files;
-use self::intent::Intents;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
 use crate::calls::Call;
@@ -36,11 +35,14 @@ use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, Wri
 use crate::fuse::{Device, Request};
 use crate::memory::{Filled, Memory};
 
+/// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
+/// That is what `EINTR` means, and it is the one error after which Python, Go, Rust and SQLite try again by themselves.
+const AMBIGUOUS: Errno = Errno::INTR;
+
 pub struct Adapter {
     client: Client,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
-    intents: Intents,
     approvals: Approvals,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -70,7 +72,6 @@ impl Adapter {
             client,
             nodes,
             files,
-            intents: Intents::default(),
             approvals: Approvals::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -162,9 +163,7 @@ impl Adapter {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;
                 client.flush_for_kernel(Handle(handle), lock_owner).errno().map(encode)
             }
-            opcode::RELEASE | opcode::RELEASEDIR => {
-                self.release(inode, Handle(arguments.take()?)).map(encode)
-            }
+            opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
 
             opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
             opcode::SETLK => self.lock(arguments.take()?).map(encode),

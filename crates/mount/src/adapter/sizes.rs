@@ -1,75 +1,196 @@
-//! The sizes that the kernel may have had for a file, when it chose the offset of a write that is still to be served.
+//! The sizes that the kernel may have had for a file, when it made a request that is still to be served.
 //!
-//! An append holds the file's lock in the kernel from that choice until its answer. So once a write or a truncate has
-//! been answered, no later append can have a smaller offset than its end. Other news of the size takes no lock, and
-//! may have come before the choice or after.
+//! The kernel puts its cached size into two kinds of request without saying so: as the offset of an `RWF_APPEND` write,
+//! and as the length of the truncate that follows a failed asynchronous write. [`Sizes`] errs on one side only. It may
+//! hold a size that the kernel never used, which costs a check. It must not miss one, which could cost data.
 //!
-//! There is one exception. If such news raises the size just after the choice, an asynchronous append no longer seems to
-//! grow the file, and the kernel lets go of it at once. So a size that news has [`Overtaken`] stays possible for a while.
+//! - This host's writes and truncates hold the kernel's lock on the file, so each *replaces* the size before it.
+//! - A `stat` or a lookup takes no lock. It can change the size just after an append has chosen its offset, and the
+//!   append can then take any time to arrive. So the earlier size is *kept*, until a request at that very offset has
+//!   been answered or nothing has the file open for writing.
+//! - The kernel cuts a long asynchronous append into several requests, which can be served in any order. So a write
+//!   that starts far enough beyond a possible size may be a later part of an append.
 
-use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
 
-/// From the kernel's choice of an offset to the arrival of the write. It takes microseconds, unless a thread is held up.
-const LONGEST_WAY_HERE: Duration = Duration::from_secs(2);
+use catena_client::Handle;
 
-/// When each node and size was.
-#[derive(Default)]
-pub struct Overtaken {
-    times: HashMap<(u64, u64), Instant>,
-    pruned: Option<Instant>,
-}
+/// Beyond this many, the lowest kept sizes are merged with all that lies between them.
+const MOST_KEPT_RANGES: usize = 4096;
+/// Linux shortens any longer write to this.
+const MOST_CALL_BYTES: u64 = 2 << 30;
 
-impl Overtaken {
-    pub fn note(&mut self, node: u64, sizes: Sizes, news: u64) {
-        if self.pruned.is_none_or(|pruned| pruned.elapsed() > LONGEST_WAY_HERE) {
-            self.times.retain(|_, time| time.elapsed() < LONGEST_WAY_HERE);
-            self.pruned = Some(Instant::now());
-        }
-        let passed =
-            sizes.heard.into_iter().chain([sizes.lowest]).filter(|size| (sizes.lowest..news).contains(size));
-        self.times.extend(passed.map(|size| ((node, size), Instant::now())));
-    }
-
-    pub fn lately(&self, node: u64, size: u64) -> Option<Instant> {
-        self.times.get(&(node, size)).copied().filter(|time| time.elapsed() < LONGEST_WAY_HERE)
-    }
-
-    pub fn forget(&mut self, node: u64, size: u64) {
-        self.times.remove(&(node, size));
-    }
-}
-
-#[derive(Clone, Copy, Default)]
+/// What one kernel node may have had for a size.
+#[derive(Clone, Default)]
 pub struct Sizes {
+    latest: u64,
+    /// Earlier sizes that are still possible, in order. Shared, because every request copies its node's record.
+    kept: Arc<Vec<Range<u64>>>,
+    /// No append that keeps its caller waiting began below this.
     lowest: u64,
-    /// The newest first.
-    heard: [u64; 4],
+    highest: u64,
+    /// When a write last made the kernel's size larger for certain, and that size.
+    extended: Option<(Instant, u64)>,
+    unexplained: Option<Unexplained>,
+    /// Handles that were opened with `O_TRUNC` and not used since. The kernel zeroes its size just before such an `open`
+    /// returns, which can be after writes through other handles.
+    opening: Vec<Handle>,
+    /// The kernel may have forgotten some writes in that way, so the end of any later one is a possible size.
+    may_lag: bool,
+}
+
+/// The last write that may have been an append, for all that the mount could find out.
+#[derive(Clone, Copy)]
+pub struct Unexplained {
+    pub offset: u64,
+    /// It was too short for the kernel to have cut it from the front of a longer call.
+    pub ends_call: bool,
+    /// The kernel's size was at least this by the time it was answered.
+    pub raised_to: u64,
 }
 
 impl Sizes {
     pub fn only(size: u64) -> Self {
-        Self { lowest: size, heard: [size; 4] }
+        Self { latest: size, lowest: size, highest: size, ..Self::default() }
     }
 
-    pub fn hear(&mut self, size: u64) {
-        let position = self.heard.iter().position(|&heard| heard == size).unwrap_or(self.heard.len() - 1);
-        self.heard[..=position].rotate_right(1);
-        self.heard[0] = size;
-        self.lowest = self.lowest.min(size);
+    pub fn may_have_been(&self, size: u64) -> bool {
+        size == self.latest || self.kept.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
 
-    /// The kernel's size is at least this, and no write that it has yet to send was aimed before it was.
-    pub fn settle(&mut self, size: u64) {
-        self.lowest = self.lowest.max(size);
+    /// Whether a write that ends at `end` grew the file as the kernel knew it, which keeps its caller waiting.
+    pub fn is_extended_by(&self, end: u64) -> bool {
+        end > self.highest
     }
 
-    pub fn may_have_reached(self, offset: u64) -> bool {
-        offset >= self.lowest
+    /// Whether no append, nor any part of one, can start at `offset`.
+    pub fn is_passed(&self, offset: u64) -> bool {
+        offset < self.lowest && !self.may_have_been(offset)
     }
 
-    pub fn may_have_been(self, offset: u64) -> bool {
-        offset == self.lowest || (offset > self.lowest && self.heard.contains(&offset))
+    /// If `write` may be all or part of an append, returns the size that the file must have for it to be harmless.
+    /// Every request but the last of a call has at least `least_part_bytes`.
+    pub fn check_write(&mut self, write: &Range<u64>, least_part_bytes: u64) -> Option<u64> {
+        let ends_call = write.end - write.start < least_part_bytes;
+        // A retry, or a second last part, shows that the earlier call has ended.
+        let is_over =
+            |earlier: &mut Unexplained| earlier.offset == write.start || (earlier.ends_call && ends_call);
+        if let Some(earlier) = self.unexplained.take_if(is_over) {
+            self.lowest = self.lowest.max(earlier.raised_to);
+        }
+        let later_parts = self.lowest + least_part_bytes..self.highest + MOST_CALL_BYTES;
+        if self.may_have_been(write.start) {
+            Some(write.start)
+        } else {
+            later_parts.contains(&write.start).then_some(self.lowest)
+        }
+    }
+
+    /// Call before the kernel is told of `size` by an answer that takes no lock. The size was fetched after `asked`.
+    pub fn hear(&mut self, size: u64, asked: Instant) {
+        let is_outrun = self.extended.is_some_and(|(time, end)| asked <= time && size < end);
+        if size == self.latest || is_outrun {
+            return;
+        }
+        self.keep(self.latest);
+        if size < self.latest {
+            // An asynchronous write from before the file shrank holds no lock, and must not pass for replacing it.
+            self.keep(size);
+            self.unexplained = None;
+        }
+        (self.latest, self.lowest, self.highest) = (size, self.lowest.min(size), self.highest.max(size));
+    }
+
+    /// For an answer whose size the kernel adopts while it holds the file's lock.
+    pub fn replace(&mut self, size: u64) {
+        (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
+        (self.extended, self.unexplained) = (None, None);
+    }
+
+    pub fn note_truncating_open(&mut self, handle: Handle) {
+        self.opening.push(handle);
+    }
+
+    /// A request through `handle` shows that its `open` has returned.
+    pub fn note_use(&mut self, handle: Handle) {
+        self.opening.retain(|&opening| opening != handle);
+    }
+
+    /// Call before a write is answered. The kernel's size is at least `least` without it.
+    pub fn note_write(&mut self, write: Range<u64>, least: u64, unexplained: Option<Unexplained>) {
+        let is_extension = self.is_extended_by(write.end);
+        if !write.is_empty() && (is_extension || write.start != self.latest) {
+            self.rule_out(write.start);
+        }
+        if unexplained.is_none() {
+            self.lowest = self.lowest.max(write.end);
+        } else if write.start > self.latest {
+            // The first part of the same call may be still to come.
+            self.keep(self.latest);
+        }
+        self.may_lag = !self.opening.is_empty() || (self.may_lag && !is_extension);
+        if !self.opening.is_empty() {
+            self.keep(0);
+        }
+        if (least < write.end || self.may_lag) && write.end < self.latest {
+            // The kernel may have ignored the latest size.
+            self.keep(write.end);
+        }
+        if is_extension {
+            (self.highest, self.extended) = (write.end, Some((Instant::now(), write.end)));
+        }
+        self.latest = self.latest.max(write.end);
+        self.unexplained = unexplained.or(self.unexplained);
+    }
+
+    /// Call before a write is refused.
+    pub fn note_refusal(&mut self, write: Unexplained) {
+        if write.offset < write.raised_to {
+            self.rule_out(write.offset);
+        }
+        self.unexplained = Some(write);
+    }
+
+    /// For when no request can be on its way, and the kernel's size is at least `least`.
+    pub fn settle(&mut self, least: u64) {
+        let least = if self.may_lag { 0 } else { least };
+        let passed = self.first_ending_after(least);
+        Arc::make_mut(&mut self.kept).drain(..passed);
+        self.lowest = least;
+        self.highest = self.kept.last().map_or(0, |range| range.end - 1).max(self.latest);
+    }
+
+    /// For when the kernel's size is something else, and the request that carried `size` is being answered.
+    pub fn rule_out(&mut self, size: u64) {
+        self.make_room();
+        let index = self.first_ending_after(size);
+        if let Some(range) = self.kept.get(index).filter(|range| range.start <= size).cloned() {
+            let rest = [range.start..size, size + 1..range.end].into_iter().filter(|rest| !rest.is_empty());
+            Arc::make_mut(&mut self.kept).splice(index..=index, rest);
+        }
+    }
+
+    fn keep(&mut self, size: u64) {
+        let index = self.first_ending_after(size);
+        if self.kept.get(index).is_none_or(|range| size < range.start) {
+            Arc::make_mut(&mut self.kept).insert(index, size..size + 1);
+            self.make_room();
+        }
+    }
+
+    fn make_room(&mut self) {
+        if self.kept.len() > MOST_KEPT_RANGES {
+            let kept = Arc::make_mut(&mut self.kept);
+            let merged = MOST_KEPT_RANGES / 8;
+            kept[merged].start = kept[0].start;
+            kept.drain(..merged);
+        }
+    }
+
+    fn first_ending_after(&self, size: u64) -> usize {
+        self.kept.partition_point(|range| range.end <= size)
     }
 }
 
@@ -77,15 +198,60 @@ impl Sizes {
 mod tests {
     use super::*;
 
+    const PART: u64 = 1000;
+
     #[test]
-    fn a_size_is_possible_until_a_write_has_passed_it() {
-        let mut sizes = Sizes::only(10);
-        [20, 30, 30, 30, 30, 5].into_iter().for_each(|size| sizes.hear(size));
+    fn a_size_that_a_stat_has_passed_is_possible_until_a_write_comes_at_it() {
+        let mut sizes = Sizes::only(0);
+        sizes.note_write(0..10, 0, None);
+        sizes.hear(20, Instant::now());
+        sizes.note_write(20..30, 20, None);
         assert_eq!(
-            [4, 5, 10, 20, 25, 30].map(|size| sizes.may_have_been(size)),
-            [false, true, true, true, false, true]
+            [0, 10, 15, 20, 30].map(|size| sizes.may_have_been(size)),
+            [false, true, false, false, true]
         );
-        sizes.settle(25);
-        assert_eq!([20, 25, 26, 30].map(|size| sizes.may_have_been(size)), [false, true, false, true]);
+        sizes.note_write(10..11, 30, None);
+        assert!(!sizes.may_have_been(10));
+    }
+
+    #[test]
+    fn a_stat_that_this_hosts_own_write_outran_adds_no_size() {
+        let (mut sizes, asked) = (Sizes::only(0), Instant::now());
+        sizes.note_write(0..10, 0, None);
+        sizes.hear(0, asked);
+        assert_eq!([0, 10].map(|size| sizes.may_have_been(size)), [false, true]);
+    }
+
+    #[test]
+    fn a_truncating_open_that_returns_late_can_make_the_kernel_forget_writes() {
+        let mut sizes = Sizes::only(0);
+        sizes.note_truncating_open(Handle(1));
+        sizes.note_write(0..10, 0, None);
+        assert!(sizes.may_have_been(0));
+        sizes.note_use(Handle(1));
+        sizes.note_write(0..4, 10, None);
+        assert_eq!([0, 4, 10].map(|size| sizes.may_have_been(size)), [false, true, true]);
+    }
+
+    #[test]
+    fn no_size_is_forgotten_for_lack_of_room_and_each_can_still_be_ruled_out() {
+        let mut sizes = Sizes::only(0);
+        let heard = (1..3 * MOST_KEPT_RANGES as u64).map(|step| step * 10);
+        heard.clone().for_each(|size| sizes.hear(size, Instant::now()));
+        assert!(sizes.kept.len() <= MOST_KEPT_RANGES && heard.clone().all(|size| sizes.may_have_been(size)));
+        sizes.rule_out(50);
+        assert_eq!([40, 50, 60].map(|size| sizes.may_have_been(size)), [true, false, true]);
+    }
+
+    #[test]
+    fn every_part_of_a_long_append_is_suspected_in_any_order() {
+        let mut sizes = Sizes::only(10);
+        for part in [2010..2500, 1010..2010, 10..1010] {
+            assert!(sizes.check_write(&part, PART).is_some(), "{part:?}");
+            sizes.hear(5000, Instant::now());
+            let ends_call = part.end - part.start < PART;
+            sizes.note_refusal(Unexplained { offset: part.start, ends_call, raised_to: 5000 });
+        }
+        assert_eq!([10..1010, 1010..2010].map(|retry| sizes.check_write(&retry, PART)), [None, None]);
     }
 }

@@ -1,5 +1,6 @@
 //! What a caller has asked of its kernel, read from its memory. All of it is the caller's to make up.
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -96,12 +97,18 @@ impl RingEntry {
 
 pub struct CallerMemory {
     thread: u32,
-    memory: File,
+    /// Opened at the first read, which a plain `pwrite` never needs.
+    memory: OnceCell<Option<File>>,
 }
 
 impl CallerMemory {
-    pub fn open(thread: u32) -> io::Result<Self> {
-        Ok(Self { thread, memory: File::open(format!("/proc/{thread}/mem"))? })
+    pub fn new(thread: u32) -> Self {
+        Self { thread, memory: OnceCell::new() }
+    }
+
+    fn file(&self) -> io::Result<&File> {
+        let file = self.memory.get_or_init(|| File::open(format!("/proc/{}/mem", self.thread)).ok());
+        file.as_ref().ok_or(io::ErrorKind::PermissionDenied.into())
     }
 
     /// The writes of a call to `io_submit` that has not returned.
@@ -128,23 +135,26 @@ impl CallerMemory {
     }
 
     pub fn is_to(&self, write: &AskedWrite, inode: u64) -> bool {
-        write.descriptor.is_none_or(|descriptor| caller::is_open_on(self.thread, descriptor, inode))
+        write
+            .descriptor
+            .is_none_or(|descriptor| caller::position_in(self.thread, descriptor, inode).is_some())
     }
 
     pub fn length(&self, write: &AskedWrite) -> Option<u64> {
         self.parts(write).ok()?.into_iter().try_fold(0, |sum: u64, [_, length]| sum.checked_add(length))
     }
 
-    /// Whether `bytes` are the first that it writes.
-    pub fn begins_with(&self, write: &AskedWrite, mut bytes: &[u8]) -> io::Result<bool> {
-        for [address, length] in self.parts(write)? {
-            let (ours, rest) = bytes.split_at(bytes.len().min(length as usize));
-            if self.array::<u8>(address, ours.len() as u64)? != ours {
-                return Ok(false);
+    /// Whether `bytes` are what it writes after its first `skipped`.
+    pub fn holds(&self, write: &AskedWrite, mut skipped: u64, mut bytes: &[u8]) -> bool {
+        for [address, length] in self.parts(write).unwrap_or_default() {
+            let start = skipped.min(length);
+            let (ours, rest) = bytes.split_at(bytes.len().min((length - start) as usize));
+            if !self.array::<u8>(address.wrapping_add(start), ours.len() as u64).is_ok_and(|it| it == ours) {
+                return false;
             }
-            bytes = rest;
+            (skipped, bytes) = (skipped - start, rest);
         }
-        Ok(bytes.is_empty())
+        bytes.is_empty()
     }
 
     /// Addresses and lengths.
@@ -157,7 +167,7 @@ impl CallerMemory {
 
     fn array<T: Clone + FromBytes + IntoBytes>(&self, address: u64, count: u64) -> io::Result<Vec<T>> {
         let mut array = vec![T::new_zeroed(); count as usize];
-        self.memory.read_exact_at(array.as_mut_bytes(), address).map(|()| array)
+        self.file()?.read_exact_at(array.as_mut_bytes(), address).map(|()| array)
     }
 }
 

@@ -1,7 +1,11 @@
 //! What `/proc` tells of the thread behind a request. Of one in another process namespace, it tells nothing.
+//!
+//! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, while it waits for its
+//! asynchronous writes. Read those files only of a thread that waits for the request, or `with_deadline`.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
+use std::sync::Once;
 use std::time::Duration;
 
 use super::asked::{AskedWrite, Source};
@@ -21,14 +25,15 @@ pub fn is_dying(thread: u32) -> bool {
 
 /// The kernel's workers for io_uring make no system calls, so what they show for one means nothing.
 pub fn works_for_ring(thread: u32) -> bool {
-    state_and_flags(thread).is_some_and(|(_, flags)| flags & libc::PF_IO_WORKER as u32 != 0)
+    let stat = read(thread, "stat").unwrap_or_default();
+    // The flags follow the thread's name, which may hold anything.
+    let flags = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6)?.parse().ok());
+    flags.is_none_or(|flags: u32| flags & libc::PF_IO_WORKER as u32 != 0)
 }
 
-fn state_and_flags(thread: u32) -> Option<(char, u32)> {
-    let stat = read(thread, "stat");
-    // They follow the thread's name, which may hold anything.
-    let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
-    Some((fields.next()?.parse().ok()?, fields.nth(5)?.parse().ok()?))
+/// The kernel gives the number 0 to every thread outside the mount's PID namespace.
+pub fn is_in_other_namespace(thread: u32) -> bool {
+    thread == 0
 }
 
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
@@ -37,7 +42,7 @@ pub fn await_progress(thread: u32) {
     const AMPLE: Duration = Duration::from_micros(500);
     let Some(first) = run_time(thread) else { return };
     for _ in 0..2000 {
-        let is_runnable = state_and_flags(thread).is_some_and(|(state, _)| state == 'R');
+        let is_runnable = read(thread, "status").is_ok_and(|status| status.contains("\nState:\tR"));
         if !is_runnable || run_time(thread).is_none_or(|time| time > first + AMPLE) {
             return;
         }
@@ -48,14 +53,15 @@ pub fn await_progress(thread: u32) {
 /// What a thread is waiting in.
 #[derive(Debug, PartialEq, Eq)]
 pub enum SystemCall {
-    /// Of the `write` family. Its offset is left out.
+    /// Of the `write` family.
     Write(AskedWrite),
     IoSubmit {
         list_address: u64,
         count: u64,
     },
-    IoUringEnter,
-    Truncate,
+    Truncate {
+        descriptor: u32,
+    },
     Other,
 }
 
@@ -67,7 +73,7 @@ pub enum SystemCall {
 pub fn system_call(thread: u32) -> Option<SystemCall> {
     let mut first_run_time = None;
     loop {
-        let line = read(thread, "syscall");
+        let line = read(thread, "syscall").inspect_err(|error| warn_if_hidden(thread, error)).ok()?;
         if !line.starts_with("running") {
             return parse_call(&line);
         }
@@ -82,52 +88,62 @@ pub fn system_call(thread: u32) -> Option<SystemCall> {
     }
 }
 
+fn warn_if_hidden(thread: u32, error: &io::Error) {
+    static WARNED: Once = Once::new();
+    if is_in_other_namespace(thread) || error.kind() == io::ErrorKind::PermissionDenied {
+        WARNED.call_once(|| {
+            tracing::warn!(
+                "this mount cannot inspect its callers, so a write or ftruncate that could destroy another host's \
+                 data fails with EINTR and must be repeated; to avoid that, run the mount in the host's PID \
+                 namespace with CAP_SYS_PTRACE"
+            );
+        });
+    }
+}
+
 fn parse_call(line: &str) -> Option<SystemCall> {
     let mut words = line.split_whitespace();
     let number = words.next()?.parse().ok()?;
     let arguments = words.filter_map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
-    let write = |descriptor: u64, source, flags: u64| {
-        SystemCall::Write(AskedWrite {
-            descriptor: Some(descriptor as u32),
-            offset: None,
-            flags: flags as i32,
-            source,
-        })
+    let write = |descriptor: u64, source, offset: u64, flags: u64| {
+        let (descriptor, offset) = (Some(descriptor as u32), (offset != u64::MAX).then_some(offset));
+        SystemCall::Write(AskedWrite { descriptor, offset, flags: flags as i32, source })
     };
     Some(match (number, &*Vec::from_iter(arguments)) {
-        (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, ..]) => {
-            write(descriptor, Source::Buffer { address, length }, 0)
+        (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, offset, ..]) => {
+            let offset = if number == libc::SYS_write { u64::MAX } else { offset };
+            write(descriptor, Source::Buffer { address, length }, offset, 0)
         }
-        (libc::SYS_writev | libc::SYS_pwritev, &[descriptor, address, count, ..]) => {
-            write(descriptor, Source::Vector { address, count }, 0)
+        (libc::SYS_writev | libc::SYS_pwritev, &[descriptor, address, count, offset, ..]) => {
+            let offset = if number == libc::SYS_writev { u64::MAX } else { offset };
+            write(descriptor, Source::Vector { address, count }, offset, 0)
         }
-        (libc::SYS_pwritev2, &[descriptor, address, count, _, _, flags, ..]) => {
-            write(descriptor, Source::Vector { address, count }, flags)
+        (libc::SYS_pwritev2, &[descriptor, address, count, offset, _, flags, ..]) => {
+            write(descriptor, Source::Vector { address, count }, offset, flags)
         }
         (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
-        (libc::SYS_ftruncate, _) => SystemCall::Truncate,
-        (libc::SYS_io_uring_enter, _) => SystemCall::IoUringEnter,
+        (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
         _ => SystemCall::Other,
     })
 }
 
 /// `None` also on a kernel that keeps no such count, and shows zeros.
 fn run_time(thread: u32) -> Option<Duration> {
-    let counts = read(thread, "schedstat");
+    let counts = read(thread, "schedstat").ok()?;
     let nanoseconds = counts.split_whitespace().next()?.parse().ok()?;
     (!counts.starts_with("0 0 0")).then_some(Duration::from_nanos(nanoseconds))
 }
 
-/// Before Linux 5.14 it does not show, and any file passes.
-pub fn is_open_on(thread: u32, descriptor: u32, inode: u64) -> bool {
-    let about = read(thread, &format!("fdinfo/{descriptor}"));
-    let shown = about.lines().find_map(|line| line.strip_prefix("ino:"));
-    shown.is_none_or(|number| number.trim().parse() == Ok(inode))
+/// The descriptor's position, if it is open on `inode`. Before Linux 5.14 the inode does not show, and any file passes.
+pub fn position_in(thread: u32, descriptor: u32, inode: u64) -> Option<u64> {
+    let about = read(thread, &format!("fdinfo/{descriptor}")).ok()?;
+    let field = |name| about.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+    field("pos:").filter(|_| field("ino:").is_none_or(|shown| shown == inode))
 }
 
-/// For the short files, which one `read` gives whole.
-fn read(thread: u32, file: &str) -> String {
+/// The start of one of the thread's files.
+fn read(thread: u32, file: &str) -> io::Result<String> {
     let mut text = [0; 512];
-    let length = File::open(format!("/proc/{thread}/{file}")).and_then(|mut file| file.read(&mut text));
-    String::from_utf8_lossy(&text[..length.unwrap_or(0)]).into()
+    let length = File::open(format!("/proc/{thread}/{file}"))?.read(&mut text)?;
+    Ok(String::from_utf8_lossy(&text[..length]).into())
 }

@@ -38,12 +38,15 @@ const WANTED: u64 = ASYNC_READ
     | INIT_EXT
     | DIRECT_IO_ALLOW_MMAP;
 
-pub struct Device(OwnedFd);
+pub struct Device {
+    descriptor: OwnedFd,
+    most_request_pages: usize,
+}
 
 impl Device {
     /// Answers the kernel's first request. `page_limit` is what `raise_page_limit` gave before mounting.
     pub(super) fn negotiate(descriptor: OwnedFd, page_limit: usize) -> anyhow::Result<Self> {
-        let device = Self(descriptor);
+        let mut device = Self { descriptor, most_request_pages: UNNEGOTIATED_PAGES };
         let mut buffer = vec![0; MOST_REQUEST_BYTES];
         let length = device.receive(&mut buffer)?.context("unmounted before the first request")?;
         let Request { header, mut arguments } = Request::parse(&buffer[..length])?;
@@ -59,6 +62,7 @@ impl Device {
         let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & WANTED;
         let pages = if agreed & MAX_PAGES == 0 { UNNEGOTIATED_PAGES } else { page_limit.min(wanted_pages()) };
         warn_of_limits(agreed, pages);
+        device.most_request_pages = pages;
         let answer = InitOut {
             major: abi::MAJOR,
             minor: abi::MINOR.min(offer.minor),
@@ -78,13 +82,19 @@ impl Device {
 
     #[cfg(fuzzing)]
     pub fn null() -> std::io::Result<Self> {
-        Ok(Self(std::fs::File::open("/dev/null")?.into()))
+        Ok(Self { descriptor: std::fs::File::open("/dev/null")?.into(), most_request_pages: wanted_pages() })
+    }
+
+    /// When the kernel cuts a write into several requests, all but the last are at least this long. Half is
+    /// allowed for the pages that the segments of a vector fill only in part.
+    pub fn least_part_bytes(&self) -> u64 {
+        (self.most_request_pages / 2 * page_size()) as u64
     }
 
     /// Waits for a request and returns its length, or `None` once the file system is unmounted.
     pub fn receive(&self, buffer: &mut [u8]) -> Result<Option<usize>> {
         loop {
-            match rustix::io::read(&self.0, &mut *buffer) {
+            match rustix::io::read(&self.descriptor, &mut *buffer) {
                 Ok(length) => return Ok(Some(length)),
                 Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
                 Err(Errno::INTR | Errno::AGAIN | Errno::NOENT) => {}
@@ -95,7 +105,7 @@ impl Device {
 
     /// Whether `receive` would return at once.
     pub fn is_ready(&self) -> bool {
-        let mut wanted = [PollFd::new(&self.0, PollFlags::IN)];
+        let mut wanted = [PollFd::new(&self.descriptor, PollFlags::IN)];
         poll(&mut wanted, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
@@ -127,12 +137,12 @@ impl Device {
         let parts = [(message.as_ptr(), message.len()), (std::ptr::null(), 1)]
             .map(|(start, iov_len)| libc::iovec { iov_base: start.cast_mut().cast(), iov_len });
         // SAFETY: the kernel only reads through these pointers, and answers the null one with EFAULT.
-        unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), 2) };
+        unsafe { libc::writev(self.descriptor.as_raw_fd(), parts.as_ptr(), 2) };
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
         let header = OutHeader { length: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
-        rustix::io::writev(&self.0, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)]).map(drop)
+        rustix::io::writev(&self.descriptor, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)]).map(drop)
     }
 }
 

@@ -3,10 +3,12 @@
 pub mod abi;
 pub mod asked;
 pub mod caller;
+mod deadline;
 mod device;
 mod mount_point;
 mod request;
 
+pub use deadline::with_deadline;
 pub use device::{Device, MOST_DATA_BYTES, MOST_REQUEST_BYTES, wanted_pages};
 pub use mount_point::{MountPoint, check_device};
 pub use request::{Arguments, Request};

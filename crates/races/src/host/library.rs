@@ -121,7 +121,7 @@ impl File for Descriptor {
         if asks_where {
             return self.client().append(self.handle, bytes).map(Some).map_err(errno);
         }
-        let aim = Aim { offset: 0, may_append_inside: true, meaning: &|| Meaning::Append };
+        let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
         self.client()
             .write_for_kernel(self.handle, aim, bytes, Shortcuts::default())
             .map(|()| None)

@@ -94,7 +94,7 @@ impl File for Descriptor {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        whole(self.file.write_at(bytes, offset)?, bytes)
+        whole(rustix::io::retry_on_intr(|| rustix::io::pwrite(&self.file, bytes, offset))?, bytes)
     }
 
     fn append(&self, bytes: &[u8], _asks_where: bool) -> Result<Option<u64>> {

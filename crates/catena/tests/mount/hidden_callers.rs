@@ -1,0 +1,133 @@
+//! A mount that cannot inspect its callers, as in a container, must still never destroy another host's bytes.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use catena_lab::{Confinement, Kind, Lab};
+use rustix::fs::FallocateFlags;
+
+use crate::stale_size::{AIO_WRITE, flagged_append, open_direct, with_flags};
+use crate::{MIB, lab_with, lacks, open};
+
+const REFUSED: i64 = -(libc::EINTR as i64);
+
+/// Runs `check` once for each way of hiding callers, with one file's name on two mounts.
+fn when_hidden(check: impl Fn(&Lab, &Path, &Path)) {
+    if lacks(rustix::process::geteuid().is_root(), "root") {
+        return;
+    }
+    for confinement in [Confinement::PidNamespace, Confinement::NoPtrace] {
+        let (lab, here, there) = lab_with(Some(confinement));
+        check(&lab, &here, &there);
+    }
+}
+
+#[test]
+fn flagged_appends_from_two_hosts_all_land_and_the_mount_warns_once() {
+    when_hidden(|lab, here, there| {
+        let (near, far) = (open(here), open(there));
+        assert_eq!(flagged_append(&far, b"first,"), 6);
+        assert_eq!([flagged_append(&near, b"second,"), flagged_append(&near, b"second,")], [REFUSED, 7]);
+        let record = |host, index| format!("{host}-{index},");
+        std::thread::scope(|scope| {
+            for (host, file) in [&near, &far].into_iter().enumerate() {
+                scope.spawn(move || {
+                    for index in 0..50 {
+                        while flagged_append(file, record(host, index).as_bytes()) == REFUSED {}
+                    }
+                });
+            }
+        });
+        let found = fs::read_to_string(there).unwrap();
+        assert!(found.starts_with("first,second,") && found.matches(',').count() == 102, "{found}");
+        assert!((0..100).all(|index| found.contains(&record(index % 2, index / 2))), "{found}");
+        let log = fs::read_to_string(lab.directory().log(Kind::Mount.node(0))).unwrap();
+        assert_eq!(log.matches("cannot inspect its callers").count(), 1);
+    });
+}
+
+#[test]
+fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
+    when_hidden(|_, here, there| {
+        for (has_allocated, theirs) in [(false, &[7; 8192][..]), (true, &[7; 8192]), (false, b"ab")] {
+            fs::write(here, "short").unwrap();
+            let file = open_direct(here);
+            if has_allocated {
+                rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 5).unwrap();
+            }
+            // The kernel asks the same before a real truncate.
+            rustix::fs::getxattr(here, "security.capability", &mut [0; 20]).unwrap_err();
+            fs::write(there, theirs).unwrap();
+            let outcome = with_flags(0, AIO_WRITE, &file, std::ptr::null_mut(), 4096, MIB as u64);
+            assert_eq!(outcome, -i64::from(libc::EFAULT));
+            assert_eq!(fs::read(there).unwrap(), theirs, "allocated: {has_allocated}");
+
+            let last_seen = file.metadata().unwrap().len();
+            open(there).set_len(if has_allocated { 1 } else { 9000 }).unwrap();
+            // The standard library tries again after `EINTR`.
+            file.set_len(last_seen).unwrap();
+            assert_eq!(fs::metadata(there).unwrap().len(), last_seen);
+        }
+    });
+}
+
+/// These calls do not try again, as many C programs would not.
+#[test]
+fn ordinary_writers_meet_no_refusal() {
+    let write = |file: &File, value, offset: usize| {
+        assert_eq!(rustix::io::pwrite(file, &[value; 1000], offset as u64), Ok(1000));
+    };
+    when_hidden(|_, here, there| {
+        let ranks = [open(here), open(there)];
+        for value in [1, 2] {
+            for step in 0..4 {
+                write(&ranks[1], value, 10 * MIB + step * 1000);
+                write(&ranks[0], value, step * 1000);
+            }
+        }
+        let mut found = [0; 4000];
+        for offset in [0, 10 * MIB as u64] {
+            ranks[0].read_exact_at(&mut found, offset).unwrap();
+            assert_eq!(found, [2; 4000]);
+        }
+        ranks.iter().for_each(|rank| rustix::fs::ftruncate(rank, 20 * MIB as u64).unwrap());
+        drop(ranks);
+        // A checkpoint replaces another of the same size.
+        for _ in 0..2 {
+            rustix::fs::ftruncate(File::create(here.with_extension("new")).unwrap(), 5000).unwrap();
+        }
+    });
+}
+
+/// The mount does not read the arguments of 32-bit system calls, so such a caller is hidden in any mount.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_32_bit_append_overwrites_nothing() {
+    use std::os::fd::AsRawFd;
+
+    const PWRITEV2: i32 = 379;
+    if lacks(Path::new("/proc/sys/abi/vsyscall32").exists(), "a kernel that runs 32-bit programs") {
+        return;
+    }
+    let (_lab, here, there) = crate::lab();
+    let near = open(&here);
+    fs::write(&there, "theirs ").unwrap();
+    // SAFETY: the new page holds one 32-bit `iovec` and the four bytes that it names, which the kernel only reads.
+    // `rbx` and `rbp` are restored, and the other registers that the call may change are declared.
+    let append = || unsafe {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_32BIT;
+        let page = libc::mmap(std::ptr::null_mut(), 4096, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
+        assert_ne!(page, libc::MAP_FAILED);
+        page.cast::<[u32; 3]>().write([page as u32 + 8, 4, u32::from_ne_bytes(*b"ours")]);
+        let mut outcome = PWRITEV2;
+        std::arch::asm!(
+            "push rbx", "push rbp", "mov ebx, r8d", "mov ebp, r9d", "int 0x80", "pop rbp", "pop rbx",
+            inout("eax") outcome, inout("r8") near.as_raw_fd() => _, in("ecx") page as u32, in("edx") 1,
+            in("esi") 0, in("edi") 0, inout("r9") libc::RWF_APPEND => _, out("r10") _, out("r11") _,
+        );
+        i64::from(outcome)
+    };
+    assert_eq!([append(), append()], [REFUSED, 4]);
+    assert_eq!(fs::read(&there).unwrap(), b"theirs ours");
+}

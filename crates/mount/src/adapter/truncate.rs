@@ -1,0 +1,42 @@
+//! Keeps the kernel's own truncates from changing a file.
+//!
+//! After an asynchronous write has failed, the kernel truncates the file to its [cached size](super::sizes), which
+//! another host may have changed since. The request is identical to `ftruncate`, and if the write's address was bad no
+//! other request has come before it. So `ftruncate` to a size that the kernel may have cached is refused, unless it
+//! changes nothing or the caller is seen to be in `ftruncate`. A real caller tries again, and the kernel does not.
+
+use catena_client::{AttributeChanges, InodeId, NewTime};
+use rustix::io::Result;
+
+use super::{AMBIGUOUS, Adapter, ToErrno};
+use crate::fuse::abi::InHeader;
+use crate::fuse::caller::{self, SystemCall};
+
+impl Adapter {
+    /// For `changes` that came through an open file. Returns those that are safe to make.
+    pub(super) fn check_truncate(
+        &self,
+        node: u64,
+        header: InHeader,
+        changes: AttributeChanges,
+    ) -> Result<AttributeChanges> {
+        let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, size)) else {
+            return Ok(changes);
+        };
+        if is_in_ftruncate(header) {
+            return Ok(changes);
+        }
+        let true_size = self.client.getattr(InodeId(header.node)).errno()?.size;
+        if true_size == size {
+            // Setting the size again could undo a write that another host makes at this moment.
+            return Ok(AttributeChanges { size: None, modified: Some(NewTime::Now), ..changes });
+        }
+        self.files.prepare_to_retry_truncate(node, size, true_size);
+        Err(AMBIGUOUS)
+    }
+}
+
+fn is_in_ftruncate(InHeader { pid: thread, node, .. }: InHeader) -> bool {
+    let Some(SystemCall::Truncate { descriptor }) = caller::system_call(thread) else { return false };
+    !caller::works_for_ring(thread) && caller::position_in(thread, descriptor, node).is_some()
+}
