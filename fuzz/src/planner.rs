@@ -67,6 +67,8 @@ fn server(number: usize) -> Heartbeat {
         replaces: None,
         applied: None,
         delay: Duration::ZERO,
+        network: Default::default(),
+        probes: Vec::new(),
         targets: vec![target],
     }
 }

@@ -38,6 +38,7 @@ pub struct View {
     /// How many chains have each number of members.
     by_copies: BTreeMap<usize, usize>,
     pub avoid: HashSet<TargetId>,
+    pub slow: HashSet<TargetId>,
     pub space: Space,
     pub chains_received: u64,
     revision: u64,
@@ -92,6 +93,7 @@ impl View {
         self.fetched = Some(Instant::now());
         self.whole |= !page.more && page.chain_count > 0;
         self.avoid = page.avoid.into_iter().collect();
+        self.slow = page.slow.into_iter().collect();
         self.space = page.space;
         self.failure = None;
     }

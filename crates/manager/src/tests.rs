@@ -51,6 +51,8 @@ fn heartbeat(index: u8) -> Heartbeat {
         replaces: None,
         applied: None,
         delay: Duration::ZERO,
+        network: Default::default(),
+        probes: Vec::new(),
         targets: vec![TargetReport {
             id,
             capacity_bytes: 1 << 30,

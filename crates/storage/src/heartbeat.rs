@@ -5,11 +5,12 @@
 use std::time::Duration;
 
 use catena_types::Moment;
-use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat};
+use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
-use catena_wire::{Race, runtime};
+use catena_wire::{Race, lane_bytes_moved, runtime};
 use parking_lot::{Condvar, Mutex};
 
+use crate::probe::Probes;
 use crate::server::Server;
 
 /// After this long a heartbeat is sent on every other connection too.
@@ -63,6 +64,7 @@ struct Pulse<'a> {
     heartbeat: Heartbeat,
     holdings_due: Moment,
     is_recounting: bool,
+    probes: Probes,
 }
 
 impl<'a> Pulse<'a> {
@@ -77,24 +79,35 @@ impl<'a> Pulse<'a> {
             applied: None,
             delay: Duration::ZERO,
             targets: Vec::new(),
+            network: NetworkReport::default(),
+            probes: Vec::new(),
         };
-        Self { server, heartbeat, holdings_due: Moment::ZERO, is_recounting: false }
+        Self {
+            server,
+            heartbeat,
+            holdings_due: Moment::ZERO,
+            is_recounting: false,
+            probes: Probes::default(),
+        }
     }
 
     /// Returns why there was no lease, if that is worth telling. An error ends the server.
     fn beat(&mut self, manager: &mut Race<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
-        let Self { server, heartbeat, holdings_due, is_recounting } = self;
+        let Self { server, heartbeat, holdings_due, is_recounting, probes } = self;
         let has_served = heartbeat.applied.is_some();
         let with_chains = std::mem::take(is_recounting);
         let with_holdings = with_chains || !has_served || asked >= *holdings_due;
         heartbeat.targets =
             server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
+        heartbeat.network = NetworkReport { moved_bytes: lane_bytes_moved(), late: server.peers.late() };
+        heartbeat.probes = probes.report();
         let request = Request::Heartbeat(heartbeat.clone());
         let answer = runtime().block_on(manager.call(&request, HEAD_START, PATIENCE));
         let sent = answer.as_ref().map_or(asked, |&(_, sent)| sent);
         match answer.map(|(response, _)| response) {
             Ok(Response::Grant(grant)) => {
                 apply(server, &grant, sent);
+                probes.follow(server, &grant.probes);
                 // The wait for a new leader says nothing about this server.
                 if heartbeat.applied.is_some_and(|applied| applied.term == grant.id.term) {
                     server.congestion.note_heartbeat(Moment::now() - asked);

@@ -20,8 +20,38 @@ pub struct Meter {
     pub writes: Histogram,
     pub unmendable: AtomicU64,
     totals: Mutex<Totals>,
-    requests: AtomicU32,
+    requests: Queue,
+    /// Writes, probes and a joiner's copies. Reads from memory go on finishing while these are stuck.
+    stores: Queue,
     last_request_ms: AtomicU64,
+}
+
+/// Work of one kind that is in progress.
+#[derive(Default)]
+struct Queue {
+    length: AtomicU32,
+    /// When some of it last finished, or the first of it began.
+    moved_at_ms: AtomicU64,
+}
+
+impl Queue {
+    fn enter(&self) -> Request<'_> {
+        if self.length.load(Relaxed) == 0 {
+            self.note_movement();
+        }
+        Request { others: self.length.fetch_add(1, Relaxed), queue: self }
+    }
+
+    fn note_movement(&self) {
+        self.moved_at_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
+    }
+
+    fn stuck_for(&self) -> Duration {
+        if self.length.load(Relaxed) == 0 {
+            return Duration::ZERO;
+        }
+        Moment::now() - Moment(Duration::from_millis(self.moved_at_ms.load(Relaxed)))
+    }
 }
 
 #[derive(Default)]
@@ -75,6 +105,7 @@ impl Meter {
     }
 
     pub fn time_busy<T>(&self, drive: &Drive, work: impl FnOnce() -> T) -> T {
+        let _store = self.store();
         self.settle(drive).busy += 1;
         let outcome = work();
         self.settle(drive).busy -= 1;
@@ -95,27 +126,38 @@ impl Meter {
     /// Counts a client's read or write as in progress until the result is dropped.
     pub fn request(&self) -> Request<'_> {
         self.last_request_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
-        Request { others: self.requests.fetch_add(1, Relaxed), meter: self }
+        self.requests.enter()
+    }
+
+    /// Counts a write to the drive as in progress until the result is dropped.
+    pub fn store(&self) -> Request<'_> {
+        self.stores.enter()
+    }
+
+    /// For how long work has been waiting with none of its kind finishing.
+    pub fn stuck_for(&self) -> Duration {
+        self.requests.stuck_for().max(self.stores.stuck_for())
     }
 
     pub fn requests(&self) -> u32 {
-        self.requests.load(Relaxed)
+        self.requests.length.load(Relaxed)
     }
 
     pub fn has_active_clients(&self) -> bool {
         let last = Moment(Duration::from_millis(self.last_request_ms.load(Relaxed)));
-        self.requests.load(Relaxed) > 0 || Moment::now() - last < ACTIVE_FOR
+        self.requests() > 0 || Moment::now() - last < ACTIVE_FOR
     }
 }
 
 pub struct Request<'a> {
     /// How many others were in progress when it began.
     pub others: u32,
-    meter: &'a Meter,
+    queue: &'a Queue,
 }
 
 impl Drop for Request<'_> {
     fn drop(&mut self) {
-        self.meter.requests.fetch_sub(1, Relaxed);
+        self.queue.note_movement();
+        self.queue.length.fetch_sub(1, Relaxed);
     }
 }

@@ -32,6 +32,8 @@ const SENDER_THREADS: usize = 8192;
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
 /// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// The manager is told of a transfer that has taken this long, and for as long again after it was last seen waiting.
+const LATE_AFTER: Duration = Duration::from_millis(500);
 /// A successor's receipt is usually one hop behind our own sync. It is not worth holding a lane for longer.
 const RECEIPT_WAIT: Duration = Duration::from_millis(1);
 
@@ -66,6 +68,8 @@ pub struct Peers {
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
     pub senders: Workers,
     pub under_way: Mutex<HashSet<Shipment>>,
+    /// When a transfer to each server was last found to be late.
+    late: Mutex<HashMap<SocketAddr, Instant>>,
 }
 
 impl Peers {
@@ -76,6 +80,20 @@ impl Peers {
             callers: Mutex::default(),
             senders: Workers::new("send", SENDER_THREADS),
             under_way: Mutex::default(),
+            late: Mutex::default(),
+        }
+    }
+
+    /// The servers that transfers are waiting for.
+    pub fn late(&self) -> Vec<SocketAddr> {
+        let mut late = self.late.lock();
+        late.retain(|_, seen| seen.elapsed() < LATE_AFTER);
+        late.keys().copied().collect()
+    }
+
+    fn note_wait(&self, to: SocketAddr, began: Instant) {
+        if began.elapsed() >= LATE_AFTER {
+            self.late.lock().insert(to, Instant::now());
         }
     }
 
@@ -162,6 +180,7 @@ impl Slot {
                         Some(outcome) => break outcome?,
                         None => self.check_still_wanted(version, began)?,
                     }
+                    self.target.peers.note_wait(to, began);
                 }
             }
         };
@@ -176,8 +195,10 @@ impl Slot {
         mut bytes: &[u8],
         version: ChainVersion,
     ) -> io::Result<R> {
-        let mut progress = (0, Instant::now());
+        let began = Instant::now();
+        let mut progress = (0, began);
         let mut check = |lane: &Lane| {
+            self.target.peers.note_wait(lane.peer().address, began);
             let acknowledged = lane.acknowledged_bytes();
             if acknowledged > progress.0 {
                 progress = (acknowledged, Instant::now());

@@ -1,43 +1,112 @@
-//! Trial writes that the manager orders, to compare a drive with its peers whatever clients are doing.
+//! Probes: transfers that the manager orders, to compare a drive or a network link with its peers.
 //!
-//! A probe also says how long its thread waited for a processor, so that a starved server is not taken for a slow drive.
+//! The manager repeats an order in every grant until it has no more use for the result, and every heartbeat says how
+//! far the probe has come. A probe runs on threads of its own, since a faulty drive or link may hold all the others.
 
+use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
 
 use catena_chunks::Error;
-use catena_types::Moment;
-use catena_types::heartbeat::{PROBE_BYTES, Probe};
-use parking_lot::Mutex;
+use catena_types::heartbeat::{PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject};
+use catena_types::{Buffer, TargetId};
+use catena_wire::storage::Request;
+use catena_wire::{Lane, LanePool};
 
+use crate::server::Server;
 use crate::target::Target;
 use crate::workers;
 
-#[derive(Default)]
-pub struct Prober(Mutex<State>);
+/// A network probe is spread over this many new connections. On a full link any one of them may stand still for
+/// seconds, but all of them do so only if the link is cut.
+const CONNECTIONS: usize = 8;
+/// What each connection carries in each direction.
+const EXCHANGE_BYTES: usize = PROBE_BYTES as usize / CONNECTIONS / 2;
 
-enum State {
-    /// Its thread has yet to run.
-    Ordered {
-        number: u64,
-    },
-    Running {
-        number: u64,
-        began: Moment,
-        moved_before: u64,
-        schedule: Schedule,
-    },
-    Resting(Probe),
+/// The probes that the manager has ordered.
+#[derive(Default)]
+pub struct Probes {
+    by_number: BTreeMap<u64, Arc<Run>>,
+    /// Each drive's latest. A hung drive never finishes it, and must not collect a thread for every later order.
+    by_drive: BTreeMap<TargetId, Arc<Run>>,
 }
 
-impl Default for State {
-    fn default() -> Self {
-        Self::Resting(Probe::default())
+/// One probe in progress, or its result.
+struct Run {
+    began: Instant,
+    source: Source,
+    /// Nothing inside, if the probe could not be made.
+    result: OnceLock<Option<Probe>>,
+}
+
+/// Where a probe's progress can be read.
+enum Source {
+    Drive { target: Weak<Target>, moved_before: u64, schedule: OnceLock<Schedule> },
+    Network { moved_bytes: AtomicU64 },
+}
+
+impl Probes {
+    /// Starts the probes that are new, and forgets those that are no longer ordered.
+    pub fn follow(&mut self, server: &Server, orders: &[(u64, ProbeSubject)]) {
+        let Self { by_number, by_drive } = self;
+        by_number.retain(|number, _| orders.iter().any(|order| order.0 == *number));
+        by_drive.retain(|_, run| run.result.get().is_none());
+        for &(number, subject) in orders {
+            if by_number.contains_key(&number) {
+                continue;
+            }
+            let run = match subject {
+                ProbeSubject::Neighbour(address) => Some(probe_neighbour(server, address)),
+                ProbeSubject::Drive(id) => server
+                    .target(id)
+                    .map(|target| by_drive.entry(id).or_insert_with(|| probe_drive(target)).clone()),
+            };
+            by_number.extend(run.map(|run| (number, run)));
+        }
+    }
+
+    pub fn report(&self) -> Vec<Probe> {
+        let report = |(&number, run): (&u64, &Arc<Run>)| {
+            let probe = run.result.get().copied().unwrap_or_else(|| Some(run.so_far()))?;
+            Some(Probe { number, ..probe })
+        };
+        self.by_number.iter().filter_map(report).collect()
     }
 }
 
-/// The kernel's account of one thread, which any other may read.
+impl Run {
+    /// `work` returns whether the probe could be made.
+    fn start(source: Source, work: impl FnOnce(&Self) -> bool + Send + 'static) -> Arc<Self> {
+        let run = Arc::new(Self { began: Instant::now(), source, result: OnceLock::new() });
+        let shared = run.clone();
+        workers::spawn("probe", move || {
+            let result = work(&shared).then(|| Probe { is_finished: true, ..shared.so_far() });
+            tracing::debug!(?result, "a probe has ended");
+            let _ = shared.result.set(result);
+        });
+        run
+    }
+
+    fn so_far(&self) -> Probe {
+        let took_us = self.began.elapsed().as_micros() as u64;
+        let (moved_bytes, starved_us) = match &self.source {
+            Source::Network { moved_bytes } => (moved_bytes.load(Relaxed), 0),
+            Source::Drive { target, moved_before, schedule } => (
+                target.upgrade().map_or(0, |target| target.drive.moved_bytes() - moved_before),
+                // A thread that has yet to run has done nothing but wait for a processor.
+                schedule.get().map_or(took_us, |schedule| schedule.waited_us().unwrap_or(0)),
+            ),
+        };
+        Probe { number: 0, is_finished: false, took_us, starved_us, moved_bytes }
+    }
+}
+
+/// The kernel's account of one thread, which any other may read. It tells a starved server from a slow drive.
 struct Schedule(Option<File>);
 
 impl Schedule {
@@ -45,7 +114,7 @@ impl Schedule {
         Self(File::open("/proc/thread-self/schedstat").ok())
     }
 
-    /// Since the thread was started. Nothing, if the kernel keeps no account.
+    /// How long the thread has waited for a processor since it was started. Nothing, if the kernel keeps no account.
     fn waited_us(&self) -> Option<u64> {
         let mut text = [0; 64];
         let length = self.0.as_ref()?.read_at(&mut text, 0).ok()?;
@@ -54,40 +123,59 @@ impl Schedule {
     }
 }
 
-impl Target {
-    /// The manager repeats its order until it has the result, so one that cannot begin now is dropped.
-    pub fn start_probe(self: &Arc<Self>, number: u64) {
-        let mut state = self.prober.0.lock();
-        if matches!(*state, State::Resting(last) if last.number != number) {
-            *state = State::Ordered { number };
-            let target = self.clone();
-            // Not a disk worker: a slow drive may hold them all.
-            workers::spawn("probe", move || target.probe(number));
+fn probe_drive(target: Arc<Target>) -> Arc<Run> {
+    let moved_before = target.drive.moved_bytes();
+    let source = Source::Drive { target: Arc::downgrade(&target), moved_before, schedule: OnceLock::new() };
+    Run::start(source, move |run| {
+        if let Source::Drive { schedule, .. } = &run.source {
+            schedule.get_or_init(Schedule::of_this_thread);
         }
-    }
-
-    pub fn latest_probe(&self) -> Probe {
-        match *self.prober.0.lock() {
-            State::Resting(probe) => probe,
-            State::Ordered { number } => Probe { number, ..Probe::default() },
-            State::Running { number, began, moved_before, ref schedule } => Probe {
-                number,
-                is_finished: false,
-                took_us: (Moment::now() - began).as_micros() as u64,
-                starved_us: schedule.waited_us().unwrap_or(0),
-                moved_bytes: self.drive.moved_bytes() - moved_before,
-            },
+        match target.meter.time_busy(&target.drive, || target.drive.probe(PROBE_BYTES)) {
+            Err(Error::NoSpace) => false,
+            outcome => target.check(outcome).is_some(),
         }
-    }
+    })
+}
 
-    fn probe(&self, number: u64) {
-        let (schedule, moved_before) = (Schedule::of_this_thread(), self.drive.moved_bytes());
-        *self.prober.0.lock() = State::Running { number, began: Moment::now(), moved_before, schedule };
-        let result = match self.meter.time_busy(&self.drive, || self.drive.probe(PROBE_BYTES)) {
-            Err(Error::NoSpace) => None,
-            outcome => self.check(outcome).map(|()| Probe { is_finished: true, ..self.latest_probe() }),
-        };
-        tracing::debug!(target = %self.id, ?result, "a probe has ended");
-        *self.prober.0.lock() = State::Resting(result.unwrap_or_default());
+/// It ends after [`PROBE_PATIENCE`] at the latest, with what it has moved by then.
+fn probe_neighbour(server: &Server, address: SocketAddr) -> Arc<Run> {
+    // A pool of its own, so that every probe starts from new connections, whatever else the two servers are doing.
+    let lanes = LanePool::new(&server.endpoint);
+    Run::start(Source::Network { moved_bytes: 0.into() }, move |run| {
+        let Source::Network { moved_bytes } = &run.source else { return false };
+        let connect = || lanes.get(address, run.began + PROBE_PATIENCE).map_err(io::Error::from);
+        std::thread::scope(|scope| {
+            for _ in 0..CONNECTIONS {
+                scope.spawn(|| connect().and_then(|mut lane| exchange(&mut lane, moved_bytes)));
+            }
+        });
+        true
+    })
+}
+
+/// Receives first, since only the receiver knows how much of a transfer has arrived.
+fn exchange(lane: &mut Lane, moved_bytes: &AtomicU64) -> io::Result<()> {
+    let mut buffer = Buffer::new(EXCHANGE_BYTES);
+    // The neighbour's answer to the handshake shows that the path is not cut, even if no data follows in time.
+    moved_bytes.fetch_max(1, Relaxed);
+    lane.send(&Request::Probe)?;
+    let mut received = 0;
+    while received < EXCHANGE_BYTES {
+        let more = lane.receive_some(&mut buffer[received..])?;
+        moved_bytes.fetch_add(more as u64, Relaxed);
+        received += more;
     }
+    lane.send_bytes(&buffer)?;
+    lane.receive::<bool>()?;
+    moved_bytes.fetch_add(EXCHANGE_BYTES as u64, Relaxed);
+    Ok(())
+}
+
+/// The neighbour's side of [`exchange`].
+pub fn answer(lane: &mut Lane) -> io::Result<()> {
+    let mut bytes = vec![0; EXCHANGE_BYTES];
+    lane.set_deadline(Instant::now() + PROBE_PATIENCE);
+    lane.send_bytes(&bytes)?;
+    lane.receive_bytes(&mut bytes)?;
+    lane.send(&true)
 }

@@ -37,6 +37,7 @@ impl LaneHandler for Server {
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_parcel(lane),
+            Request::Probe if role == Role::Server => crate::probe::answer(lane),
             Request::List { route, after, limit } if role != Role::Client => {
                 lane.send(&self.list(route, after, limit).map_or_else(Response::Refused, Response::Listed))
             }
@@ -49,7 +50,7 @@ impl LaneHandler for Server {
                 lane.send(&page.map_or_else(Response::Refused, Response::Inspected))
             }
             Request::List { .. } | Request::Inspect { .. } => self.refuse(lane, Refusal::Forbidden),
-            Request::Peer => self.refuse_and_close(lane, Refusal::Forbidden),
+            Request::Peer | Request::Probe => self.refuse_and_close(lane, Refusal::Forbidden),
         }
     }
 }

@@ -307,6 +307,7 @@ impl Slot {
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
         state.iter().for_each(|state| tombstones.note(self.id, chunk, state));
+        let _store = meter.store();
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
             (Some(state), Scope::Whole { lost_blocks }) => {

@@ -19,7 +19,6 @@ use crate::errands;
 use crate::lineage::Witness;
 use crate::meter::Meter;
 use crate::peers::Peers;
-use crate::probe::Prober;
 use crate::slot::Slot;
 use crate::upkeep::{self, Tombstones};
 use crate::workers::{self, Workers};
@@ -46,7 +45,6 @@ pub struct Target {
     pub damage_clock: DamageClock,
     /// Held by the reader that is sending a hot chunk's bytes.
     pub hot_turn: parking_lot::FairMutex<()>,
-    pub prober: Prober,
     pub tombstones: Tombstones,
     pub witness: Witness,
     /// Its index has sectors beyond repair. While it works from its caches it is better than nothing.
@@ -78,7 +76,6 @@ impl Target {
             meter: Meter::default(),
             damage_clock: DamageClock::default(),
             hot_turn: ().into(),
-            prober: Prober::default(),
             tombstones: Tombstones::default(),
             disk_workers: Workers::new("disk", DISK_THREADS),
             errand_turns: Semaphore::new(errands::THREADS_FOR_EACH_DRIVE).into(),
@@ -131,9 +128,6 @@ impl Target {
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == self.id) {
             self.slot_or_new(chain).inspect(Slot::discard_soon);
         }
-        for &(_, number) in grant.probes.iter().filter(|(target, _)| *target == self.id) {
-            self.start_probe(number);
-        }
     }
 
     pub fn report(&self, slot: u16, with_holdings: bool, with_chains: bool) -> TargetReport {
@@ -151,7 +145,7 @@ impl Target {
             failure: self.failure.get().cloned(),
             warning: self.warning(),
             counters: self.meter.counters(&self.drive),
-            probe: self.latest_probe(),
+            stuck_us: self.meter.stuck_for().as_micros() as u64,
             holdings: with_holdings.then(|| self.drive.holdings()),
             hot_files: with_holdings.then(|| self.meter.take_hot_files()),
             notes: self.slots.read().values().flat_map(|slot| slot.notes()).collect(),

@@ -16,6 +16,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Heartbeats that take longer than this are queueing, or being lost and sent again.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
 pub const PROBE_BYTES: u32 = CHUNK_BYTES;
+/// A part that cannot finish a probe in this time is stalled. A network probe then ends.
+pub const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -35,6 +37,18 @@ pub struct Heartbeat {
     /// its processors with everything else, so this is how late any of its messages may be.
     pub delay: Duration,
     pub targets: Vec<TargetReport>,
+    pub network: NetworkReport,
+    /// Those that the last grant ordered.
+    pub probes: Vec<Probe>,
+}
+
+/// How a server's bulk traffic is getting on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NetworkReport {
+    /// Sent and received since the process started, with clients and with other servers.
+    pub moved_bytes: u64,
+    /// The servers to which a transfer has been under way for unusually long.
+    pub late: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,7 +72,8 @@ pub struct TargetReport {
     /// What the operator should know about a target that still works.
     pub warning: Option<String>,
     pub counters: Counters,
-    pub probe: Probe,
+    /// For how long reads, or writes, have been waiting for the drive with none of them finishing.
+    pub stuck_us: u64,
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
     pub holdings: Option<Vec<Holding>>,
     /// Sent with the holdings.
@@ -77,16 +92,25 @@ pub struct Lineage {
     pub revision: u64,
 }
 
-/// A target's latest trial write of [`PROBE_BYTES`], so far.
+/// What a probe moves its [`PROBE_BYTES`] through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ProbeSubject {
+    /// They are written to free space on one of the server's drives, and synced.
+    Drive(TargetId),
+    /// Half of them go to the storage server at this address, and half come from it.
+    Neighbour(SocketAddr),
+}
+
+/// How far a probe has come. The manager orders probes to compare a drive or a link with its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Probe {
-    /// As the manager ordered it. Zero before the first.
+    /// As the manager ordered it.
     pub number: u64,
     pub is_finished: bool,
     pub took_us: u64,
     /// How long its thread has waited for a processor.
     pub starved_us: u64,
-    /// All that the drive moved meanwhile, and so the probe's own bytes too once it has finished.
+    /// On a drive, all that the drive moved meanwhile, and so the probe's own bytes too once it has finished.
     pub moved_bytes: u64,
 }
 
@@ -216,6 +240,6 @@ pub struct Grant {
     pub withheld: Vec<(TargetId, ChainId)>,
     /// Copies that their chains no longer need.
     pub discard: Vec<(TargetId, ChainId)>,
-    /// Targets that are to make the probe with this number, unless they have.
-    pub probes: Vec<(TargetId, u64)>,
+    /// The probes to make, each once, by their numbers.
+    pub probes: Vec<(u64, ProbeSubject)>,
 }

@@ -68,6 +68,16 @@ bugs! {
     LoneSurvivorTrusted,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
+    /// A hung member stays in a chain that has only one other.
+    StalledMemberKept,
+    /// A joiner stays, whatever the verdict on its drive or its link.
+    FaultyJoinerKept,
+    /// A chain waits for a faulty member as long as it would for a dead one.
+    FaultyPartAwaited,
+    /// A faulty part returns to its chains after a while, though it has passed no trial.
+    ReadmittedWithoutTrial,
+    /// A probe is compared with a fixed speed, and not with other parts at the same moment.
+    TrialWithoutControls,
     /// A reader takes the answer of a fetch that was already out when it arrived.
     EarlierFetchJoined,
     /// A fetch that was given up counts as having found the kept copy current.

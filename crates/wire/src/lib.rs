@@ -38,6 +38,6 @@ pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
 pub use fork::close_inherited_sockets;
 pub use handshake::{MESSAGES, PROTOCOL_VERSION};
-pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening};
+pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_bytes_moved};
 pub use listener::{Listener, Server};
 pub use priority::{Bulk, Processor, be_urgent, be_usual, make_connections_urgent};

@@ -136,6 +136,8 @@ pub struct Table {
     /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
     /// Always the whole list.
     pub avoid: Vec<TargetId>,
+    /// Those of them whose drive or link is slow. Reads should prefer other members too.
+    pub slow: Vec<TargetId>,
     pub space: Space,
 }
 
@@ -217,6 +219,7 @@ pub struct Status {
     pub metas: Vec<MetaServer>,
     /// The busiest first.
     pub file_traffic: Vec<FileTraffic>,
+    pub faulty_parts: Vec<FaultyPart>,
     /// Sentences for the operator: why the cluster has not formed, why evictions are on hold, and the like.
     pub warnings: Vec<String>,
 }
@@ -254,6 +257,15 @@ impl Status {
     pub fn volumes(&self) -> BTreeMap<u32, Usage> {
         self.metas.iter().rev().filter_map(|meta| Some((meta.volume, meta.usage?))).collect()
     }
+}
+
+/// A drive, a server's link or the network between two servers that is up, but holds calls up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultyPart {
+    /// Such as "drive 3 of storage-7".
+    pub name: String,
+    /// How it compares with its peers, and what has been done about it.
+    pub reason: String,
 }
 
 /// The verdict on the chains.
@@ -361,7 +373,7 @@ pub enum TargetState {
     Up,
     Down,
     Failed,
-    /// A laggard: persistently slower than its peers, and moved out of the chains that can spare it.
+    /// A laggard: the drive, or its server's link, is persistently slower than its peers. It is being replaced.
     Slow,
     /// It reaches the manager, but not some of its neighbours.
     CutOff,

@@ -32,6 +32,8 @@ pub enum Request {
     ReadUnlessCrowded { read: Read, most: u32 },
     /// To any member, from admins only: a page of its own copies above `after`. Answered with `Inspected` or `Refused`.
     Inspect { route: Route, after: Option<ChunkId>, reads_data: bool },
+    /// From servers only, to measure the network. Fixed amounts of filler follow in both directions.
+    Probe,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +117,7 @@ impl Request {
             }
             Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessCrowded { read, .. } => Some(read.route),
-            Self::Peer | Self::Ping => None,
+            Self::Peer | Self::Ping | Self::Probe => None,
         }
     }
 }

@@ -14,7 +14,7 @@ use rustix::event::PollFd;
 use super::attempt::{Attempt, Claim, Verdict};
 use super::{Outcome, Piece};
 use crate::call::route;
-use crate::liveness::Standing;
+use crate::liveness::{QUIET, Standing};
 use crate::patience::{Backoff, TICK};
 use crate::{Error, Shared};
 
@@ -229,6 +229,10 @@ impl<'a, 'p> Fetch<'a, 'p> {
 
     fn deserves_hedge(&self, waited: Duration, now: Instant) -> bool {
         let delay = self.shared.load.lock().hedge_delay(self.piece.into.len());
+        if waited >= delay.max(QUIET) {
+            // The manager may know by now that the member is slow.
+            self.shared.table.watch();
+        }
         let is_avoided =
             |attempt: &Attempt| self.shared.table.view().avoid.contains(&attempt.member().target);
         let is_stalled = |attempt: &Attempt| attempt.call.quiet_for(now) >= STALLED_AFTER;
@@ -251,7 +255,8 @@ impl<'a, 'p> Fetch<'a, 'p> {
     }
 
     fn trust_in(&self, member: Member) -> Standing {
-        if self.accused.contains(&member) { Standing::Questioned } else { Standing::Answering }
+        let is_slow = self.shared.table.view().slow.contains(&member.target);
+        if is_slow || self.accused.contains(&member) { Standing::Questioned } else { Standing::Answering }
     }
 
     /// How many readers a member said that it had. Nothing, if it has not turned this read away.

@@ -189,7 +189,9 @@ impl LaneHandler for Node {
                 let page = chunks.into_iter().filter(|&id| Some(id) > after).take(limit as usize).collect();
                 lane.send(&refusal.map_or(Response::Listed(page), Response::Refused))
             }
-            Request::Peer | Request::Inspect { .. } => unreachable!("clients do not ask that"),
+            Request::Peer | Request::Probe | Request::Inspect { .. } => {
+                unreachable!("clients do not ask that")
+            }
         }
     }
 }

@@ -8,13 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use catena_types::heartbeat::{Counters, GrantId, Holding, Note, Probe, ReplicaNote, TargetReport};
+use catena_types::heartbeat::{
+    Counters, GrantId, Holding, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
+};
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, TargetId};
 use tracing::{info, warn};
 
-use super::laggards::Pace;
 use super::leases::{Withheld, with_drift};
+use super::progress::{LinkReport, Pace};
 use super::record::{ChainRecord, Intent, Key, Seat, ServerId, ServerRecord, TargetRecord};
 use super::vigil::Vigil;
 
@@ -53,6 +55,9 @@ pub(super) struct Server {
     pub steady_since: Moment,
     /// As its last heartbeat gave it, but at most a lease.
     pub delay: Duration,
+    pub link: LinkReport,
+    /// The probes that it is to make, by number, each with what it last said of it.
+    pub probes: BTreeMap<u64, (ProbeSubject, Probe)>,
     pub dead: bool,
     /// When it last came back from the dead.
     pub revived_at: Option<Moment>,
@@ -109,7 +114,7 @@ pub(super) struct Report {
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
     pub rates: Counters,
-    pub probe: Probe,
+    pub stuck_us: u64,
     counters_at_measure: Option<Counters>,
 }
 
@@ -119,8 +124,8 @@ impl Report {
         self.mark = self.mark.max(report.mark);
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
-        self.probe = report.probe;
         self.warning.clone_from(&report.warning);
+        self.stuck_us = report.stuck_us;
         self.counters_at_measure.get_or_insert(report.counters);
         self.notes.clone_from(&report.notes);
         if self.failure.is_none() {
@@ -317,6 +322,8 @@ impl Fleet {
             heard_listened: self.listened,
             steady_since: self.now,
             delay: Duration::ZERO,
+            link: LinkReport::default(),
+            probes: BTreeMap::new(),
             dead,
             revived_at: None,
             admitted_at: self.now,

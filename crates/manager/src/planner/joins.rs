@@ -16,6 +16,7 @@ use catena_types::{JoinStage, Moment, TargetId};
 use super::Planner;
 use super::fleet::{Joins, Target};
 use super::membership::Outcome;
+use super::progress::Verdict;
 use super::record::{ChainRecord, Intent, Seat};
 
 /// A chain of at most this size is copied in a moment.
@@ -102,12 +103,20 @@ impl Planner {
     }
 
     /// Whether a target may join a chain, room and failure domains aside. A chain that cannot take writes
-    /// accepts a draining, slow or suspect one. One that has witnesses waits for those.
+    /// accepts a draining, slow or suspect one, and a stalled one if there is no other. One that has witnesses waits
+    /// for those.
     pub(super) fn is_welcome(&self, chain: &ChainRecord, target: &Target) -> bool {
         let server = target.record.server;
         let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
-        let is_cut = |seat: &Seat| self.cuts.separate(server, self.fleet.targets[&seat.target].record.server);
-        (self.is_in_good_standing(target) || !chain.has_enough_to_write())
+        let is_cut =
+            |seat: &Seat| self.suspects.separate(server, self.fleet.targets[&seat.target].record.server);
+        let is_last_resort = || {
+            !chain.has_enough_to_write()
+                && (self.suspects.verdict_on(target) < Some(Verdict::Stalled)
+                    || !self.has_substitute(chain, target.record.id))
+        };
+        let is_overlooked = Bug::FaultyJoinerKept.is_on() && target.record.intent == Intent::Serve;
+        (self.is_in_good_standing(target) || is_last_resort() || is_overlooked)
             && (chain.witnesses.is_empty() && !chain.is_suspect
                 || chain.has_witness(target.record.id)
                 || self.has_waited_for_witnesses(chain))
@@ -117,8 +126,8 @@ impl Planner {
 
     pub(super) fn is_in_good_standing(&self, target: &Target) -> bool {
         target.record.intent == Intent::Serve
-            && !target.pace.is_demoted()
-            && !self.cuts.blames(target.record.server)
+            && self.suspects.verdict_on(target).is_none()
+            && !self.suspects.blames(target.record.server)
     }
 
     fn advance_joiner(&self, chain: &mut ChainRecord, seat: Seat, stage: JoinStage) {
@@ -161,11 +170,14 @@ impl Planner {
         let awaited = former.filter(|target| {
             let is_hopeless = target.report.failure.is_some()
                 || self.fleet.is_retired(target)
+                || self.is_due_for_replacement(target, &chain.members)
                 || self.shares_domain(target.record.id, &chain.members);
             target.record.intent == Intent::Serve && !is_hopeless
         });
+        let members = chain.members.iter().map(|seat| &self.fleet.targets[&seat.target]);
+        let lasting = members.filter(|target| !self.is_due_for_replacement(target, &[]));
         let is_worth_waiting = chain.has_enough_to_write()
-            && chain.members.len() + awaited.count() >= usize::from(self.settings.copies)
+            && lasting.count() + awaited.count() >= usize::from(self.settings.copies)
             && self.time_short(chain) < self.settings.rebuild_after;
         let pass = self.pass(chain, None, REPAIR_LIMIT);
         if is_worth_waiting || !pass.fits(self.source_joins(chain)) {
@@ -177,7 +189,9 @@ impl Planner {
     fn start_move(&self, chain: &mut ChainRecord, emptiest: Option<TargetId>) {
         let members = || chain.members.iter().map(|seat| &self.fleet.targets[&seat.target]);
         let misplaced = members().find(|target| {
-            target.record.intent != Intent::Serve || self.shares_domain(target.record.id, &chain.members)
+            target.record.intent != Intent::Serve
+                || self.shares_domain(target.record.id, &chain.members)
+                || self.is_due_for_replacement(target, &[])
         });
         let overloaded = || {
             let emptiest = &self.fleet.targets[&emptiest?];
@@ -216,7 +230,7 @@ impl Planner {
     fn is_within_reach(&self, target: TargetId) -> bool {
         let server = self.fleet.host(target);
         let was_away = |back: Moment| back > server.admitted_at && self.now - back < SHORT_ABSENCE;
-        !server.revived_at.is_some_and(was_away) && !self.cuts.remembers(server.record.id)
+        !server.revived_at.is_some_and(was_away) && !self.was_cut_off(server.record.id)
     }
 
     fn source_joins(&self, chain: &ChainRecord) -> Joins {

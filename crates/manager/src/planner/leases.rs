@@ -78,6 +78,15 @@ impl Planner {
             self.watched
                 .extend(noted.map(|note| note.chain).filter(|chain| target.usage.chains.contains(chain)));
         }
+        let server = self.fleet.server_mut(id);
+        server.delay = heartbeat.delay.min(self.settings.lease);
+        server.link.absorb(&heartbeat.network);
+        for &probe in &heartbeat.probes {
+            // A delayed heartbeat cannot take a result back.
+            if let Some((_, known)) = server.probes.get_mut(&probe.number).filter(|it| !it.1.is_finished) {
+                *known = probe;
+            }
+        }
         self.hear_complaints(id, heartbeat);
     }
 
@@ -114,8 +123,6 @@ impl Planner {
         let withheld = server.targets.iter().flat_map(|&target| {
             self.fleet.targets[&target].withheld.keys().map(move |&chain| (target, chain))
         });
-        let probes =
-            server.targets.iter().filter_map(|&id| Some((id, self.fleet.targets[&id].pace.ordered_probe()?)));
         Grant {
             id: grant_id,
             founding: self.lineages.founding,
@@ -123,7 +130,7 @@ impl Planner {
             chains: self.news_for(server, heartbeat.applied),
             withheld: withheld.collect(),
             discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
-            probes: probes.collect(),
+            probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
         }
     }
 

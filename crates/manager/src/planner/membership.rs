@@ -14,6 +14,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{JoinStage, Moment, TargetId};
 
 use super::Planner;
+use super::progress::Verdict;
 use super::record::{ChainRecord, Intent, Seat};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,17 +134,31 @@ impl Planner {
         while let Some(loser) = self.cut_off_among(&staying) {
             staying.retain(|&seat| seat != loser);
         }
-        if staying.len() > usize::from(chain.min_copies.max(2))
-            && let Some(slow) =
-                staying.iter().position(|seat| self.fleet.targets[&seat.target].pace.is_demoted())
-        {
-            staying.remove(slow);
+        while let Some(faulty) = self.faulty_among(chain, &staying) {
+            staying.retain(|&seat| seat != faulty);
         }
         if staying.len() > usize::from(self.settings.copies) {
             let surplus = self.surplus(chain, &staying);
             staying.retain(|seat| seat.target != surplus);
         }
         chain.members.iter().copied().filter(|seat| !staying.contains(seat)).collect()
+    }
+
+    /// The worst of these members, if it is faulty and the chain is better off without it.
+    ///
+    /// A slow one stays until there are enough copies without it. A stalled one blocks the chain's writes and its repair
+    /// alike, so it leaves even a chain of two, provided that a healthy member remains and there is somewhere to rebuild.
+    fn faulty_among(&self, chain: &ChainRecord, members: &[Seat]) -> Option<Seat> {
+        let verdict = |seat: &Seat| self.suspects.verdict_on(&self.fleet.targets[&seat.target]);
+        let worst = members.iter().copied().filter(|seat| verdict(seat).is_some()).max_by_key(verdict)?;
+        let least_copies = usize::from(chain.min_copies);
+        let blocks_the_rest = || {
+            verdict(&worst) == Some(Verdict::Stalled)
+                && members.iter().any(|seat| verdict(seat) < verdict(&worst))
+                && (members.len() > least_copies || self.has_substitute(chain, worst.target))
+                && !Bug::StalledMemberKept.is_on()
+        };
+        (members.len() > least_copies.max(2) || blocks_the_rest()).then_some(worst)
     }
 
     fn surplus(&self, chain: &ChainRecord, members: &[Seat]) -> TargetId {

@@ -21,14 +21,13 @@
 
 mod admin;
 mod admission;
-mod cuts;
 mod fleet;
 mod joins;
-mod laggards;
 mod leases;
 mod lineage;
 mod membership;
 mod placement;
+mod progress;
 mod record;
 mod recount;
 mod status;
@@ -48,9 +47,9 @@ use catena_types::{Chain, ChainId, ChainVersion, Moment, TargetId};
 use catena_wire::manager::Response;
 
 use self::admission::Claim;
-use self::cuts::Cuts;
 use self::fleet::Fleet;
 use self::lineage::Lineages;
+use self::progress::Suspects;
 pub use self::record::{ChainRecord, Change, Key, Record, first_misfit};
 use self::record::{Intent, ServerId};
 pub use self::recount::Recount;
@@ -115,7 +114,7 @@ pub struct Planner {
     trusting: BTreeSet<ChainId>,
     /// The drive that was last allowed to give up its copies, and when.
     condemned: Option<(TargetId, Moment)>,
-    cuts: Cuts,
+    suspects: Suspects,
     outlook: Outlook,
     /// Chains that something has happened to, or that wait for something to happen soon.
     watched: BTreeSet<ChainId>,
@@ -124,7 +123,6 @@ pub struct Planner {
     awaited: BTreeMap<ChainId, Moment>,
     sweep_cursor: usize,
     mark_cursor: TargetId,
-    probe_cursor: TargetId,
     next_sweep: Moment,
     next_survey: Moment,
     /// Varies the sample from which spares are picked.
@@ -182,14 +180,13 @@ impl Planner {
             abandoning: BTreeSet::new(),
             trusting: BTreeSet::new(),
             condemned: None,
-            cuts: Cuts::default(),
+            suspects: Suspects::default(),
             outlook: Outlook::default(),
             watched: BTreeSet::new(),
             watch_cursor: ChainId::default(),
             awaited: BTreeMap::new(),
             sweep_cursor: 0,
             mark_cursor: TargetId::default(),
-            probe_cursor: TargetId::default(),
             next_sweep: now,
             next_survey: now,
             round: 0,
@@ -243,7 +240,7 @@ impl Planner {
         }
         self.round += 1;
         self.notice_deaths();
-        self.notice_cuts();
+        self.weigh_complaints();
 
         let mut batch = Batch::default();
         self.admit_claims(&mut batch);
@@ -254,7 +251,7 @@ impl Planner {
         self.grow(&mut batch);
         if self.now >= self.next_sweep {
             self.next_sweep = self.now + self.settings.lease / 20;
-            self.notice_laggards();
+            self.judge_progress();
             self.update_advice();
             self.sweep(&mut batch);
         }
@@ -285,6 +282,7 @@ impl Planner {
         for (server, heartbeat) in batch.admitted {
             self.welcome(server, &heartbeat);
         }
+        self.forget_old_suspicions();
     }
 
     /// A chain's committed version.

@@ -7,10 +7,12 @@
 
 use std::collections::BTreeSet;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ChainId, TargetId};
 
 use super::fleet::Target;
 use super::joins::Pass;
+use super::progress::Part;
 use super::record::{ChainRecord, Seat};
 use super::{Batch, Planner};
 
@@ -20,7 +22,7 @@ const SAMPLE_TARGETS: usize = 48;
 const NEW_CHAINS_PER_BATCH: usize = 256;
 
 /// The finalizer of SplitMix64, applied to `seed + (step + 1) * 0x9e3779b97f4a7c15`.
-fn mix(seed: u64, step: u64) -> u64 {
+pub(super) fn mix(seed: u64, step: u64) -> u64 {
     let mut value = seed.wrapping_add(step.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -165,10 +167,21 @@ impl Planner {
         let id = target.record.id;
         let domain = &self.fleet.host(id).record.domain;
         let mut staying = chain.members.iter().filter(|seat| Some(seat.target) != chain.outgoing);
+        // A server that comes back on a bad link would only hold writes up again, so it passes a trial first.
+        let is_on_trial =
+            self.suspects.has(Part::Link(target.record.server)) && !Bug::FaultyJoinerKept.is_on();
         self.fleet.is_up(target)
+            && !(is_on_trial && chain.has_enough_to_write())
             && !chain.has_member(id)
             && staying.all(|seat| self.fleet.host(seat.target).record.domain != *domain)
             && self.is_welcome(chain, target)
+    }
+
+    /// Whether some healthy target could join the chain in the place of `leaver`.
+    pub(super) fn has_substitute(&self, chain: &ChainRecord, leaver: TargetId) -> bool {
+        let members = chain.members.iter().copied().filter(|seat| seat.target != leaver).collect();
+        let rest = ChainRecord { members, ..chain.clone() };
+        self.usable_targets().any(|target| !target.is_nearly_full() && self.can_join(&rest, target))
     }
 
     pub(super) fn shares_domain(&self, target: TargetId, members: &[Seat]) -> bool {

@@ -18,6 +18,7 @@ const CHAINS_PER_PAGE: usize = 4096;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Outlook {
     avoid: Vec<TargetId>,
+    slow: Vec<TargetId>,
     space: Space,
     /// The most chains that each kind of work has had left since it began.
     peaks: BTreeMap<ActivityKind, u32>,
@@ -44,6 +45,7 @@ impl Planner {
             chain_count: self.table.len() as u32,
             chains: page.into_iter().map(|(_, chain)| chain.clone()).collect(),
             avoid: self.outlook.avoid.clone(),
+            slow: self.outlook.slow.clone(),
             space: self.outlook.space,
         }
     }
@@ -76,6 +78,7 @@ impl Planner {
                 .values()
                 .map(|id| self.server_status(&self.fleet.servers[id]))
                 .collect(),
+            faulty_parts: self.faulty_parts().collect(),
             warnings: self.warnings(),
             ..Status::default()
         }
@@ -83,8 +86,10 @@ impl Planner {
 
     pub(super) fn update_advice(&mut self) {
         let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
+        let slow = targets.clone().filter(|target| self.suspects.avoids(target));
+        self.outlook.slow = slow.map(|target| target.record.id).collect();
         let avoid = targets.filter(|target| {
-            !self.fleet.is_presumed_up(target) || target.is_nearly_full() || target.pace.is_in_doubt()
+            !self.fleet.is_presumed_up(target) || target.is_nearly_full() || self.suspects.avoids(target)
         });
         self.outlook.avoid = avoid.map(|target| target.record.id).collect();
         self.outlook.space = self.space();
@@ -249,13 +254,12 @@ impl Planner {
             (TargetState::Down, Some("its server started without this drive".into()))
         } else if !self.fleet.is_up(target) {
             (TargetState::Down, None)
-        } else if self.cuts.blames(target.record.server) {
-            let opponents =
-                self.cuts.opponents(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
+        } else if let Some(reason) = self.slowness_of(target) {
+            (TargetState::Slow, Some(reason))
+        } else if self.suspects.blames(target.record.server) {
+            let opponents = self.opponents(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
             let names: Vec<&str> = opponents.map(|server| server.record.name.as_str()).collect();
             (TargetState::CutOff, Some(format!("nothing gets through between it and {}", names.join(", "))))
-        } else if let Some(reason) = target.pace.reason() {
-            (TargetState::Slow, Some(reason))
         } else {
             (if is_draining { TargetState::Draining } else { TargetState::Up }, target.report.warning.clone())
         }
@@ -282,6 +286,7 @@ impl Planner {
                  another of their servers, or if none will return, see `catena trust`."
             ));
         }
+        warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
         if self.fleet.is_in_doubt() {
             warnings.push("Many servers fell silent at once, so evictions wait a few seconds longer.".into());
         }

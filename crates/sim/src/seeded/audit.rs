@@ -9,10 +9,12 @@ use catena_types::{Chain, ChainId, JoinStage, TargetId};
 
 use super::Cluster;
 use super::coverage::{Coverage, Path};
+use super::scenario::Scenario;
 use super::world::Node;
 use crate::model::Target;
 
 const LONGEST_STALL: Duration = Duration::from_secs(3);
+const LONGEST_PARTIAL_STALL: Duration = Duration::from_secs(6);
 
 /// What the faults have destroyed, and so what the protocol cannot be blamed for.
 #[derive(Default)]
@@ -135,9 +137,12 @@ impl Cluster {
     /// Returns the longest stall, if the run was one that promises a limit.
     pub(super) fn check_stalls(&self) -> Result<Duration, String> {
         let stalls = self.clients.iter().map(|client| client.longest_stall);
+        let limit = if self.world.scenario.lasting.is_some() { LONGEST_PARTIAL_STALL } else { LONGEST_STALL };
         match stalls.max().filter(|_| self.world.scenario.has_one_fault).unwrap_or_default() {
-            stall if stall > LONGEST_STALL => {
-                Err(format!("{:?} stalled a client {stall:?}", self.world.scenario.faults))
+            stall if stall > limit => {
+                let Scenario { faults, lasting, .. } = &self.world.scenario;
+                let cause = lasting.map_or(format!("{faults:?}"), |lasting| format!("{lasting:?}"));
+                Err(format!("{cause} stalled a client {stall:?}"))
             }
             stall => Ok(stall),
         }
@@ -177,7 +182,8 @@ impl Cluster {
     }
 
     fn has_evicted_a_laggard(&self, before: &Chain, after: &Chain) -> bool {
-        let slow = self.servers.iter().flat_map(|server| &server.bays).filter(|bay| bay.is_slow);
+        let slow =
+            self.servers.iter().flat_map(|server| &server.bays).filter(|bay| bay.is_slow || bay.is_hung);
         let mut gone = slow.filter(|bay| before.has_member(bay.id()) && !after.has_member(bay.id()));
         gone.any(|bay| bay.target.replicas.get(&before.id).is_some_and(|replica| replica.chain() == before))
     }

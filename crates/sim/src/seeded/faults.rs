@@ -35,6 +35,9 @@ pub enum Fault {
     Sever,
     FullDrive,
     SlowDrive,
+    HungDrive,
+    /// A server's link lets heartbeats through, and hardly any data.
+    BadLink,
     FailedDrive,
     Wipe,
     /// Puts back a copy of a drive that was taken at an earlier fault.
@@ -59,6 +62,8 @@ impl Fault {
         Self::Sever,
         Self::FullDrive,
         Self::SlowDrive,
+        Self::HungDrive,
+        Self::BadLink,
         Self::FailedDrive,
         Self::Wipe,
         Self::OldCopy,
@@ -73,7 +78,13 @@ pub enum Cure {
     Reboot(usize),
     MakeRoom(usize),
     SpeedUp(usize),
-    RollBack { server: usize, bay: usize },
+    MendLink(usize),
+    /// A drive stops being slower than its peers, because they all become as slow.
+    SlowAllDown,
+    RollBack {
+        server: usize,
+        bay: usize,
+    },
     Everything,
 }
 
@@ -82,6 +93,9 @@ impl Cluster {
         let world = &mut self.world;
         if !world.is_stormy {
             return;
+        }
+        if let Some(lasting) = world.scenario.lasting {
+            return self.strike_lastingly(lasting.fault);
         }
         if !is_ambush && !world.scenario.has_one_fault {
             let gap = world.dice.up_to(world.scenario.fault_gap * 2);
@@ -108,6 +122,14 @@ impl Cluster {
             Fault::SlowDrive => {
                 self.servers[server].bays[bay].is_slow = true;
                 self.world.schedule(2 * span, Happening::Cure(Cure::SpeedUp(server)));
+            }
+            Fault::HungDrive => {
+                self.servers[server].bays[bay].is_hung = true;
+                self.world.schedule(2 * span, Happening::Cure(Cure::SpeedUp(server)));
+            }
+            Fault::BadLink => {
+                self.world.bad_links[server] = true;
+                self.world.schedule(2 * span, Happening::Cure(Cure::MendLink(server)));
             }
             Fault::FailedDrive => self.fail_drive(server, bay, span),
             Fault::Wipe => self.wipe(server, bay, span),
@@ -139,7 +161,14 @@ impl Cluster {
             Cure::MakeRoom(server) => {
                 self.servers[server].bays.iter_mut().for_each(|bay| bay.target.drive.is_full = false);
             }
-            Cure::SpeedUp(server) => self.servers[server].bays.iter_mut().for_each(|bay| bay.is_slow = false),
+            Cure::SpeedUp(server) => self.servers[server]
+                .bays
+                .iter_mut()
+                .for_each(|bay| (bay.is_slow, bay.is_hung) = (false, false)),
+            Cure::MendLink(server) => self.world.bad_links[server] = false,
+            Cure::SlowAllDown => {
+                self.servers.iter_mut().flat_map(|server| &mut server.bays).for_each(|bay| bay.is_slow = true)
+            }
             Cure::RollBack { server, bay } => self.restore_recent_copy(server, bay),
             Cure::Everything => {
                 self.world.calm();
@@ -165,7 +194,7 @@ impl Cluster {
         Duration::from_millis(least_ms) + dice.up_to(Duration::from_millis(spread_ms))
     }
 
-    fn crash(&mut self, node: Node, span: Duration) {
+    pub(super) fn crash(&mut self, node: Node, span: Duration) {
         match node {
             Node::Server(server) => {
                 self.world.coverage.hit(Path::Crash);
@@ -269,7 +298,7 @@ impl Cluster {
         self.world.schedule(span, Happening::Cure(Cure::Reboot(server)));
     }
 
-    fn wipe(&mut self, server: usize, bay: usize, span: Duration) {
+    pub(super) fn wipe(&mut self, server: usize, bay: usize, span: Duration) {
         if self.may_destroy(&[self.servers[server].bays[bay].id()]) {
             self.crash(Node::Server(server), span);
             self.servers[server].bays[bay] = Bay::new(&mut self.world);

@@ -8,7 +8,8 @@
 //!   managers lead at once;
 //! - what the clients saw is not linearizable (`history`);
 //! - a commit publishes a chunk that is not as its owner wrote it, or a losing copy is never collected (`owner`);
-//! - an operation stalls over 3 s, in the seeds whose storm is the failure of just one node;
+//! - an operation stalls over 3 s, in the seeds whose storm is the failure of just one node, or over 6 s if that
+//!   failure is partial; or a part that stays faulty is not replaced, or a healthy one is (`partial`);
 //! - after the storm, some chain is not whole, some operation does not finish, or some copies differ.
 
 mod audit;
@@ -22,6 +23,7 @@ mod history;
 mod manager;
 mod meta;
 mod owner;
+mod partial;
 mod routes;
 mod scenario;
 mod server;
@@ -47,7 +49,7 @@ use self::world::{Happening, MANAGERS, Node, Packet, Timer, World};
 const AUDIT_INTERVAL: Duration = Duration::from_millis(250);
 const AMBUSH_WITHIN: Duration = Duration::from_millis(250);
 
-/// The manager keeps two servers that lost each other apart for up to about a minute.
+/// The manager keeps a part that has failed repeatedly out of its chains for up to about a minute.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Debug)]
@@ -212,7 +214,7 @@ impl Cluster {
                 self.begin_storm(chains);
                 return Ok(());
             }
-            _ if self.world.is_stormy => return Ok(()),
+            _ if self.world.is_stormy => return self.check_lasting_fault(),
             _ => {
                 self.trust_last_survivors();
                 self.obstacle_to_recovery()
@@ -234,8 +236,13 @@ impl Cluster {
         let storm = world.scenario.storm;
         (world.is_stormy, self.storm_end) = (true, world.now + storm);
         let (first_fault, latecomer) = (Duration::from_secs(1), world.dice.up_to(storm / 2));
-        world.schedule(first_fault, Happening::Fault { is_ambush: false });
-        world.schedule(latecomer, Happening::Cure(Cure::Start(Node::Server(self.servers.len() - 1))));
+        if world.scenario.lasting.is_none() {
+            world.schedule(latecomer, Happening::Cure(Cure::Start(Node::Server(self.servers.len() - 1))));
+        }
         world.schedule(storm, Happening::Cure(Cure::Everything));
+        match world.scenario.lasting {
+            Some(lasting) => self.begin_lasting_fault(lasting),
+            None => world.schedule(first_fault, Happening::Fault { is_ambush: false }),
+        }
     }
 }

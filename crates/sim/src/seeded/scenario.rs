@@ -9,6 +9,7 @@ use catena_manager::planner::Settings;
 use super::dice::Dice;
 use super::faults::Fault;
 use super::history::MAX_CHUNKS;
+use super::partial::{self, Lasting, Partial};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -50,6 +51,8 @@ pub struct Scenario {
     pub is_reckless: bool,
     /// One node fails in a healthy cluster, and so no operation may stall for long.
     pub has_one_fault: bool,
+    /// That one failure is a partial one, and lasts.
+    pub lasting: Option<Lasting>,
 }
 
 impl Scenario {
@@ -58,6 +61,8 @@ impl Scenario {
         let is_default = (scenario.settings.copies, scenario.settings.min_copies) == (3, 2);
         if is_default && dice.percent(15) {
             scenario.with_one_fault(dice)
+        } else if is_default && dice.percent(12) {
+            scenario.with_lasting_fault(dice)
         } else if scenario.faults.contains(&Fault::OldCopy) && dice.percent(25) {
             scenario.with_recent_copy()
         } else {
@@ -100,6 +105,30 @@ impl Scenario {
             ambush_percent: 0,
             has_one_fault: true,
             ..self
+        }
+    }
+
+    fn with_lasting_fault(self, dice: &mut Dice) -> Self {
+        let fault = dice.pick(Partial::ALL);
+        // A wipe beside a dead server is refused, as it could destroy a last copy.
+        let beside_dead_server = fault != Partial::HungReplacement && dice.percent(50);
+        let rebuild_after = Settings::default().rebuild_after;
+        // A cut is found when a write first crosses it. Turns and the owner's scattered writes could make that late.
+        let (turn_after, has_owner) = (rebuild_after, self.has_owner && fault != Partial::CutPath);
+        Self {
+            settings: Settings {
+                expect_servers: Some(5),
+                rebuild_after,
+                turn_after,
+                ..self.settings.clone()
+            },
+            servers: 5,
+            has_owner,
+            has_latecomer: false,
+            think_time: Duration::from_millis(100),
+            storm: partial::STORM,
+            lasting: Some(Lasting { fault, beside_dead_server }),
+            ..self.with_one_fault(dice)
         }
     }
 
@@ -153,6 +182,7 @@ impl Scenario {
             ambush_percent: dice.pick(&[0, 10, 40]),
             is_reckless,
             has_one_fault: false,
+            lasting: None,
         }
     }
 }

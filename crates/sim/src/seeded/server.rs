@@ -1,15 +1,17 @@
 //! A storage server: its targets, and the heartbeat that gets them their chains and leases.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_chain::{Envelope, Event, Message, TICK};
 use catena_types::heartbeat::{
-    Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, TargetReport,
+    Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, ProbeSubject, TargetReport,
 };
 use catena_types::{Chain, ChainId, Moment, Refusal, TargetId};
 use catena_wire::manager::Response;
 
 use super::coverage::Path;
+use super::partial::PROBE_US;
 use super::routes::client_of;
 use super::world::{MANAGERS, Node, Packet, Timer, World, address_of};
 use crate::model::{Answer, Drive, Output, Target};
@@ -17,7 +19,8 @@ use crate::model::{Answer, Drive, Output, Target};
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(400);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
 const CAPACITY_BYTES: u64 = 1 << 40;
-const PROBE_US: u64 = 10_000;
+/// How late a server on a bad link finds its heartbeats to be.
+const BAD_LINK_DELAY: Duration = Duration::from_millis(150);
 const SLOWNESS: u32 = 20;
 
 pub struct Bay {
@@ -27,11 +30,13 @@ pub struct Bay {
     /// An earlier state of the drive, for a careless operator to put back.
     pub backup: Option<Drive>,
     pub is_slow: bool,
+    /// Its jobs wait until it recovers.
+    pub is_hung: bool,
+    stuck_us: u64,
     /// Drawn anew when its machine restarts, or its drive is put back.
     pub stamp: u64,
     mark_at_open: u64,
     counters: Counters,
-    probe: Probe,
 }
 
 impl Bay {
@@ -42,10 +47,11 @@ impl Bay {
             has_failed: false,
             backup: None,
             is_slow: false,
+            is_hung: false,
+            stuck_us: 0,
             stamp: 0,
             mark_at_open: 0,
             counters: Counters::default(),
-            probe: Probe::default(),
         }
     }
 
@@ -59,21 +65,19 @@ impl Bay {
         world.coverage.add(Path::UnsyncedLost, lost);
     }
 
-    fn slowness(&self) -> u32 {
+    pub fn slowness(&self) -> u32 {
         if self.is_slow { SLOWNESS } else { 1 }
     }
 
     /// Simulated chunks are too few and too small to give a drive a pace, so it reports a steady load.
     fn count_load(&mut self) {
         let busy_us = HEARTBEAT_INTERVAL.as_micros() as u64;
+        self.stuck_us = if self.is_hung { self.stuck_us + busy_us } else { 0 };
+        if self.is_hung {
+            return;
+        }
         self.counters.busy_us += busy_us;
         self.counters.busy_bytes += busy_us * u64::from(PROBE_BYTES / self.slowness()) / PROBE_US;
-    }
-
-    fn make_probe(&mut self, number: u64) {
-        let took_us = PROBE_US * u64::from(self.slowness());
-        self.probe =
-            Probe { number, is_finished: true, took_us, starved_us: 0, moved_bytes: PROBE_BYTES.into() };
     }
 
     fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {
@@ -94,7 +98,7 @@ impl Bay {
             hot_files: None,
             notes: self.target.replicas.values().flat_map(|replica| replica.notes()).collect(),
             counters: self.counters,
-            probe: self.probe,
+            stuck_us: self.stuck_us,
         }
     }
 }
@@ -110,6 +114,7 @@ struct Memory {
     asking: Option<(u64, Moment)>,
     heartbeat_due: Moment,
     holdings_due: Moment,
+    probes: BTreeMap<u64, (ProbeSubject, Probe)>,
 }
 
 pub struct Server {
@@ -132,7 +137,7 @@ impl Server {
         Self { index, bays, is_retired: false, changed: Vec::new(), memory: Memory::default() }
     }
 
-    fn node(&self) -> Node {
+    pub fn node(&self) -> Node {
         Node::Server(self.index)
     }
 
@@ -191,6 +196,10 @@ impl Server {
             return self.tick(world);
         };
         let Some(bay) = self.bay_with(target, place.0) else { return Ok(()) };
+        if self.bays[bay].is_hung {
+            world.set_timer(self.node(), TICK, timer);
+            return Ok(());
+        }
         let drive = &mut self.bays[bay].target.drive;
         if matches!(timer, Timer::Land(..)) {
             drive.land(place);
@@ -216,6 +225,11 @@ impl Server {
                 self.step(world, bay, chain, Event::Tick)?;
             }
         }
+        let mut probes = std::mem::take(&mut self.memory.probes);
+        for (subject, probe) in probes.values_mut().filter(|(_, probe)| !probe.is_finished) {
+            self.advance_probe(world, *subject, probe, TICK.as_micros() as u64);
+        }
+        self.memory.probes = probes;
         let (now, memory) = (world.clock(self.node()), &mut self.memory);
         if memory.asking.take_if(|(_, asked)| now - *asked >= HEARTBEAT_PATIENCE).is_some() {
             memory.manager += 1;
@@ -240,7 +254,9 @@ impl Server {
             incarnation: memory.incarnation,
             replaces: memory.replaces,
             applied: memory.applied,
-            delay: Duration::ZERO,
+            delay: if world.has_bad_link(node) { BAD_LINK_DELAY } else { Duration::ZERO },
+            network: Default::default(),
+            probes: memory.probes.values().map(|&(_, probe)| probe).collect(),
             targets: self
                 .bays
                 .iter()
@@ -259,6 +275,11 @@ impl Server {
         match response {
             Response::Grant(grant) => {
                 self.memory.applied = Some(grant.id);
+                let known = std::mem::take(&mut self.memory.probes);
+                for &(number, subject) in &grant.probes {
+                    let new = (subject, Probe { number, ..Probe::default() });
+                    self.memory.probes.insert(number, known.get(&number).copied().unwrap_or(new));
+                }
                 world.coverage.add(Path::LeaseHandedBack, !grant.withheld.is_empty());
                 return (0..self.bays.len())
                     .try_for_each(|bay| self.apply(world, bay, &grant, asked + grant.lease));
@@ -287,9 +308,6 @@ impl Server {
         for chain in self.bays[bay].target.replicas.keys().copied().collect::<Vec<_>>() {
             let until = if grant.withheld.contains(&(id, chain)) { Moment::ZERO } else { until };
             self.step(world, bay, chain, Event::Lease { until })?;
-        }
-        for &(_, number) in grant.probes.iter().filter(|(target, _)| *target == id) {
-            self.bays[bay].make_probe(number);
         }
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == id) {
             world.coverage.add(Path::Discard, self.bays[bay].target.discard(chain));

@@ -26,6 +26,8 @@ const MAX_NODES: usize = 1 + MANAGERS + MAX_SERVERS + MAX_CLIENTS;
 /// Clocks run this much slow or fast, in thousandths: the manager allows two to differ by a twentieth.
 const DRIFT: usize = 24;
 const SLOW_KIND_LAG: Duration = Duration::from_millis(250);
+/// What a bad link adds to a small message. It holds data back as long as a straggler.
+const BAD_LINK_LAG: Duration = Duration::from_millis(150);
 const LONGEST_STRAGGLE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -114,6 +116,8 @@ pub struct World {
     pub ledger: Ledger,
     /// Whether faults are on.
     pub is_stormy: bool,
+    /// For each server, whether its link loses so many packets that data hardly gets through.
+    pub bad_links: [bool; MAX_SERVERS],
     is_traced: bool,
     machines: [Machine; MAX_NODES],
     links: [[Link; MAX_NODES]; MAX_NODES],
@@ -134,6 +138,7 @@ impl World {
             coverage: Coverage::default(),
             ledger: Ledger::default(),
             is_stormy: false,
+            bad_links: Default::default(),
             is_traced,
             machines: Default::default(),
             links: Default::default(),
@@ -174,6 +179,19 @@ impl World {
     pub fn calm(&mut self) {
         self.is_stormy = false;
         self.links = Default::default();
+        self.bad_links = Default::default();
+    }
+
+    pub fn has_bad_link(&self, node: Node) -> bool {
+        matches!(node, Node::Server(server) if self.bad_links[server])
+    }
+
+    /// Whether a message to `to` would be answered now.
+    pub fn connects(&mut self, from: Node, to: Node) -> bool {
+        let links = [*self.link(from, to), *self.link(to, from)];
+        let Machine { boot, paused_until, .. } = *self.machine(to);
+        boot != 0
+            && links.iter().all(|link| link.cut_until.max(link.held_until).max(paused_until) <= self.now)
     }
 
     /// Starts a machine, with a clock that has nothing to do with its last one.
@@ -220,7 +238,11 @@ impl World {
         let may_repeat = self.is_stormy && !matches!(packet, Packet::Request(..));
         let twin = (may_repeat && self.dice.percent(self.scenario.duplicate_percent)).then(|| packet.clone());
         for packet in twin.into_iter().chain([packet]) {
-            let delay = link.held_until.saturating_sub(self.now) + self.delay(&packet);
+            let mut delay = link.held_until.saturating_sub(self.now) + self.delay(&packet);
+            if self.has_bad_link(from) || self.has_bad_link(to) {
+                let is_bulk = matches!(&packet, Packet::Peer(_, payload) if !payload.bytes().is_empty());
+                delay += self.dice.up_to(if is_bulk { LONGEST_STRAGGLE } else { BAD_LINK_LAG });
+            }
             self.schedule(delay, Happening::Arrival { from, to, packet: packet.into() });
         }
     }

@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 pub use server::LaneHandler;
 pub(crate) use server::LaneServer;
 use transport::Transport;
+pub use transport::lane_bytes_moved;
 
 use crate::error::malformed;
 use crate::handshake::Established;

@@ -3,12 +3,20 @@
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustix::net::SendFlags;
 use rustls::Connection;
 
 use crate::error::malformed;
 use crate::handshake::{Established, Stream};
+
+static MOVED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// The bytes that all of this process's lanes have sent and received.
+pub fn lane_bytes_moved() -> u64 {
+    MOVED_BYTES.load(Relaxed)
+}
 
 pub struct Transport {
     socket: TcpStream,
@@ -92,7 +100,7 @@ impl Transport {
     pub fn try_receive(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else { return progress(self.socket.read_vectored(buffers)) };
         loop {
-            let received = progress(tls.reader().read_vectored(buffers))?;
+            let received = ready(tls.reader().read_vectored(buffers))?;
             if received > 0 || progress(tls.read_tls(&mut self.socket))? == 0 {
                 return Ok(received);
             }
@@ -111,7 +119,18 @@ impl AsFd for Transport {
     }
 }
 
+/// Takes the outcome of a system call on the socket.
 fn progress(outcome: io::Result<usize>) -> io::Result<usize> {
+    /// Less is not worth contending for the counter.
+    const LEAST_COUNTED_BYTES: usize = 1024;
+    let bytes = ready(outcome)?;
+    if bytes >= LEAST_COUNTED_BYTES {
+        MOVED_BYTES.fetch_add(bytes as u64, Relaxed);
+    }
+    Ok(bytes)
+}
+
+fn ready(outcome: io::Result<usize>) -> io::Result<usize> {
     match outcome {
         Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
         Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => Ok(0),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use catena_types::heartbeat::{
-    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Lineage, Note, PROBE_BYTES, Probe, ReplicaNote,
-    TargetReport,
+    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Lineage, Note, PROBE_BYTES, PROBE_PATIENCE, Probe,
+    ProbeSubject, ReplicaNote, TargetReport,
 };
 use catena_types::{Chain, ChainId, JoinStage, Moment, TargetId, Version};
 use catena_wire::manager::{Admin, Drives, Response, Status, TargetStatus};
@@ -14,6 +14,12 @@ use super::{ms, seconds};
 use crate::planner::{Change, Key, Planner, Record, Recount, Settings};
 
 const TICK: Duration = ms(10);
+const BEAT_US: u64 = HEARTBEAT_INTERVAL.as_micros() as u64;
+
+/// What moves between two heartbeats.
+fn beat_bytes(mibps: u64) -> u64 {
+    (mibps << 20) / 10
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -37,6 +43,10 @@ pub struct Node {
     pub is_ahead: bool,
     /// The speed of each of its drives, which zero stalls.
     pub mibps: [u64; 4],
+    /// What a network probe gets through its link.
+    pub link_mibps: u64,
+    /// What its link carries besides.
+    pub traffic_mibps: u64,
     /// Its probes spend most of their time waiting for a processor.
     pub is_starved: bool,
     /// Whether clients keep its drives busy.
@@ -124,6 +134,8 @@ impl Cluster {
             replaces: None,
             applied: None,
             delay: Duration::ZERO,
+            network: Default::default(),
+            probes: Vec::new(),
             targets: (0..drives).map(|slot| self.new_drive(index, slot)).collect(),
         };
         self.nodes.push(Node {
@@ -134,6 +146,8 @@ impl Cluster {
             highest: Version::default(),
             is_ahead: false,
             mibps: [100; 4],
+            link_mibps: 100,
+            traffic_mibps: 0,
             is_starved: false,
             is_writing: false,
             notes: Vec::new(),
@@ -440,16 +454,10 @@ impl Cluster {
         if with_holdings {
             node.next_holdings = self.now + seconds(1);
         }
-        let probes = match &node.last_answer {
-            Some(Response::Grant(grant)) => &grant.probes[..],
-            _ => &[],
-        };
         for drive in &mut node.heartbeat.targets {
             drive.mark += u64::from(node.heartbeat.applied.is_some());
-            let order = probes.iter().find(|(target, _)| *target == drive.id).map(|&(_, number)| number);
-            work(drive, node.mibps[usize::from(drive.slot) % 4], node.is_writing, order);
-            drive.probe.starved_us = if node.is_starved { drive.probe.took_us * 3 / 5 } else { 0 };
         }
+        self.work(index);
         let node = &self.nodes[index];
         let mut heartbeat = node.heartbeat.clone();
         let notes = self.notes(index);
@@ -468,6 +476,53 @@ impl Cluster {
         heartbeat
     }
 
+    /// What a node's drives and link do between two heartbeats.
+    fn work(&mut self, index: usize) {
+        let orders = match &self.nodes[index].last_answer {
+            Some(Response::Grant(grant)) => &grant.probes[..],
+            _ => &[],
+        };
+        let probes =
+            orders.iter().map(|&(number, subject)| self.advance_probe(index, number, subject)).collect();
+        let is_joiner = |chain: &Chain, id| chain.joiner.is_some_and(|joiner| joiner.member.target == id);
+        let node = &mut self.nodes[index];
+        node.heartbeat.probes = probes;
+        node.heartbeat.network.moved_bytes += beat_bytes(node.traffic_mibps);
+        for drive in &mut node.heartbeat.targets {
+            let mibps = node.mibps[usize::from(drive.slot) % 4];
+            if node.is_writing {
+                drive.counters.busy_us += BEAT_US;
+                drive.counters.busy_bytes += beat_bytes(mibps);
+            }
+            let is_stuck = mibps == 0 && node.chains.values().any(|(chain, _)| is_joiner(chain, drive.id));
+            drive.stuck_us = if is_stuck { drive.stuck_us + BEAT_US } else { 0 };
+        }
+    }
+
+    fn advance_probe(&self, index: usize, number: u64, subject: ProbeSubject) -> Probe {
+        let node = &self.nodes[index];
+        let known = node.heartbeat.probes.iter().copied().find(|probe| probe.number == number);
+        let mut probe = known.unwrap_or(Probe { number, ..Probe::default() });
+        if probe.is_finished {
+            return probe;
+        }
+        probe.took_us += BEAT_US;
+        match subject {
+            ProbeSubject::Drive(id) => {
+                probe.moved_bytes += beat_bytes(node.speed_of(id));
+                probe.starved_us = if node.is_starved { probe.took_us * 3 / 5 } else { 0 };
+            }
+            ProbeSubject::Neighbour(address) => {
+                let other = usize::from(address.port() - 7000);
+                if self.nodes[other].state == State::Running && !self.is_cut(index, other) {
+                    probe.moved_bytes += beat_bytes(node.link_mibps.min(self.nodes[other].link_mibps));
+                }
+                probe.is_finished = Duration::from_micros(probe.took_us) >= PROBE_PATIENCE;
+            }
+        }
+        Probe { is_finished: probe.is_finished || probe.moved_bytes >= PROBE_BYTES.into(), ..probe }
+    }
+
     fn notes(&self, index: usize) -> Vec<(TargetId, ReplicaNote)> {
         let node = &self.nodes[index];
         let mut notes = node.notes.clone();
@@ -475,6 +530,8 @@ impl Cluster {
             let note = |note| ReplicaNote { chain: chain.id, version: chain.version, note };
             if let Some((joiner, tail)) = chain.joiner.zip(chain.tail())
                 && node.has_drive(joiner.member.target)
+                && node.speed_of(joiner.member.target) > 0
+                && self.nodes[self.owner(tail.target)].speed_of(tail.target) > 0
                 && self.nodes[self.owner(tail.target)].state == State::Running
                 && !self.is_cut(index, self.owner(tail.target))
                 && (joiner.stage == JoinStage::Live || self.now - *since >= self.copy_time)
@@ -503,6 +560,11 @@ impl Node {
         self.heartbeat.targets.iter().any(|drive| drive.id == target && drive.failure.is_none())
     }
 
+    fn speed_of(&self, target: TargetId) -> u64 {
+        let drive = self.heartbeat.targets.iter().find(|drive| drive.id == target);
+        drive.map_or(100, |drive| self.mibps[usize::from(drive.slot) % 4])
+    }
+
     fn covers(&self, target: TargetId, chain: ChainId, now: Moment) -> bool {
         now < self.lease_until && !self.withheld.contains(&(target, chain))
     }
@@ -524,23 +586,5 @@ impl Node {
         // Its clock is as slow as the manager allows for.
         self.lease_until = now + grant.lease * 21 / 20;
         self.heartbeat.applied = Some(grant.id);
-    }
-}
-
-/// What a drive does between two heartbeats.
-fn work(drive: &mut TargetReport, mibps: u64, is_writing: bool, ordered_probe: Option<u64>) {
-    let (us, bytes) = (100_000, (mibps << 20) / 10);
-    if is_writing {
-        drive.counters.busy_us += us;
-        drive.counters.busy_bytes += bytes;
-    }
-    let Some(number) = ordered_probe else { return };
-    if drive.probe.number != number {
-        drive.probe = Probe { number, ..Probe::default() };
-    }
-    if !drive.probe.is_finished {
-        drive.probe.took_us += us;
-        drive.probe.moved_bytes += bytes;
-        drive.probe.is_finished = drive.probe.moved_bytes >= PROBE_BYTES.into();
     }
 }

@@ -165,15 +165,18 @@ fn a_cut_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
 }
 
 #[test]
-fn a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it() {
+fn on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_seconds() {
     for slow in [1, 2] {
         let mut cluster = Cluster::of(6);
         let before = versions(&cluster);
-        cluster.nodes[slow].heartbeat.delay = ms(64);
-        cluster.cuts = vec![(1, 2)];
-        cluster.run(seconds(3));
+        cluster.nodes[slow].heartbeat.delay = ms(250);
+        let chain =
+            cluster.chains().into_iter().find(|chain| cluster.members(chain.id)[..2] == [1, 2]).unwrap();
+        cluster.note(1, chain.id, Note::Silent(chain.members[1].target));
+        cluster.run(seconds(10));
         assert_eq!(versions(&cluster), before);
-        cluster.until(seconds(2), |cluster| cluster.all_take_writes());
+        cluster.cuts = vec![(1, 2)];
+        cluster.until(seconds(3), |cluster| cluster.all_take_writes());
     }
 }
 

@@ -1,4 +1,4 @@
-//! Drives that slow down, stall and recover.
+//! Drives and links that slow down, stall and recover.
 
 use catena_wire::manager::TargetState;
 
@@ -115,4 +115,68 @@ fn a_server_that_is_starved_of_processor_time_keeps_its_chains() {
     assert_eq!(cluster.chains(), before);
     cluster.nodes[3].is_starved = false;
     cluster.until(seconds(5), |cluster| cluster.chains() != before);
+}
+
+#[test]
+fn a_demoted_drive_is_replaced_without_the_wait_for_a_dead_one() {
+    let mut cluster = writing(Cluster::with(6, 1, Default::default()));
+    cluster.nodes[3].mibps[0] = 10;
+    cluster.until(seconds(4), |cluster| cluster.memberships(3) == 0);
+    cluster.until_whole(seconds(10));
+    assert_eq!(cluster.memberships(3), 0);
+}
+
+#[test]
+fn a_hung_drive_leaves_a_chain_of_two_if_there_is_somewhere_to_rebuild() {
+    for (servers, has_room) in [(6, true), (3, false)] {
+        let mut cluster = writing(Cluster::with(servers, 1, Default::default()));
+        cluster.set([0], State::Killed);
+        cluster.run(seconds(4));
+        cluster.nodes[1].mibps[0] = 0;
+        cluster.run(seconds(4));
+        assert!(cluster.all_take_writes());
+        assert_eq!(cluster.memberships(1) == 0, has_room);
+        assert!(cluster.status().warnings[0].contains("drive 0 of storage-1"));
+        assert_eq!(cluster.nodes[1].discarded.len(), 0);
+    }
+}
+
+#[test]
+fn a_hung_replacement_drive_makes_way_for_spares() {
+    let mut cluster = Cluster::with(6, 1, Default::default());
+    cluster.nodes[0].mibps[0] = 0;
+    cluster.restart_with_empty_drives(0);
+    cluster.run(seconds(1));
+    cluster.until_whole(seconds(10));
+    assert_eq!(cluster.memberships(0), 0);
+}
+
+#[test]
+fn a_server_on_a_bad_link_leaves_once_is_replaced_and_returns_only_when_the_link_is_good() {
+    let mut cluster = Cluster::with(6, 2, Default::default());
+    (cluster.nodes[3].link_mibps, cluster.nodes[3].heartbeat.delay) = (1, ms(200));
+    cluster.until(seconds(1), |cluster| cluster.planner.table(0).slow.len() == 2);
+    cluster.until(seconds(3), |cluster| cluster.memberships(3) == 0);
+    assert!(cluster.status().warnings[0].contains("link of storage-3"));
+    // With no traffic on the link, its heartbeats are quick again.
+    cluster.nodes[3].heartbeat.delay = ms(1);
+    cluster.until_whole(seconds(15));
+    cluster.run(seconds(60));
+    assert!(cluster.memberships(3) == 0 && cluster.chains().iter().all(|chain| chain.joiner.is_none()));
+    cluster.nodes[3].link_mibps = 100;
+    cluster.until(seconds(15), |cluster| cluster.memberships(3) > 0);
+}
+
+#[test]
+fn a_link_that_is_full_or_as_slow_as_all_the_others_keeps_its_chains() {
+    for (slow_links, traffic_mibps) in [(3..4, 90), (0..6, 0)] {
+        let mut cluster = Cluster::of(6);
+        let before = cluster.chains();
+        cluster.nodes[3].heartbeat.delay = ms(200);
+        for node in &mut cluster.nodes[slow_links] {
+            (node.link_mibps, node.traffic_mibps) = (1, traffic_mibps);
+        }
+        cluster.run(seconds(20));
+        assert_eq!(cluster.chains(), before);
+    }
 }
