@@ -49,6 +49,7 @@ tests:
       - {series: 'catena_cluster_work_chains{kind="repair"}', values: 50x40}
       - {series: 'catena_drive_copied_bytes_total', values: 1000x40}
       - {series: 'catena_cluster_drive_state{state="laggard"}', values: 1x40}
+      - {series: 'catena_cluster_faulty_part{part="drive 0 of s"}', values: 1x40}
       - {series: 'catena_drive_works', values: 0x40}
       - {series: 'catena_drive_has_read_errors', values: 1x40}
       - {series: 'catena_drive_mended_total', values: 0x20 1x20}
@@ -72,6 +73,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="CatenaChainsUnavailable"}', value: 1}
           - {labels: '{alertname="CatenaChainsReadOnly"}', value: 1}
+          - {labels: '{alertname="CatenaPartFaulty"}', value: 1}
           - {labels: '{alertname="CatenaNoManagerLeads"}', value: 1}
           - {labels: '{alertname="CatenaNoMetaLeads"}', value: 1}
           - {labels: '{alertname="CatenaCallsStall"}', value: 1}

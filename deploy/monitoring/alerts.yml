@@ -143,3 +143,14 @@ groups:
         annotations:
           summary: "The {{ $labels.of }} credentials of {{ $labels.job }} expire from {{ $value | humanizeDuration }} on"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenacredentialsexpire
+
+  # The manager has already confirmed these, so they fire at once.
+  - name: catena-faults
+    interval: 2s
+    rules:
+      - alert: CatenaPartFaulty
+        expr: max without (instance) (catena_cluster_faulty_part)
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls were waiting on {{ $labels.part }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenapartfaulty

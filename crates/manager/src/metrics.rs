@@ -52,6 +52,9 @@ fn measure_fleet(status: &Status, sheet: &mut Sheet) {
         let count = status.targets().filter(|target| target.state == state).count();
         sheet.gauge("catena_cluster_drives", &[("state", &state)], count, "Drives, as the manager sees them.");
     }
+    for part in &status.faulty_parts {
+        sheet.gauge("catena_cluster_faulty_part", &[("part", &part.name)], true, "Drives and links that are up, but hold calls up.");
+    }
     for server in &status.servers {
         let labels: Labels = &[("server", &server.name), ("domain", &server.domain)];
         sheet.gauge("catena_cluster_server_up", labels, server.up, "It sends its heartbeats.");
