@@ -35,7 +35,9 @@ fn manager(lab: &Lab, plan: &Plan, node: Node) -> Command {
     add_store(&mut command, lab, plan, node, 0);
     command.arg(format!("--status-listen={}", plan.page_address(node)));
     command.arg(format!("--expect-servers={}", plan.founders));
-    command.arg(format!("--rebuild-after-seconds={REBUILD_AFTER_SECONDS}"));
+    if !plan.flags.iter().any(|flag| flag.argument.starts_with("--rebuild-after-seconds")) {
+        command.arg(format!("--rebuild-after-seconds={REBUILD_AFTER_SECONDS}"));
+    }
     if plan.founders < COPIES {
         command.args([format!("--copies={}", plan.founders), "--min-copies=1".into()]);
     }
