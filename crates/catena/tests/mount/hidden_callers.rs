@@ -72,6 +72,19 @@ fn a_failed_asynchronous_write_changes_no_size_but_ftruncate_does() {
     });
 }
 
+/// The kernel cuts it in two, and the second part is not at any size that the file has had.
+#[test]
+fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
+    when_hidden(|_, here, there| {
+        fs::write(here, "").unwrap();
+        let (near, theirs, mut ours) = (open_direct(here), vec![1; 18 * MIB], vec![2; 17 * MIB]);
+        fs::write(there, &theirs).unwrap();
+        let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
+        assert!(fs::read(there).unwrap() == theirs);
+        assert_eq!(outcome, REFUSED);
+    });
+}
+
 /// These calls do not try again, as many C programs would not.
 #[test]
 fn ordinary_writers_meet_no_refusal() {

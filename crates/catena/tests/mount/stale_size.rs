@@ -200,18 +200,6 @@ fn a_write_that_may_be_an_append_let_go_by_the_kernel_is_refused_however_late_it
     assert_eq!(fs::read(&there).unwrap(), b"115433");
 }
 
-/// The kernel cuts it in two, and the second part is not at any size that the file has had.
-#[test]
-fn no_part_of_a_long_asynchronous_append_overwrites_another_hosts_bytes() {
-    let (_lab, here, there) = lab();
-    fs::write(&here, "").unwrap();
-    let (near, theirs, mut ours) = (open_direct(&here), vec![1; 18 * MIB], vec![2; 17 * MIB]);
-    fs::write(&there, &theirs).unwrap();
-    let outcome = with_flags(libc::RWF_APPEND, AIO_WRITE, &near, ours.as_mut_ptr(), ours.len() as u64, 0);
-    assert_eq!(outcome, -i64::from(libc::EINTR));
-    assert!(fs::read(&there).unwrap() == theirs);
-}
-
 /// After another host's `chmod` the kernel has two nodes for the file, and a size for each.
 #[test]
 fn an_append_asked_of_one_call_ignores_the_size_of_either_node() {
