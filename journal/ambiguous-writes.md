@@ -21,6 +21,15 @@ Two mounts, each in its own PID namespace, on Linux 7.3. One run each on a busy 
 | SQLite, 60 transactions on each host | No error | No error |
 | Lines that read `/proc` or act on it for writes and truncates, without tests | 651 (`aim`, `intent`, `asked`, `caller`) | 465 (`aim`, `truncate`, `asked`, `caller`) |
 
+An ambiguous write now needs ownership of the file, so we also timed a C caller that never retries. Four confined mounts each wrote 48 blocks of 1 MiB into one
+file and synced it. Old and new ran alternately, three times, on a busy machine, and every byte was checked. No call failed. More than four hosts were not tried.
+
+| Seconds | Before | After |
+|---|---|---|
+| Slices of a file that was sized first | 1.05, 0.64, 0.74 | 0.75, 0.91, 0.88 |
+| Slices of a growing file | 1.09, 0.83, 0.98 | 1.10, 1.04, 0.86 |
+| Interleaved blocks of a growing file | 0.97, 0.69, 0.96 | 0.85, 1.00, 0.82 |
+
 `make test-confined` runs the mount tests, races and chaos with such mounts.
 
 ## Options

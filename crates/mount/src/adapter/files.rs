@@ -175,7 +175,7 @@ impl Files {
 
     /// Call once the kernel has the true size.
     pub fn note_refused_write(&self, node: u64, write: &Range<u64>) {
-        self.change(node, |file| file.sizes.note_refusal(self.unexplained(write, file.least)));
+        self.change(node, |file| file.sizes.note_refusal(self.unexplained(write, file.least), write.end));
     }
 
     fn unexplained(&self, write: &Range<u64>, raised_to: u64) -> Unexplained {

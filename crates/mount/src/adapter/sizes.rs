@@ -146,7 +146,12 @@ impl Sizes {
     }
 
     /// Call before a write is refused.
-    pub fn note_refusal(&mut self, write: Unexplained) {
+    pub fn note_refusal(&mut self, write: Unexplained, end: u64) {
+        if !self.may_have_been(write.offset) && end > write.raised_to {
+            // If an earlier part of the call succeeds, the kernel counts this part in its size too.
+            self.keep(end);
+            self.highest = self.highest.max(end);
+        }
         if write.offset < write.raised_to {
             self.rule_out(write.offset);
         }
@@ -250,7 +255,7 @@ mod tests {
             assert!(sizes.check_write(&part, PART).is_some(), "{part:?}");
             sizes.hear(5000, Instant::now());
             let ends_call = part.end - part.start < PART;
-            sizes.note_refusal(Unexplained { offset: part.start, ends_call, raised_to: 5000 });
+            sizes.note_refusal(Unexplained { offset: part.start, ends_call, raised_to: 5000 }, part.end);
         }
         assert_eq!([10..1010, 1010..2010].map(|retry| sizes.check_write(&retry, PART)), [None, None]);
     }
