@@ -56,7 +56,8 @@ A C program that does not repeat after `EINTR` gets an error where it used to su
 - The kernel cuts an asynchronous append of over 16 MiB into requests that are served in any order. The later ones are at no size that the file ever had.
   So a write far enough beyond a possible size is ambiguous too.
 - The check for zeros ran under a shared lease when the write lay inside the file. Two hosts could both find the zeros and both write. It now needs ownership.
-- `open(O_TRUNC)` zeroes the kernel's size after our answer, which can be after another descriptor's writes.
+- `open(O_TRUNC)` zeroes the kernel's size after our answer, which can be after another descriptor's writes. Our first version allowed for writes
+  but not for a truncate in that interval. Races found it within 430 rounds: an `O_APPEND` write at offset 0 was taken for `RWF_NOAPPEND`, and failed.
 
 ## What remains
 

@@ -315,9 +315,12 @@ impl Files {
         let asked = Instant::now();
         let attributes = fetch()?;
         let size = attributes.size;
-        self.change(node, |file| file.sizes.hear(size, asked));
+        self.change(node, |file| {
+            file.sizes.hear(size, asked);
+            file.sizes.begin_raise(size);
+        });
         let now = self.get(node).unwrap_or_else(|| before.clone());
-        if before.least.max(now.least) < size {
+        if before.least.max(now.least) < size || now.sizes.may_lag() {
             before.imposer.filter(|&imposer| imposer != thread).into_iter().for_each(caller::await_progress);
             self.device.raise_size(node, size);
             // The kernel would have done this on seeing the file grow: its last page ends in zeros.
@@ -332,6 +335,7 @@ impl Files {
         }
         self.change(node, |file| {
             file.tell(size, asked);
+            file.sizes.end_raise(size);
             file.check_access(&attributes, asked);
         });
         Ok(attributes)

@@ -22,6 +22,9 @@ const MOST_KEPT_RANGES: usize = 4096;
 /// Linux shortens any longer write to this.
 const MOST_CALL_BYTES: u64 = 2 << 30;
 
+/// The kernel zeroes its size once in FUSE's `open`, and once more in the truncate that follows.
+const ZEROINGS_IN_OPEN: u8 = 2;
+
 /// What one kernel node may have had for a size.
 #[derive(Clone, Default)]
 pub struct Sizes {
@@ -35,10 +38,12 @@ pub struct Sizes {
     extended: Option<(Instant, u64)>,
     unexplained: Option<Unexplained>,
     /// Handles that were opened with `O_TRUNC` and not used since. The kernel zeroes its size just before such an `open`
-    /// returns, which can be after writes through other handles.
-    opening: Vec<Handle>,
+    /// returns, which can be after other changes of the size. Each comes with how often it can still do so.
+    opening: Vec<(Handle, u8)>,
     /// The kernel may have forgotten some writes in that way, so the end of any later one is a possible size.
     may_lag: bool,
+    /// Sizes that are being raised by force, which can take effect even after a later truncate.
+    raising: Vec<u64>,
 }
 
 /// The last write that may have been an append, for all that the mount could find out.
@@ -57,7 +62,9 @@ impl Sizes {
     }
 
     pub fn may_have_been(&self, size: u64) -> bool {
-        size == self.latest || self.kept.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
+        size == self.latest
+            || self.raising.contains(&size)
+            || self.kept.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
 
     /// Whether a write that ends at `end` grew the file as the kernel knew it, which keeps its caller waiting.
@@ -67,7 +74,22 @@ impl Sizes {
 
     /// Whether no append, nor any part of one, can start at `offset`.
     pub fn is_passed(&self, offset: u64) -> bool {
-        offset < self.lowest && !self.may_have_been(offset)
+        offset < self.lowest && !self.may_have_been(offset) && !self.may_lag
+    }
+
+    /// Whether the kernel's size may be less than its answers have made it.
+    pub fn may_lag(&self) -> bool {
+        self.may_lag
+    }
+
+    pub fn begin_raise(&mut self, size: u64) {
+        self.raising.push(size);
+    }
+
+    pub fn end_raise(&mut self, size: u64) {
+        if let Some(index) = self.raising.iter().position(|&raising| raising == size) {
+            self.raising.swap_remove(index);
+        }
     }
 
     /// If `write` may be all or part of an append, returns the size that the file must have for it to be harmless.
@@ -101,21 +123,31 @@ impl Sizes {
             self.unexplained = None;
         }
         (self.latest, self.lowest, self.highest) = (size, self.lowest.min(size), self.highest.max(size));
+        self.allow_for_zeroing();
     }
 
     /// For an answer whose size the kernel adopts while it holds the file's lock.
     pub fn replace(&mut self, size: u64) {
         (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
         (self.extended, self.unexplained) = (None, None);
+        self.allow_for_zeroing();
+    }
+
+    /// Call after each change of the latest size, which a truncating `open` may yet undo.
+    fn allow_for_zeroing(&mut self) {
+        if !self.opening.is_empty() && self.latest != 0 {
+            self.may_lag = true;
+            self.keep(0);
+        }
     }
 
     pub fn note_truncating_open(&mut self, handle: Handle) {
-        self.opening.push(handle);
+        self.opening.push((handle, ZEROINGS_IN_OPEN));
     }
 
     /// A request through `handle` shows that its `open` has returned.
     pub fn note_use(&mut self, handle: Handle) {
-        self.opening.retain(|&opening| opening != handle);
+        self.opening.retain(|&(opening, _)| opening != handle);
     }
 
     /// Call before a write is answered. The kernel's size is at least `least` without it.
@@ -130,10 +162,9 @@ impl Sizes {
             // The first part of the same call may be still to come.
             self.keep(self.latest);
         }
-        self.may_lag = !self.opening.is_empty() || (self.may_lag && !is_extension);
-        if !self.opening.is_empty() {
-            self.keep(0);
-        }
+        self.may_lag &= !is_extension;
+        self.latest = self.latest.max(write.end);
+        self.allow_for_zeroing();
         if (least < write.end || self.may_lag) && write.end < self.latest {
             // The kernel may have ignored the latest size.
             self.keep(write.end);
@@ -141,7 +172,6 @@ impl Sizes {
         if is_extension {
             (self.highest, self.extended) = (write.end, Some((Instant::now(), write.end)));
         }
-        self.latest = self.latest.max(write.end);
         self.unexplained = unexplained.or(self.unexplained);
     }
 
@@ -152,7 +182,10 @@ impl Sizes {
             self.keep(end);
             self.highest = self.highest.max(end);
         }
-        if write.offset < write.raised_to {
+        if let Some((_, zeroings)) = self.opening.iter_mut().find(|it| write.offset == 0 && it.1 > 0) {
+            // A repeated append may come at zero again.
+            *zeroings -= 1;
+        } else if write.offset < write.raised_to {
             self.rule_out(write.offset);
         }
         self.unexplained = Some(write);
@@ -236,6 +269,14 @@ mod tests {
         sizes.note_use(Handle(1));
         sizes.note_write(0..4, 10, None);
         assert_eq!([0, 4, 10].map(|size| sizes.may_have_been(size)), [false, true, true]);
+    }
+
+    #[test]
+    fn a_truncating_open_that_returns_late_can_undo_a_truncate() {
+        let mut sizes = Sizes::only(0);
+        sizes.note_truncating_open(Handle(1));
+        sizes.replace(2);
+        assert!(sizes.may_have_been(0) && !sizes.is_passed(0));
     }
 
     #[test]
