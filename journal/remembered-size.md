@@ -35,7 +35,7 @@ The only defence is that the kernel's own size be large enough already.
 | **The same, with the byte at an unreadable address** | Chosen. The kernel takes the size, then fails to copy the byte |
 
 Raising the size makes the kernel ignore the rest of that answer, so it must be rare. The mount keeps a lower bound on the kernel's size
-for each file, and raises it only when another host has made the file larger than that. A host that is alone never does.
+for each file, and raises it only when another host has made the file larger than that. A host that is alone does so only once after a `fallocate` or a copy that grew the file.
 
 It is done on every kernel, so that every test covers it. It also showed a second fault: telling the kernel to drop a file's pages makes it
 ignore any size that is on its way, which `lseek` to the end and `sendfile` rely on. Now only files that have pages are told.

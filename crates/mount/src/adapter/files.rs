@@ -44,6 +44,9 @@ pub struct Files {
 struct Remembered {
     /// The kernel's size is no less than this, once it has acted on the answers that have left.
     least: u64,
+    /// What `least` was before a `fallocate` or a copy raised it. Until the kernel has acted on that call's answer, it
+    /// gives `stat` this size.
+    least_before_growth: Option<u64>,
     /// The kernel's size, unless it ignored an answer.
     latest: u64,
     sizes: Sizes,
@@ -203,6 +206,7 @@ impl Files {
         self.change(node, |file| {
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
+            file.least_before_growth = None;
             file.access = Access::certain(attributes);
         });
     }
@@ -235,6 +239,9 @@ impl Files {
 
     /// For a call other than a write that makes the kernel's size at least `end`.
     pub fn note_growth(&self, node: u64, end: u64) {
+        self.change(node, |file| {
+            file.least_before_growth = file.least_before_growth.or((file.least < end).then_some(file.least));
+        });
         self.note_write(node, end..end, false);
     }
 
@@ -320,7 +327,8 @@ impl Files {
             file.sizes.begin_raise(size);
         });
         let now = self.get(node).unwrap_or_else(|| before.clone());
-        if before.least.max(now.least) < size || now.sizes.may_lag() {
+        let least = before.least.max(now.least).min(now.least_before_growth.unwrap_or(u64::MAX));
+        if least < size || now.sizes.may_lag() {
             before.imposer.filter(|&imposer| imposer != thread).into_iter().for_each(caller::await_progress);
             self.device.raise_size(node, size);
             // The kernel would have done this on seeing the file grow: its last page ends in zeros.
@@ -330,6 +338,7 @@ impl Files {
             self.change(node, |file| {
                 if file.falls == before.falls && file.impositions_begun == before.impositions_answered {
                     (file.least, file.imposer) = (file.least.max(size), None);
+                    file.least_before_growth.take_if(|_| file.least == size);
                 }
             });
         }
