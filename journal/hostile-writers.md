@@ -38,7 +38,9 @@ never existed leaves a tombstone. So `chunks/src/slack.rs` refuses in steps:
 | Any | Never the deletion of a chunk that holds data. The collector needs nothing else, and the freed space lifts the other limits |
 
 The index grows at a checkpoint, not at the write. Each change that waits in the log is therefore counted as two index pages. If only that
-estimate stands in a write's way, the drive makes the checkpoint at once and measures. The index also counts against `--drive-gib`,
+estimate stands in a write's way, the write is refused and a checkpoint starts in the background. Our first version made that checkpoint
+in the writer's own thread. Near the limit every few writes made one, under the replica's lock, and the manager evicted the server as unreachable.
+The index also counts against `--drive-gib`,
 beyond its first 4 MiB. The log is a ring of 8 MiB, and cannot grow.
 
 Pages that the index has freed are reused, but mostly stay in its file, and so still count as used.

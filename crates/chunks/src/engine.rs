@@ -7,7 +7,7 @@
 
 use std::mem;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -44,6 +44,8 @@ pub struct Engine {
     pub growing: Mutex<()>,
     pub log_alarm: Alarm,
     pub space_alarm: Alarm,
+    /// Asks the background for a checkpoint, however little of the log is unfiled.
+    pub is_checkpoint_wanted: AtomicBool,
     batch_written: Condvar,
     claim_ended: Condvar,
     unfiled: Mutex<Unfiled>,
@@ -85,6 +87,7 @@ impl Engine {
             growing: Mutex::default(),
             log_alarm: Alarm::default(),
             space_alarm: Alarm::default(),
+            is_checkpoint_wanted: AtomicBool::new(false),
             batch_written: Condvar::new(),
             claim_ended: Condvar::new(),
             unfiled: Unfiled { start: end, end, changes: Vec::new() }.into(),

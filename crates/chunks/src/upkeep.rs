@@ -4,6 +4,7 @@
 //! ahead of writers, and gives back what has lain unused. Both all but sleep on an idle drive.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -104,7 +105,8 @@ impl Drop for Upkeep {
 fn keep_log(engine: &Engine) -> Result<()> {
     while engine.log_alarm.wait(MIRROR_LAG / 2) {
         engine.log.sync_mirror()?;
-        engine.checkpoint_beyond(engine.checkpoint_pages())?;
+        let is_wanted = engine.is_checkpoint_wanted.swap(false, Ordering::Relaxed);
+        engine.checkpoint_beyond(if is_wanted { 0 } else { engine.checkpoint_pages() })?;
         let ticket = engine.catalog.lock().submitted;
         if engine.log_alarm.sleep(LAZY_DELAY) && engine.catalog.lock().durable < ticket {
             engine.flush()?;
@@ -188,12 +190,16 @@ impl Engine {
         let committed = self.entry(key)?.1.committed;
         let priority = Priority::of(patch, committed.as_deref());
         self.measure()?;
-        if !self.index_has_room(priority) && self.space.lock().index_has_room(priority, 0) {
-            // Only the estimate for the unfiled changes is in the way. Filing them shows what they really take.
-            self.flush()?;
-            self.checkpoint_beyond(0)?;
+        if self.index_has_room(priority) {
+            return Ok(());
         }
-        if self.space.lock().index_has_room(priority, 0) { Ok(()) } else { Err(Error::NoSpace) }
+        if self.space.lock().index_has_room(priority, 0) {
+            // Only the estimate for the unfiled changes is in the way, and a checkpoint will replace it with their
+            // real size. The caller may hold a replica's lock, so it must not wait for that.
+            self.is_checkpoint_wanted.store(true, Ordering::Relaxed);
+            self.log_alarm.ring();
+        }
+        Err(Error::NoSpace)
     }
 
     fn index_has_room(&self, priority: Priority) -> bool {
