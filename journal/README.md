@@ -110,3 +110,4 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |
 | [Hostile writers](hostile-writers.md) | Sharing write memory between credentials without demanding a rate, and keeping the index from filling a drive |
 | [Media errors](media-errors.md) | Treating `EIO` as a checksum failure, and a mirror for the log that writers do not wait for |
+| [Two rolled-back drives](two-rolled-back-drives.md) | Noticing that a chain resumed without its last writes, and what can be restored without the operator |

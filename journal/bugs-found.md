@@ -103,3 +103,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: `execve` after `io_submit` could deadlock with the mount on Linux 6.x | The mount waited in `/proc` for a lock that the caller held while it waited for the mount | [Such a caller is inspected on another thread, with a deadline](ambiguous-writes.md#a-deadlock-with-execve) | Found in the kernel's source and not reproduced. `work_that_waits_for_its_own_caller_is_given_up` covers the deadline |
 | Races, with confined mounts: an `O_APPEND` write gave `EOPNOTSUPP` | A truncating `open` zeroed the kernel's size after another thread's `ftruncate`, and the mount did not allow for that | Zero stays a possible size until that `open` has returned | `a_truncating_open_that_returns_late_can_undo_a_truncate` |
 | Races: **`stat` gave an old size** at the end of this host's `fallocate` | The mount counted the new size as the kernel's once it had answered `fallocate`, and so did not raise it. The kernel had not yet acted on the answer | After `fallocate` or a copy, the next `stat` raises the size by force | Races only, where it appeared once in about 2,000 rounds |
+| Review: **when two replicas had lost their last writes, the third was overwritten to match them, and nobody was told** | A chain forgot its witnesses once two holders agreed | [It records who was away, and checks each on its return](two-rolled-back-drives.md) | `writes_that_two_replicas_lost_come_back_with_the_third_and_raise_an_alert`, and the test after it |

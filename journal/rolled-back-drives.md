@@ -41,7 +41,8 @@ gets a new stamp, and then its chain waits for a second holder. So after a power
 the other two are gone for good the data is still there, but a person must say that the drive is honest (`catena trust`). Replacing or forgetting
 the others used to count as saying so, and no longer does. The manager needed no new record, since it already compared stamps.
 
-Two holders that agree are still believed. Waiting for all three would stop thirty chains for each drive that a power cut kills.
+Two holders that agree are believed until the third returns, and [checked then](two-rolled-back-drives.md). Waiting for all three would stop
+thirty chains for each drive that a power cut kills.
 
 ## How we know
 

@@ -22,6 +22,13 @@ groups:
           summary: "{{ $value }} chains have too few copies to take writes"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenachainsreadonly
 
+      - alert: CatenaWritesLost
+        expr: max without (instance) (catena_cluster_rolled_back_chains) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chains ({{ $labels.state }}) served without writes that they had committed"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenawriteslost
+
       - alert: CatenaNoManagerLeads
         expr: absent(catena_manager_leads == 1)
         for: 1m

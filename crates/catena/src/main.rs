@@ -12,6 +12,7 @@ mod graft;
 mod lab;
 mod locate;
 mod logging;
+mod lost_writes;
 mod mount_helper;
 mod quota;
 mod settings;
@@ -73,6 +74,8 @@ enum Command {
     Abandon(abandon::Options),
     /// Let chains serve from their last holder, when after a reboot nothing proves it current and no other will return
     Trust(trust::Options),
+    /// List the chains whose drives lost committed writes in an outage, and merge or discard the copy that has them
+    LostWrites(lost_writes::Options),
     /// Copy a running cluster's metadata, though not the contents of files, into one file
     Backup(backup::Options),
     /// Bring metadata back from a backup, when its store is lost
@@ -186,6 +189,7 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),
+        Command::LostWrites(options) => lost_writes::run(&options),
         Command::Trust(options) => trust::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(command) => backup::restore::run(command),

@@ -158,8 +158,11 @@ impl Replica {
             round.join.as_ref().filter(|_| !round.broken).and_then(Join::outcome),
             round.blocked_by_heirs.then_some(Note::BlockedByHeirs),
             round.broken.then_some(Note::Broken),
-            (self.chain.is_turning && self.pending.is_empty() && self.installing.is_empty())
-                .then_some(Note::Drained),
+            (self.chain.is_paused()
+                && self.is_member()
+                && self.pending.is_empty()
+                && self.installing.is_empty())
+            .then_some(Note::Drained),
             silent.map(|member| Note::Silent(member.target)),
         ]
         .into_iter()

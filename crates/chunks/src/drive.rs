@@ -219,6 +219,11 @@ impl Drive {
         self.engine.catalog.lock().holdings.to_vec()
     }
 
+    /// For each chain, the newest version that was committed here, or an older one if that has been removed.
+    pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
+        self.engine.catalog.lock().holdings.newest_committed()
+    }
+
     /// Reads and writes of data that are in progress or waiting.
     pub fn queue_depth(&self) -> usize {
         self.engine.data.throttle.depth()

@@ -75,7 +75,9 @@ impl Index {
     }
 
     pub fn summary(&self) -> Result<Summary> {
-        let summary = self.tree.begin_read()?.open_table(SUMMARY)?.get(())?.map(|row| decode(row.value()));
+        // An older summary lacks its last map, and an empty map is a zero byte.
+        let table = self.tree.begin_read()?.open_table(SUMMARY)?;
+        let summary = table.get(())?.map(|row| decode(&[row.value(), &[0]].concat()));
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::heartbeat::Holding;
-use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState};
+use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
@@ -145,15 +145,20 @@ impl Entry {
 
 /// Totals for each chain. They count committed chunks, without tombstones.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Holdings(BTreeMap<ChainId, Holding>);
+pub struct Holdings {
+    totals: BTreeMap<ChainId, Holding>,
+    /// A version that is committed here: the newest, unless that one has been removed. Last, since older
+    /// indexes end before it.
+    committed: BTreeMap<ChainId, Version>,
+}
 
 impl Holdings {
     pub fn account(&mut self, chain: ChainId, before: &Entry, after: &Entry) {
         let highest = after.records().map(|record| record.state.version).max();
-        if highest.is_none() && !self.0.contains_key(&chain) {
+        if highest.is_none() && !self.totals.contains_key(&chain) {
             return;
         }
-        let holding = self.0.entry(chain).or_insert(Holding { chain, ..Holding::default() });
+        let holding = self.totals.entry(chain).or_insert(Holding { chain, ..Holding::default() });
         holding.highest = holding.highest.max(highest.unwrap_or_default());
         if let Some(bytes) = after.live_bytes() {
             holding.chunks += 1;
@@ -163,15 +168,25 @@ impl Holdings {
             holding.chunks -= 1;
             holding.bytes -= bytes;
         }
+        let version = |entry: &Entry| entry.committed.as_ref().map(|record| record.state.version);
+        let newest = self.committed.entry(chain).or_default();
+        if version(before) == Some(*newest) || version(after) > Some(*newest) {
+            *newest = version(after).unwrap_or_default();
+        }
     }
 
     /// A chain that was written while it was being emptied stays.
     pub fn forget(&mut self, chain: ChainId) {
-        self.0.retain(|_, holding| holding.chain != chain || holding.chunks > 0);
+        self.totals.retain(|_, holding| holding.chain != chain || holding.chunks > 0);
+        self.committed.retain(|chain, _| self.totals.contains_key(chain));
+    }
+
+    pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
+        self.committed.iter().map(|(&chain, &version)| (chain, version)).collect()
     }
 
     pub fn to_vec(&self) -> Vec<Holding> {
-        self.0.values().copied().collect()
+        self.totals.values().copied().collect()
     }
 }
 

@@ -18,6 +18,10 @@ pub fn measure(office: &Office, status: Option<&Status>, sheet: &mut Sheet) {
     sheet.gauge("catena_cluster_capacity_bytes", &[], status.space.capacity_bytes, "Room for files, after replication.");
     sheet.gauge("catena_cluster_free_bytes", &[], status.space.free_bytes, "The part of it that is free.");
     sheet.gauge("catena_cluster_warnings", &[], status.warnings.len(), "Warnings in the status.");
+    let diverged = status.rolled_back.iter().filter(|chain| !chain.kept_on.is_empty()).count();
+    for (state, count) in [("diverged", diverged), ("restored", status.rolled_back.len() - diverged)] {
+        sheet.gauge("catena_cluster_rolled_back_chains", &[("state", &state)], count, "Chains that served without writes they had committed.");
+    }
     let chains = status.chains;
     for (state, count) in [
         ("whole", chains.whole),

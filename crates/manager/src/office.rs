@@ -144,9 +144,9 @@ pub async fn stored_records(role: &Role) -> Vec<Vec<u8>> {
     role.load(RECORDS.as_bytes()).await.into_iter().map(|(_, record)| record).collect()
 }
 
-/// A chain's record may have been written before it had its last field, whose default is a zero byte.
+/// A chain's record may have been written before it had its last three fields, whose defaults are zero bytes.
 fn decode_one(stored: &[u8]) -> postcard::Result<Record> {
-    postcard::from_bytes(stored).or_else(|error| match postcard::from_bytes(&[stored, &[0]].concat()) {
+    postcard::from_bytes(stored).or_else(|error| match postcard::from_bytes(&[stored, &[0; 3]].concat()) {
         Ok(chain @ Record::Chain(_)) => Ok(chain),
         _ => Err(error),
     })

@@ -132,6 +132,10 @@ impl Target {
 
     pub fn report(&self, slot: u16, with_holdings: bool, with_chains: bool) -> TargetReport {
         let (capacity_bytes, free_bytes) = self.drive.space();
+        let slots = self.slots();
+        let notes = slots.iter().flat_map(|slot| slot.notes()).collect();
+        let hot_files = with_holdings.then(|| self.meter.take_hot_files());
+        let with_holdings = with_holdings || slots.iter().any(|slot| !slot.chain().witnesses.is_empty());
         TargetReport {
             id: self.id,
             slot,
@@ -147,8 +151,9 @@ impl Target {
             counters: self.meter.counters(&self.drive),
             stuck_us: self.meter.stuck_for().as_micros() as u64,
             holdings: with_holdings.then(|| self.drive.holdings()),
-            hot_files: with_holdings.then(|| self.meter.take_hot_files()),
-            notes: self.slots.read().values().flat_map(|slot| slot.notes()).collect(),
+            newest_committed: if with_holdings { self.drive.newest_committed() } else { Vec::new() },
+            hot_files,
+            notes,
         }
     }
 

@@ -75,6 +75,11 @@ impl Chain {
         self.members.iter().copied().chain(self.live_joiner())
     }
 
+    /// The head starts no new writes, and the manager may be waiting for those in flight to end.
+    pub fn is_paused(&self) -> bool {
+        self.is_turning || !self.witnesses.is_empty()
+    }
+
     pub fn takes_writes(&self) -> bool {
         self.heirs.is_empty()
             && self.witnesses.is_empty()

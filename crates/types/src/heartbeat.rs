@@ -75,7 +75,10 @@ pub struct TargetReport {
     /// For how long reads, or writes, have been waiting for the drive with none of them finishing.
     pub stuck_us: u64,
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
+    /// Also sent while one of the chains has witnesses, and then no older than the notes.
     pub holdings: Option<Vec<Holding>>,
+    /// Sent with the holdings: the newest version of each chain that the drive knows to be committed.
+    pub newest_committed: Vec<(ChainId, Version)>,
     /// Sent with the holdings.
     pub hot_files: Option<Vec<FileTraffic>>,
     /// Repeated in every heartbeat for as long as they hold.
@@ -212,7 +215,7 @@ pub enum Note {
     Broken,
     /// This neighbour has owed an answer for over a second and sent nothing at all.
     Silent(TargetId),
-    /// The chain is turning, and this member has nothing pending.
+    /// The chain is turning or has witnesses, and this member has nothing pending.
     Drained,
 }
 

@@ -172,6 +172,27 @@ pub enum Admin {
     Reach(Era),
     /// Lets chains serve from a lone holder for which nothing vouches.
     Trust(Vec<ChainId>),
+    /// Decides what becomes of chains that have lost writes, and ends their alert.
+    Resolve(Vec<ChainId>, Resolution),
+}
+
+/// What the operator wants of a chain that has lost writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Resolution {
+    /// Each chunk gets its newest version, from the chain or from the copy that was kept.
+    Merge,
+    /// The chain stays as it is, and the copy that was kept is overwritten.
+    Discard,
+    /// The chain has already got the writes back, and the operator knows that it served without them.
+    Acknowledge,
+}
+
+/// After an outage it served without writes that it had committed, as a drive that returned later has shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolledBackChain {
+    pub chain: ChainId,
+    /// The drives that hold writes which the chain still lacks.
+    pub kept_on: Vec<Drives>,
 }
 
 /// It serves nothing: its only holder that is up may have lost the last writes before an outage.
@@ -212,6 +233,7 @@ pub struct Status {
     /// Chains that serve nothing until one of their last holders returns.
     pub unavailable: Vec<UnavailableChain>,
     pub unproven: Vec<UnprovenChain>,
+    pub rolled_back: Vec<RolledBackChain>,
     /// Chains that have been given up for lost. They count nowhere else.
     pub abandoned: Vec<ChainId>,
     pub activities: Vec<Activity>,

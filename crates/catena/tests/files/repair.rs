@@ -282,6 +282,80 @@ fn a_copy_too_recent_to_be_recognised_loses_nothing_though_it_returns_first() {
     cluster.assert_holds(&files);
 }
 
+/// Servers 0 and 1 lose the last writes in an outage, and resume without server 2. Returns the files as written.
+fn roll_two_servers_back(cluster: &Cluster) -> Vec<Vec<u8>> {
+    let client = cluster.client();
+    let backup = |node: Node| cluster.directory().root().join(format!("backup-{node}"));
+    // The manager's store goes back too, as if it had had no time to record the drives' later marks.
+    let rolled_back = [Kind::Manager.node(0), server(0), server(1)];
+    populate(&client, 1);
+    let overwrite = |seed: u64| {
+        let overwrite = |name: u64| {
+            let (file, bytes) =
+                (File::open(&client, &name.to_string()), pattern(seed + name, 3 * BLOCK + 77));
+            file.write(0, &bytes);
+            file.close();
+            bytes
+        };
+        Vec::from_iter((0..48).map(overwrite))
+    };
+    rolled_back.iter().for_each(|&node| copy_directory(&cluster.directory().data(node), &backup(node)));
+    // Staging the second round makes the first one's commits durable.
+    overwrite(200);
+    let files = overwrite(300);
+    cluster.fail_together(&[rolled_back[0], server(0), server(1), server(2)], false).unwrap();
+    cluster.kill(server(2)).unwrap();
+    for node in rolled_back {
+        cluster.kill(node).unwrap();
+        copy_directory(&backup(node), &cluster.directory().data(node));
+        cluster.start(node).unwrap();
+    }
+    eventually("the two serve", || cluster.status().is_ok_and(|it| it.chains.degraded == it.chains.total));
+    files
+}
+
+fn warns_of_data_loss(cluster: &Cluster) -> bool {
+    cluster.now().warnings.iter().any(|warning| warning.starts_with("DATA LOSS"))
+}
+
+#[test]
+fn writes_that_two_replicas_lost_come_back_with_the_third_and_raise_an_alert() {
+    let cluster = Cluster::up();
+    let files = roll_two_servers_back(&cluster);
+    cluster.start_all(&[2]);
+    cluster.whole();
+    cluster.assert_holds(&files);
+    assert!(warns_of_data_loss(&cluster));
+    assert!(cluster.run("lost-writes", &["--acknowledge"]).status.success());
+    assert!(!warns_of_data_loss(&cluster));
+}
+
+#[test]
+fn a_copy_with_lost_writes_is_kept_for_the_operator_if_its_chain_has_been_written_since() {
+    let cluster = Cluster::up();
+    let mut files = roll_two_servers_back(&cluster);
+    files[0] = pattern(9, 3 * BLOCK + 77);
+    let client = cluster.client();
+    let file = File::open(&client, "0");
+    file.write(0, &files[0]);
+    file.close();
+    cluster.start_all(&[2]);
+    eventually("the status warns", || warns_of_data_loss(&cluster));
+    eventually("only diverged chains are short of a copy", || {
+        let status = cluster.now();
+        let diverged = status.rolled_back.iter().filter(|chain| !chain.kept_on.is_empty()).count() as u32;
+        diverged > 0 && status.chains.whole + diverged == status.chains.total
+    });
+    cluster.restart(Kind::Manager.node(0)).unwrap();
+    eventually("the next manager warns too", || cluster.status().is_ok_and(|it| !it.rolled_back.is_empty()));
+    assert!(!cluster.run("lost-writes", &["--acknowledge"]).status.success());
+    eventually("every server is heard", || cluster.now().servers.iter().all(|server| server.up));
+    assert!(cluster.run("lost-writes", &["--merge"]).status.success());
+    cluster.whole();
+    cluster.assert_holds(&files);
+    assert!(!warns_of_data_loss(&cluster));
+}
+
 #[test]
 fn a_lone_survivor_serves_after_a_restart_but_after_a_reboot_only_at_the_operators_word() {
     let cluster = Cluster::up();

@@ -22,6 +22,7 @@ impl Planner {
             Admin::Forget(drives) => self.intend(drives, Intent::Forget),
             Admin::Abandon(chains) => self.abandon(chains),
             Admin::Trust(chains) => Ok(self.trust(chains)),
+            Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
             Admin::Reach(era) => Ok(self.reach(*era)),
         };
         outcome.unwrap_or_else(Response::Refused)
@@ -36,7 +37,8 @@ impl Planner {
             let others =
                 chain.members.iter().filter(|seat| seat.target != id && self.fleet.is_serving(**seat));
             let is_needed = chain.has_member(id) || chain.has_heir(id) || chain.has_witness(id);
-            !is_needed || chain.witnesses.is_empty() && others.count() >= usize::from(chain.min_copies)
+            let has_enough = chain.witnesses.is_empty() && others.count() >= usize::from(chain.min_copies);
+            !chain.protects(id) && (!is_needed || has_enough)
         };
         let is_unnoticed =
             |&(other, at): &(TargetId, Moment)| other != id && self.now - at < self.settings.lease * 5;

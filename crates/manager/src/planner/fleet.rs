@@ -12,7 +12,7 @@ use catena_types::heartbeat::{
     Counters, GrantId, Holding, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
 };
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, JoinStage, Moment, TargetId};
+use catena_types::{ChainId, JoinStage, Moment, TargetId, Version};
 use tracing::{info, warn};
 
 use super::leases::{Withheld, with_drift};
@@ -111,6 +111,7 @@ pub(super) struct Report {
     pub failure: Option<String>,
     pub warning: Option<String>,
     pub holdings: Option<BTreeMap<ChainId, Holding>>,
+    pub newest_committed: BTreeMap<ChainId, Version>,
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
     pub rates: Counters,
@@ -133,6 +134,7 @@ impl Report {
         }
         if let Some(holdings) = &report.holdings {
             self.holdings = Some(holdings.iter().map(|holding| (holding.chain, *holding)).collect());
+            self.newest_committed = report.newest_committed.iter().copied().collect();
         }
     }
 

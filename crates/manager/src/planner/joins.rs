@@ -120,6 +120,7 @@ impl Planner {
             && (chain.witnesses.is_empty() && !chain.is_suspect
                 || chain.has_witness(target.record.id)
                 || self.has_waited_for_witnesses(chain))
+            && !chain.protects(target.record.id)
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
             && !chain.members.iter().any(is_cut)
     }

@@ -16,9 +16,10 @@
 //!   while a chain still counts on what its predecessor held in memory.
 //! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
 //! - After an outage of a whole chain, no holder gives up a version that the others lack, and none serves alone
-//!   unless something vouches for it (`witnesses`).
+//!   unless something vouches for it (`witnesses`). Nor is a holder that returns late overwritten unseen (`absentees`).
 //! - No server that has seen a table which this store lacks is ever granted or told anything (`lineage`).
 
+mod absentees;
 mod admin;
 mod admission;
 mod fleet;
@@ -44,7 +45,7 @@ use std::time::Duration;
 
 use catena_types::heartbeat::Heartbeat;
 use catena_types::{Chain, ChainId, ChainVersion, Moment, TargetId};
-use catena_wire::manager::Response;
+use catena_wire::manager::{Resolution, Response};
 
 use self::admission::Claim;
 use self::fleet::Fleet;
@@ -112,6 +113,8 @@ pub struct Planner {
     abandoning: BTreeSet<ChainId>,
     /// Chains whose lone holder the operator has vouched for.
     trusting: BTreeSet<ChainId>,
+    /// What the operator has decided for chains that lost writes.
+    resolving: BTreeMap<ChainId, Resolution>,
     /// The drive that was last allowed to give up its copies, and when.
     condemned: Option<(TargetId, Moment)>,
     suspects: Suspects,
@@ -179,6 +182,7 @@ impl Planner {
             orders: BTreeMap::new(),
             abandoning: BTreeSet::new(),
             trusting: BTreeSet::new(),
+            resolving: BTreeMap::new(),
             condemned: None,
             suspects: Suspects::default(),
             outlook: Outlook::default(),
@@ -375,6 +379,7 @@ impl Planner {
         }
         next.is_suspect &= !self.trusting.remove(&id);
         let outcome = self.settle_members(&mut next);
+        self.settle_absentees(&mut next);
         self.settle_joiner(&mut next, outcome, emptiest);
         self.settle_witnesses(&mut next);
         self.settle_turn(&mut next, outcome, emptiest.is_some());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use catena_types::heartbeat::{Lineage, TargetReport};
-use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId};
+use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId, Version};
 use serde::{Deserialize, Serialize};
 
 /// A record to write, or with none, to delete.
@@ -164,8 +164,34 @@ pub struct ChainRecord {
     /// The member that leaves once the chain has one copy too many.
     pub outgoing: Option<TargetId>,
     pub abandoned: bool,
-    /// Last, since older records end before it.
+    /// Older records end before this field, or after it.
     pub is_turning: bool,
+    pub absentees: Vec<Absentee>,
+    /// It has served without writes that it had committed, and the operator has not yet responded.
+    pub has_lost_writes: bool,
+}
+
+/// A former member that was away when its chain resumed after an outage. It may hold writes that the others lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Absentee {
+    pub target: TargetId,
+    /// The newest version that the members held when the chain resumed.
+    pub resumed_at: Version,
+    /// It was a holder until the outage, so even a version that it has only staged may have been acknowledged.
+    pub was_witness: bool,
+    pub stage: AbsenteeStage,
+}
+
+/// How far the comparison of an absentee with its chain has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AbsenteeStage {
+    Away,
+    /// It has newer versions. The chain has stopped, to learn whether it has taken a write since it resumed.
+    Pausing,
+    /// It is joining as a witness.
+    Merging,
+    /// Each side has writes that the other lacks. Its copy is left alone until the operator decides.
+    Diverged,
 }
 
 impl ChainRecord {
@@ -215,7 +241,19 @@ impl ChainRecord {
     /// Every target that the record mentions, some of them twice.
     pub(super) fn targets(&self) -> impl Iterator<Item = TargetId> + '_ {
         let seats = self.members_and_joiner().chain(self.heirs.iter().chain(&self.witnesses).copied());
-        seats.map(|seat| seat.target).chain(self.former.iter().copied())
+        let absentees = self.absentees.iter().map(|absentee| absentee.target);
+        seats.map(|seat| seat.target).chain(self.former.iter().copied()).chain(absentees)
+    }
+
+    /// Whether a join would overwrite a copy that may hold lost writes.
+    pub(super) fn protects(&self, target: TargetId) -> bool {
+        self.absentees.iter().any(|it| it.target == target && it.stage != AbsenteeStage::Merging)
+    }
+
+    /// Whether the chain has stopped for an absentee that has returned.
+    pub(super) fn awaits_absentee(&self) -> bool {
+        let mut outside = self.absentees.iter().filter(|it| !self.has_member(it.target));
+        outside.any(|it| matches!(it.stage, AbsenteeStage::Pausing | AbsenteeStage::Merging))
     }
 
     pub(super) fn has_enough_to_write(&self) -> bool {

@@ -70,6 +70,7 @@ impl Planner {
             chains,
             unavailable,
             unproven: self.unproven().collect(),
+            rolled_back: self.rolled_back().collect(),
             abandoned: self.table.abandoned.iter().copied().collect(),
             activities: self.work().into_iter().map(|(kind, work)| self.activity(kind, work)).collect(),
             servers: self
@@ -266,7 +267,7 @@ impl Planner {
     }
 
     fn warnings(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut warnings = Vec::from_iter(self.rollback_warning());
         if self.table.len() == 0 {
             warnings.extend(
                 self.obstacle_to_growth().map(|reason| format!("The cluster has not formed: {reason}.")),

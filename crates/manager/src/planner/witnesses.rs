@@ -52,6 +52,11 @@ impl Planner {
         if chain.witnesses.is_empty() && !chain.withholds_reads && !chain.is_suspect {
             return;
         }
+        if chain.awaits_absentee() {
+            chain.withholds_reads = true;
+            return;
+        }
+        let was_in_doubt = !chain.witnesses.is_empty();
         let mut witnesses = std::mem::take(&mut chain.witnesses);
         witnesses.retain(|&seat| {
             let is_gone =
@@ -71,7 +76,9 @@ impl Planner {
         });
         let enough = if has_waited { usize::from(chain.min_copies) } else { 2 };
         let is_whole = chain.members.len() >= usize::from(self.settings.copies);
-        if is_whole || chain.members.len() >= enough && !can_ask {
+        let may_resume = is_whole || chain.members.len() >= enough && !can_ask || chain.witnesses.is_empty();
+        if let Some(newest) = self.newest_among_members(chain).filter(|_| was_in_doubt && may_resume) {
+            self.note_absentees(chain, newest);
             chain.witnesses.clear();
         }
         if chain.has_enough_to_write() {

@@ -84,6 +84,11 @@ impl Drive {
         self.highest.iter().filter_map(holding).collect()
     }
 
+    pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
+        let newest = |chain| self.all_committed(chain).map(|(_, copy)| copy.state.version).max();
+        self.highest.keys().filter_map(|&chain| Some((chain, newest(chain)?))).collect()
+    }
+
     pub fn jobs(&self) -> impl Iterator<Item = Place> {
         self.jobs.keys().copied()
     }

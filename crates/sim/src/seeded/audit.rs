@@ -160,6 +160,10 @@ impl Cluster {
                 Ok(false)
             }
             (Some(Record::Chain(after)), Some(Record::Chain(before))) => {
+                let is_unharmed = self.destruction.targets.is_empty();
+                if after.has_lost_writes && is_unharmed {
+                    return Err(format!("no drive lost anything, but the manager says so: {after:?}"));
+                }
                 let is_reseated = after.members.len() == 1 && !before.members.contains(&after.members[0]);
                 let (before, after) = (before.chain(), after.chain());
                 self.world.trace(format_args!("CHAIN {after:?}"));

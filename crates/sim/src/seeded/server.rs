@@ -82,7 +82,11 @@ impl Bay {
 
     fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {
         let drive = &self.target.drive;
+        let has_witnesses =
+            self.target.replicas.values().any(|replica| !replica.chain().witnesses.is_empty());
+        let with_holdings = with_holdings || has_witnesses;
         TargetReport {
+            newest_committed: if with_holdings { drive.newest_committed() } else { Vec::new() },
             chains: None,
             id: drive.id,
             slot: slot as u16,

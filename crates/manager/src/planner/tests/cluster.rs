@@ -450,7 +450,9 @@ impl Cluster {
 
     pub fn compose(&mut self, index: usize) -> Heartbeat {
         let node = &mut self.nodes[index];
-        let with_holdings = node.heartbeat.applied.is_none() || self.now >= node.next_holdings;
+        let has_witnesses = node.chains.values().any(|(chain, _)| !chain.witnesses.is_empty());
+        let with_holdings =
+            node.heartbeat.applied.is_none() || self.now >= node.next_holdings || has_witnesses;
         if with_holdings {
             node.next_holdings = self.now + seconds(1);
         }
@@ -540,7 +542,7 @@ impl Cluster {
                 notes.push((joiner.member.target, note(if is_ahead { Note::Ahead } else { Note::CaughtUp })));
             }
             let seats =
-                chain.members.iter().filter(|member| chain.is_turning && node.has_drive(member.target));
+                chain.members.iter().filter(|member| chain.is_paused() && node.has_drive(member.target));
             notes.extend(seats.map(|member| (member.target, note(Note::Drained))));
             if self.cuts.is_empty() || self.now - *since < ms(500) {
                 continue;

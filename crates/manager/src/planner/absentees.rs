@@ -1,0 +1,191 @@
+//! Notices when the replicas that brought a chain back had all lost writes, and protects the copy that has them.
+//!
+//! After an outage a chain resumes once two holders agree (`witnesses`). Both may have lost their last writes, if
+//! their drives ignore flushes. So the chain records its newest version at that moment, and the former members that
+//! were away: its *absentees*. An absentee may not join, nor be told to discard its copy, until it has reported.
+//!
+//! A replica commits a version only after every member has it on disk. So an absentee that has committed a newer
+//! version than the recorded one proves that writes were lost, and the chain raises an alert. Then:
+//! - If the chain has taken no write since, it stops, and the absentee joins as a witness. The newer data wins.
+//! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
+//!
+//! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the first
+//! case, and dropped in the second with a line in the log.
+
+use catena_types::heartbeat::Note;
+use catena_types::{ChainId, JoinStage, TargetId, Version};
+use catena_wire::manager::{Drives, Resolution, Response, RolledBackChain};
+use tracing::{error, warn};
+
+use super::Planner;
+use super::record::AbsenteeStage::{Away, Diverged, Merging, Pausing};
+use super::record::{Absentee, AbsenteeStage, ChainRecord};
+
+impl Planner {
+    /// The newest version that a member has staged or committed. Nothing, if no member has reported yet.
+    pub(super) fn newest_among_members(&self, chain: &ChainRecord) -> Option<Version> {
+        chain.members.iter().filter_map(|seat| self.newest_on(seat.target, chain.id)).max()
+    }
+
+    fn newest_on(&self, target: TargetId, chain: ChainId) -> Option<Version> {
+        let holdings = self.fleet.targets[&target].report.holdings.as_ref()?;
+        Some(holdings.get(&chain).map(|holding| holding.highest).unwrap_or_default())
+    }
+
+    /// The chain is about to resume without its remaining witnesses. An absentee of an earlier outage stays as it is.
+    pub(super) fn note_absentees(&self, chain: &mut ChainRecord, resumed_at: Version) {
+        let witnesses = chain.witnesses.iter().map(|seat| seat.target);
+        for target in Vec::from_iter(witnesses.chain(chain.former.iter().copied())) {
+            let is_known = chain.members_and_joiner().any(|seat| seat.target == target)
+                || chain.absentees.iter().any(|absentee| absentee.target == target);
+            if !is_known && !self.fleet.is_retired(&self.fleet.targets[&target]) {
+                let was_witness = chain.has_witness(target);
+                chain.absentees.push(Absentee { target, resumed_at, was_witness, stage: Away });
+            }
+        }
+    }
+
+    /// Call it once the members are settled, and before a joiner is chosen.
+    pub(super) fn settle_absentees(&mut self, chain: &mut ChainRecord) {
+        let resolution = self.resolving.remove(&chain.id);
+        chain.has_lost_writes &= resolution.is_none();
+        for absentee in std::mem::take(&mut chain.absentees) {
+            let stage = self.next_stage(chain, absentee, resolution);
+            if stage != Some(absentee.stage) || stage == Some(Merging) {
+                self.seat_absentee(chain, absentee, stage);
+            }
+            chain.has_lost_writes |= stage == Some(Diverged);
+            chain.absentees.extend(stage.map(|stage| Absentee { stage, ..absentee }));
+        }
+    }
+
+    /// Nothing, once the absentee needs no more protection.
+    fn next_stage(
+        &self,
+        chain: &mut ChainRecord,
+        absentee: Absentee,
+        resolution: Option<Resolution>,
+    ) -> Option<AbsenteeStage> {
+        let target = &self.fleet.targets[&absentee.target];
+        if chain.has_member(absentee.target) || self.fleet.is_retired(target) {
+            return None;
+        }
+        match (absentee.stage, resolution) {
+            (Away, _) if self.fleet.is_up(target) => self.judge_return(chain, absentee),
+            (Diverged, Some(Resolution::Merge)) => Some(Merging),
+            (Diverged, Some(Resolution::Discard)) => None,
+            (Away | Diverged, _) => Some(absentee.stage),
+            _ if !self.is_waiting_witness(chain, absentee.target) => Some(Away),
+            (Pausing, _) if self.has_written_since(chain, absentee) => Some(Away),
+            (Pausing, _) if !self.has_stopped(chain) => Some(Pausing),
+            (Pausing | Merging, _) => Some(Merging),
+        }
+    }
+
+    fn judge_return(&self, chain: &mut ChainRecord, absentee: Absentee) -> Option<AbsenteeStage> {
+        let Absentee { target, resumed_at, was_witness, .. } = absentee;
+        let Some(newest) = self.newest_on(target, chain.id) else { return Some(Away) };
+        let committed = self.fleet.targets[&target].report.newest_committed.get(&chain.id);
+        let is_proven = committed.is_some_and(|&committed| committed > resumed_at);
+        if !(is_proven || was_witness && newest > resumed_at) {
+            return None;
+        }
+        if is_proven && !std::mem::replace(&mut chain.has_lost_writes, true) {
+            error!(chain = %chain.id, %target, ?resumed_at, ?committed, "a chain has lost committed writes");
+        }
+        if !self.has_written_since(chain, absentee) && self.could_merge(chain, target) {
+            return Some(Pausing);
+        }
+        if !is_proven {
+            warn!(chain = %chain.id, %target, ?newest, "dropping a write that only this drive had staged");
+        }
+        is_proven.then_some(Diverged)
+    }
+
+    fn has_written_since(&self, chain: &ChainRecord, absentee: Absentee) -> bool {
+        self.newest_among_members(chain) > Some(absentee.resumed_at)
+    }
+
+    /// No write is in flight, so the members' reports are final. A chain that has heirs commits nothing anyway.
+    fn has_stopped(&self, chain: &ChainRecord) -> bool {
+        let is_drained = |&seat| self.fleet.has_noted(seat, chain, Note::Drained);
+        !chain.heirs.is_empty() || chain.members.iter().all(is_drained)
+    }
+
+    fn could_merge(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        let witnesses = vec![self.fleet.seat(target)];
+        let merging = ChainRecord { witnesses, absentees: Vec::new(), ..chain.clone() };
+        let target = &self.fleet.targets[&target];
+        self.fleet.is_up(target) && self.is_welcome(&merging, target)
+    }
+
+    fn is_waiting_witness(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        chain.witnesses.contains(&self.fleet.seat(target)) && self.could_merge(chain, target)
+    }
+
+    /// Makes the absentee a witness and the joiner, or no longer so, as its next stage needs.
+    fn seat_absentee(&self, chain: &mut ChainRecord, absentee: Absentee, stage: Option<AbsenteeStage>) {
+        let seat = self.fleet.seat(absentee.target);
+        if matches!(stage, Some(Pausing | Merging)) {
+            if !chain.has_witness(seat.target) {
+                chain.witnesses.push(seat);
+            }
+            if stage == Some(Merging) && chain.joiner.is_none_or(|(it, _)| !chain.has_witness(it.target)) {
+                chain.joiner = Some((seat, JoinStage::Live));
+            }
+        } else if matches!(absentee.stage, Pausing | Merging) {
+            chain.witnesses.retain(|witness| witness.target != seat.target);
+            chain.joiner.take_if(|(joiner, _)| joiner.target == seat.target);
+        }
+    }
+
+    pub(super) fn resolve_lost_writes(
+        &mut self,
+        chains: &[ChainId],
+        resolution: Resolution,
+    ) -> Result<Response, String> {
+        let records = chains.iter().filter_map(|&id| self.table.get(id)).map(|entry| &entry.record);
+        let left: Vec<_> = records.filter(|chain| chain.has_lost_writes).collect();
+        for (chain, target) in left.iter().flat_map(|chain| diverged(chain).map(move |it| (chain, it))) {
+            let obstacle = match resolution {
+                Resolution::Acknowledge => "holds writes that the chain lacks; merge or discard them",
+                Resolution::Merge if !self.could_merge(chain, target) => {
+                    "cannot join now; see `catena status`"
+                }
+                Resolution::Merge | Resolution::Discard => continue,
+            };
+            return Err(format!("chain {}: {} {obstacle}", chain.id, self.drive_of(target)));
+        }
+        let left = Vec::from_iter(left.iter().map(|chain| chain.id));
+        self.resolving.extend(left.iter().map(|&id| (id, resolution)));
+        self.watched.extend(&left);
+        Ok(if left.is_empty() { Response::Done } else { Response::NotYet })
+    }
+
+    pub(super) fn rolled_back(&self) -> impl Iterator<Item = RolledBackChain> {
+        self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| RolledBackChain {
+            chain: chain.id,
+            kept_on: diverged(chain).map(|target| self.drive_of(target)).collect(),
+        })
+    }
+
+    pub(super) fn rollback_warning(&self) -> Option<String> {
+        let count = self.rolled_back().count();
+        let diverged = self.rolled_back().filter(|chain| !chain.kept_on.is_empty()).count();
+        (count > 0).then(|| {
+            format!(
+                "DATA LOSS: {count} chains served without writes that they had committed, because their drives lost \
+                 them in an outage. {diverged} have been written since, and wait for you. Run `catena lost-writes`."
+            )
+        })
+    }
+
+    fn drive_of(&self, target: TargetId) -> Drives {
+        let server = self.fleet.host(target).record.name.clone();
+        Drives { server, slot: Some(self.fleet.targets[&target].record.slot) }
+    }
+}
+
+fn diverged(chain: &ChainRecord) -> impl Iterator<Item = TargetId> {
+    chain.absentees.iter().filter(|absentee| absentee.stage == Diverged).map(|absentee| absentee.target)
+}
