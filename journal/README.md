@@ -31,6 +31,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 |---|---|
 | [The chunk engine](chunk-engine.md) | Direct writes, cached reads, and a crash at every step |
 | [The chunk index](chunk-index.md) | What flipped bits did to two embedded databases, and what we put under one |
+| [A queue for each drive](drive-queues.md) | Keeping a hung drive from taking its server's threads, and sharing a busy one among reads, writes and repair |
 | [A slow disk](slow-disks.md) | Keeping one drive from setting a checkpoint's pace, and what real disks did to the first design |
 
 ## Files

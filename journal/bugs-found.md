@@ -104,3 +104,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Races, with confined mounts: an `O_APPEND` write gave `EOPNOTSUPP` | A truncating `open` zeroed the kernel's size after another thread's `ftruncate`, and the mount did not allow for that | Zero stays a possible size until that `open` has returned | `a_truncating_open_that_returns_late_can_undo_a_truncate` |
 | Races: **`stat` gave an old size** at the end of this host's `fallocate` | The mount counted the new size as the kernel's once it had answered `fallocate`, and so did not raise it. The kernel had not yet acted on the answer | After `fallocate` or a copy, the next `stat` raises the size by force | Races only, where it appeared once in about 2,000 rounds |
 | Review: **when two replicas had lost their last writes, the third was overwritten to match them, and nobody was told** | A chain forgot its witnesses once two holders agreed | [It records who was away, and checks each on its return](two-rolled-back-drives.md) | `writes_that_two_replicas_lost_come_back_with_the_third_and_raise_an_alert`, and the test after it |
+| Review: **one hung drive stopped its whole server** | Its readers waited on the server's connection threads until all 1,024 were taken | [Each drive has a share of the threads, and a queue that refuses readers when it stalls](drive-queues.md) | `a_hung_drive_refuses_most_of_its_readers_as_busy_and_serves_again_once_it_recovers` |

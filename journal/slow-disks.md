@@ -65,7 +65,7 @@ On 24 virtual machines of one core and one disk each, in 12 failure domains, cap
 |---|---|---|---|
 | As it passed in the lab | 14.0, 12.0 | 40%, 18% | Dozens of false doubts; busy servers evicted as cut off |
 | Count bytes once synced; doubt only past three times the peers' worst lag; no `fallocate` under a replica's lock | 13.4, 12.5 | 18%, 7% | Healthy drives still finished nothing for 3 s |
-| Give the device only 200 ms of writes at a time (`chunks/src/window.rs`) | 10.5, 9.5 | 10%, 1% | A rested disk takes a burst, which opened the window too far |
+| Give the device only 200 ms of writes at a time (now part of [the drive's queue](drive-queues.md)) | 10.5, 9.5 | 10%, 1% | A rested disk takes a burst, which opened the window too far |
 | The window at most doubles in a round | **9.2, 9.7** | **0, 0** | No doubts |
 
 The lab's throttle ends writes one by one. A real disk ends them together, at a sync, and a sync is several requests that each wait

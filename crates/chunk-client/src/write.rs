@@ -8,8 +8,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use catena_types::{
-    BLOCK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal, RequestId,
-    Version, Write,
+    BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal,
+    RequestId, Version, Write,
 };
 use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
@@ -25,6 +25,7 @@ const RETRIES_WHEN_CORRUPT: u32 = 30;
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 /// The manager needs longer than this to notice a slow drive, so there is no point in asking it sooner.
 const WATCHFUL_AFTER: Duration = Duration::from_millis(150);
+const BUSY_PAUSE_FOR_A_CHUNK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Change<'a> {
@@ -45,6 +46,7 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
         floor: turn.newest_seen,
         in_doubt: false,
         head_was_unavailable: false,
+        head_was_busy: false,
         next_relay: Instant::now(),
         corrupt_refusals: 0,
     };
@@ -64,7 +66,7 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
             counters.written_bytes += change.payload.bytes().len() as u64;
             return Ok(version);
         }
-        shared.table.pause(&chain, backoff.next_pause(), patience)?;
+        shared.table.pause(&chain, backoff.next_pause() + writing.pause_for_busy_head(), patience)?;
     }
 }
 
@@ -78,6 +80,7 @@ struct Writing<'a> {
     /// An earlier attempt may have taken effect, or may yet.
     in_doubt: bool,
     head_was_unavailable: bool,
+    head_was_busy: bool,
     next_relay: Instant,
     corrupt_refusals: u32,
 }
@@ -101,6 +104,13 @@ impl Writing<'_> {
         }
         self.shared.counters.lock().write_retries += 1;
         Ok(None)
+    }
+
+    /// A refused write's bytes have crossed the link for nothing, so a large one is not soon sent again.
+    fn pause_for_busy_head(&mut self) -> Duration {
+        let chunks = self.change.payload.bytes().len() as f64 / f64::from(CHUNK_BYTES);
+        let pause = BUSY_PAUSE_FOR_A_CHUNK.mul_f64(chunks * rand::random_range(0.5..=1.5));
+        if std::mem::take(&mut self.head_was_busy) { pause } else { Duration::ZERO }
     }
 
     /// The manager removes a head that is dead, but not one that only this client cannot reach. Another member
@@ -181,6 +191,7 @@ impl Writing<'_> {
                 self.shared.table.learn(*newer);
             }
             Refusal::Unavailable => self.in_doubt = true,
+            Refusal::Busy => self.head_was_busy = true,
             Refusal::TooFewCopies if self.patience.waits_for_copies => {}
             Refusal::Forgotten { .. } if self.in_doubt => return Err(Error::Indeterminate { chunk }),
             Refusal::Forgotten { floor } => self.floor = floor,

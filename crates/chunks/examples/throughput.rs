@@ -63,7 +63,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let read = |chunk| {
         let version = drive.state(CHAIN, chunk).unwrap().unwrap().version;
         let pinned = drive.pin(CHAIN, chunk, version).unwrap().unwrap();
-        for span in pinned.plan(0..chunk_bytes).spans {
+        for span in pinned.plan(0..chunk_bytes).unwrap().spans {
             if let Span::File { file, mut offset, length } = span {
                 assert_eq!(sendfile(&sink, &file, Some(&mut offset), length as usize), Ok(length as usize));
             }

@@ -21,6 +21,7 @@ use crate::carried::Piece;
 use crate::directory::{DATA_PREFIX, Directory, data_file_number};
 use crate::disk::{DiskFile, unless_full};
 use crate::hot::{Heat, Kept, slabs};
+use crate::queue::{Class, Queue};
 use crate::record::{Extent, Record};
 use crate::residence::{is_cached, vacate};
 use crate::runs::{Run, length, whole_units};
@@ -61,6 +62,7 @@ pub struct Data {
     /// Held until the outcome is known: the kernel reports a failed write-back to only one of those who sync.
     sync_has_failed: Mutex<bool>,
     synced_bytes: AtomicU64,
+    pub queue: Queue,
     pub throttle: Throttle,
     pub heat: Mutex<Heat>,
     pub kept: Mutex<Kept>,
@@ -78,6 +80,7 @@ impl Data {
             unsynced: Mutex::default(),
             sync_has_failed: Mutex::default(),
             synced_bytes: 0.into(),
+            queue: Queue::default(),
             throttle,
             heat: Mutex::default(),
             kept: Mutex::default(),
@@ -190,17 +193,26 @@ impl Data {
         Payload::verify(range.start, buffer.freeze(), &record.checksums_in(range)).map_err(|_| Error::Corrupt)
     }
 
-    /// Says where `extent` lies, and whether it is cached. If not, this starts to read it: left to itself,
-    /// `sendfile` would fetch it one pipeful at a time.
-    pub fn prefetch(&self, extent: Extent) -> (Arc<File>, u64, bool) {
+    /// The file that holds `extent`, and its offset there.
+    pub fn place_of(&self, extent: Extent) -> (Arc<File>, u64) {
+        let (file, offset) = self.locate(extent.address);
+        (file.cached.handle_to_read(offset..offset + u64::from(extent.length)), offset)
+    }
+
+    /// Whether all of `extent` is in the page cache.
+    pub fn is_cached(&self, extent: Extent) -> bool {
+        let (file, offset) = self.locate(extent.address);
+        is_cached(file.cached.handle(), offset..offset + u64::from(extent.length))
+    }
+
+    /// Starts to read `extent`: left to itself, `sendfile` would fetch it one pipeful at a time.
+    pub fn prefetch(&self, extent: Extent) {
         let (file, offset) = self.locate(extent.address);
         let end = offset + u64::from(extent.length);
-        let is_cached = is_cached(file.cached.handle(), offset..end);
-        for start in (offset..end).step_by(PREFETCH_BYTES as usize).filter(|_| !is_cached) {
+        for start in (offset..end).step_by(PREFETCH_BYTES as usize) {
             let bytes = NonZeroU64::new(PREFETCH_BYTES.min(end - start));
             let _ = fadvise(file.cached.handle(), start, bytes, Advice::WillNeed);
         }
-        (file.cached.handle_to_read(offset..end), offset, is_cached)
     }
 
     /// The bytes of a pinned extent of a hot chunk, in order and unverified.
@@ -220,6 +232,7 @@ impl Data {
         let _loading = self.loading.lock();
         let found = self.kept.lock().find(run);
         found.or_else(|missing| {
+            let _permit = self.queue.enter(Class::Read, length(&missing));
             let _transfer = self.throttle.admit_read(length(&missing));
             let (file, offset) = self.locate(missing.start);
             let mut buffer = Buffer::new(length(&missing) as usize);

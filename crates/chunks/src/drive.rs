@@ -17,19 +17,17 @@ use crate::disk::{Disk, HostDisk};
 use crate::engine::{Claim, Engine};
 use crate::faults::FaultyDisk;
 use crate::patch::{Draft, most_bytes};
+use crate::queue::{Class, Permit, Queue};
 use crate::record::{Change, Entry, Key, Record, encode};
 use crate::tally::Tally;
 use crate::upkeep::Upkeep;
 use crate::welcome::memory_is_free;
-use crate::window::Window;
 use crate::{Error, Pinned, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
 /// Bounds the lazy changes that wait for the log.
 const MOST_QUEUED: usize = 4096;
-/// These add little to a device's queue, so an append need not wait its turn behind a checkpoint.
-const SMALL_WRITE_BYTES: u64 = 64 << 10;
 /// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
 const NO_CHAIN: ChainId = ChainId(u32::MAX);
 
@@ -62,7 +60,6 @@ pub(crate) struct Sizes {
 pub struct Drive {
     _upkeep: Upkeep,
     pub(crate) engine: Arc<Engine>,
-    window: Window,
     id: TargetId,
     mark_at_open: u64,
     stamp: u64,
@@ -150,7 +147,6 @@ impl Drive {
             stamp: engine.directory.stamp()? ^ token,
             _upkeep: Upkeep::start(engine.clone())?,
             engine,
-            window: Window::default(),
             id,
         })
     }
@@ -227,6 +223,12 @@ impl Drive {
     /// Reads and writes of data that are in progress or waiting.
     pub fn queue_depth(&self) -> usize {
         self.engine.data.throttle.depth()
+            + Class::ALL.map(|it| self.queue().waiting(it)).iter().sum::<usize>()
+    }
+
+    /// The queue that this drive's reads, writes and repairs wait in. The drive's own methods enter it.
+    pub fn queue(&self) -> &Queue {
+        &self.engine.data.queue
     }
 
     /// The bytes of data that are known to have gone to or from the device since it was opened.
@@ -316,7 +318,9 @@ impl Drive {
     /// Durably stages the patch on top of the committed version, in place of any that is staged already.
     /// `state.length` must be the length that the patch gives.
     pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
-        let _opening = (reservation.bytes > SMALL_WRITE_BYTES).then(|| self.window.enter(reservation.bytes));
+        let class = Class::of_write(reservation.patch.length);
+        // A delete or a fence only adds a record to the log's next batch.
+        let _permit = (reservation.bytes > 0).then(|| self.queue().enter(class, reservation.bytes));
         if state.deleted {
             self.engine.data.welcome.lock().note_deleted(reservation.key.1.inode);
         }
@@ -350,6 +354,7 @@ impl Drive {
         chunk: ChunkId,
         copy: Option<(ChunkState, &Payload)>,
     ) -> Result<()> {
+        let _permit = self.enter_to_repair(copy.iter().map(|(_, payload)| *payload));
         let claim = self.claim((chain, chunk))?;
         let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload, &[]));
         claim.change_durably(Change::Replace(record.transpose()?))
@@ -363,6 +368,7 @@ impl Drive {
         (state, payload): (ChunkState, &Payload),
         lost_blocks: &[u32],
     ) -> Result<()> {
+        let _permit = self.enter_to_repair([payload]);
         let claim = self.claim((chain, chunk))?;
         claim.change_durably(Change::Replace(Some(self.write_whole(
             (chain, chunk),
@@ -375,6 +381,7 @@ impl Drive {
     /// Like [`Self::install`], for a copy that is the committed version with `parts` laid over it. They are in
     /// order, and no two touch the same block.
     pub fn amend(&self, chain: ChainId, chunk: ChunkId, state: ChunkState, parts: &[Payload]) -> Result<()> {
+        let _permit = self.enter_to_repair(parts);
         let claim = self.claim((chain, chunk))?;
         let mut record = claim.entry.committed.clone().unwrap_or_default();
         let patches = parts.iter().map(|part| Patch::overwrite(part.offset(), part.bytes().len() as u32));
@@ -395,6 +402,7 @@ impl Drive {
     /// Rewrites the pinned version from a good, whole copy. It does nothing unless that version is the
     /// committed one and nothing is staged; damage that a newer version inherits is found again there.
     pub fn repair(&self, pinned: &Pinned, payload: &Payload) -> Result<()> {
+        let _permit = self.enter_to_repair([payload]);
         let state = &pinned.record.state;
         let current = |entry: &Entry| entry.staged.is_none() && has_version(&entry.committed, state.version);
         let Some(claim) = self.engine.claim(pinned.key, current)? else { return Ok(()) };
@@ -447,6 +455,11 @@ impl Drive {
             self.claim((chain, chunk))?.change_lazily(Change::Replace(None));
         }
         self.engine.flush()
+    }
+
+    /// Call it before claiming the chunk: a write that has its permit may be waiting for the claim.
+    fn enter_to_repair<'a>(&self, payloads: impl IntoIterator<Item = &'a Payload>) -> Permit<'_> {
+        self.queue().enter(Class::Repair, payloads.into_iter().map(|it| it.bytes().len() as u64).sum())
     }
 
     fn claim(&self, key: Key) -> Result<Claim<'_>> {

@@ -33,6 +33,7 @@ mod index;
 mod log;
 mod patch;
 mod pinned;
+mod queue;
 mod record;
 mod residence;
 mod runs;
@@ -44,7 +45,6 @@ mod tally;
 mod throttle;
 mod upkeep;
 mod welcome;
-mod window;
 
 pub use directory::FORMAT;
 pub use drive::{Drive, Options, Reservation};
@@ -52,6 +52,7 @@ pub use error::{Error, Result};
 pub use faults::FAULT_FILE;
 pub use hot::KEPT_BYTES;
 pub use pinned::{Pinned, Plan, Span};
+pub use queue::{Busy, Class, Permit, Queue};
 pub use scrub::Scrubbed;
 pub use throttle::THROTTLE_FILE;
 

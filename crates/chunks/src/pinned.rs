@@ -11,6 +11,7 @@ use catena_types::{Payload, block_pieces};
 use crate::Result;
 use crate::data::{Source, stored_bytes};
 use crate::engine::Engine;
+use crate::queue::{Busy, Class};
 use crate::record::{Extent, Key, Record};
 
 /// One version of a chunk. Its bytes stay where they are while this lives, whatever becomes of the chunk.
@@ -49,9 +50,9 @@ impl Pinned {
     }
 
     /// The verified blocks that hold `range`, as far as the chunk reaches. If it holds none of the range,
-    /// the payload is empty and at offset zero.
+    /// the payload is empty and at offset zero. It waits in the drive's queue as repair work.
     pub fn read(&self, range: Range<u32>) -> Result<Payload> {
-        self.engine.data.read(&self.record, self.record.widen(range), Source::Cache)
+        self.read_from(Source::Cache, self.record.widen(range))
     }
 
     /// The bytes of `range`, which must be whole blocks of the chunk, read one block at a time. Blocks that are
@@ -68,7 +69,12 @@ impl Pinned {
 
     /// Verifies the whole chunk as it is on the device, not in the page cache.
     pub fn scrub(&self) -> Result<()> {
-        self.engine.data.read(&self.record, 0..self.length(), Source::Device).map(drop)
+        self.read_from(Source::Device, 0..self.length()).map(drop)
+    }
+
+    fn read_from(&self, source: Source, range: Range<u32>) -> Result<Payload> {
+        let _permit = self.engine.data.queue.enter(Class::Repair, range.len() as u64);
+        self.engine.data.read(&self.record, range, source)
     }
 
     /// Treats the chunk's file as one that is being overwritten here. A drive that waited for its own first
@@ -79,15 +85,16 @@ impl Pinned {
 
     /// The same blocks as [`Self::read`], for `sendfile`. Those that are not cached are on their way when
     /// this returns. Keep the pin until they have been sent.
-    pub fn plan(&self, range: Range<u32>) -> Plan {
+    pub fn plan(&self, range: Range<u32>) -> std::result::Result<Plan, Busy> {
         let range = self.record.widen(range);
         let now = Instant::now();
         self.engine.data.welcome.lock().note_read(self.key.1.inode, range.end - range.start, now);
         let is_hot = self.engine.data.heat.lock().note_read(self.key, now);
         let in_memory = is_hot.then(|| self.in_memory(&range)).flatten();
-        let (spans, is_cached) = in_memory.map_or_else(|| self.in_files(&range), |spans| (spans, true));
+        let (spans, is_cached) =
+            in_memory.map_or_else(|| self.in_files(&range), |spans| Ok((spans, true)))?;
         let (offset, length) = (range.start, range.end - range.start);
-        Plan { offset, length, checksums: self.record.checksums_in(range), spans, is_cached }
+        Ok(Plan { offset, length, checksums: self.record.checksums_in(range), spans, is_cached })
     }
 
     /// Nothing if the drive cannot read them. The usual way then finds that out, and has it repaired.
@@ -96,15 +103,21 @@ impl Pinned {
     }
 
     /// With whether they were all cached. A throttled drive stands for one with no cache.
-    fn in_files(&self, range: &Range<u32>) -> (Vec<Span>, bool) {
-        let all_cached = std::cell::Cell::new(!self.engine.data.throttle.is_on());
-        let _transfer = self.engine.data.throttle.admit_read(stored_bytes(&self.record, range.clone()));
+    fn in_files(&self, range: &Range<u32>) -> std::result::Result<(Vec<Span>, bool), Busy> {
+        let data = &self.engine.data;
+        let extents = || self.record.extents_in(range.clone());
+        let is_cached = !data.throttle.is_on() && extents().all(|extent| data.is_cached(extent));
+        if !is_cached {
+            let bytes = stored_bytes(&self.record, range.clone());
+            let _permit = data.queue.try_enter(Class::Read, bytes)?;
+            let _transfer = data.throttle.admit_read(bytes);
+            extents().for_each(|extent| data.prefetch(extent));
+        }
         let in_file = |extent: Extent| {
-            let (file, offset, is_cached) = self.engine.data.prefetch(extent);
-            all_cached.set(all_cached.get() && is_cached);
+            let (file, offset) = data.place_of(extent);
             Some([Span::File { file, offset, length: extent.length }])
         };
-        (self.spans(range, in_file).expect("every extent lies in a file"), all_cached.get())
+        Ok((self.spans(range, in_file).expect("every extent lies in a file"), is_cached))
     }
 
     fn spans<Spans: IntoIterator<Item = Span>>(

@@ -54,7 +54,7 @@ impl Throttle {
     }
 
     pub fn is_on(&self) -> bool {
-        self.queue.lock().bytes_per_second.is_some()
+        self.rate(&mut self.queue.lock()).is_some()
     }
 
     pub fn depth(&self) -> usize {

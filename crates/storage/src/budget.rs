@@ -21,7 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::congestion::Congestion;
 
 /// Head, middle, tail, then whoever comes after.
-const HOPS: usize = 8;
+pub const HOPS: usize = 8;
 /// The first three hops carry every write. A joiner adds a fourth, and its copies; the rest are rarely used.
 const SHARES: [usize; HOPS] = [5, 5, 5, 3, 1, 1, 1, 3];
 /// A joiner's copies come after every hop.

@@ -9,9 +9,10 @@
 //! ```
 //!
 //! A read stays on its lane's thread from the request to the last byte, and so does a small write (`errands`). A large
-//! one goes to the target's pools. Nothing that one drive can block is shared with the heartbeat, and it can hold only a
-//! few of the threads that other drives use, so a hung drive takes out only its own target.
+//! one goes to the target's pools. Nothing that one drive can block is shared with the heartbeat, and it can hold only its
+//! share of the lanes' threads (`admission`), so a hung drive takes out only its own target.
 
+mod admission;
 mod budget;
 mod condition;
 mod congestion;
@@ -46,7 +47,8 @@ use catena_wire::{Credentials, Endpoint, Listener};
 
 use crate::server::Server;
 
-const LANE_THREADS: usize = 1024;
+/// Those beyond the drives' answer pings and refuse requests.
+const LANE_THREADS: usize = admission::THREADS + 256;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {

@@ -3,13 +3,15 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use catena_chunks::Class;
 use catena_monitor::{Histogram, Labels, Sheet};
 use catena_types::Refusal;
 
 use crate::server::Server;
 use crate::target::Target;
 
-const REASONS: [&str; 6] = ["stale_chain", "unavailable", "no_space", "corrupt", "forbidden", "other"];
+const REASONS: [&str; 7] =
+    ["stale_chain", "unavailable", "no_space", "corrupt", "forbidden", "busy", "other"];
 
 /// What is counted for the server as a whole.
 #[derive(Default)]
@@ -27,7 +29,8 @@ impl Metrics {
             Refusal::NoSpace => 2,
             Refusal::Corrupt => 3,
             Refusal::Forbidden => 4,
-            Refusal::Absent | Refusal::Fenced | Refusal::Forgotten { .. } | Refusal::Invalid => 5,
+            Refusal::Busy => 5,
+            Refusal::Absent | Refusal::Fenced | Refusal::Forgotten { .. } | Refusal::Invalid => 6,
         };
         self.refusals[reason].fetch_add(1, Relaxed);
     }
@@ -63,6 +66,12 @@ fn measure_drive(target: &Target, labels: Labels, sheet: &mut Sheet) {
     sheet.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
     sheet.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
     sheet.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
+    sheet.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of its oldest unfinished transfer.");
+    for class in Class::ALL {
+        let name = class.name();
+        let labels = [labels, &[("class", &name)]].concat();
+        sheet.gauge("catena_drive_waiting", &labels, drive.queue().waiting(class), "Transfers that wait for their turn at the device.");
+    }
     sheet.histogram("catena_drive_read_seconds", labels, &meter.reads, "Reads, until the last byte is sent.");
     sheet.histogram("catena_drive_write_seconds", labels, &meter.writes, "Writes, until this copy is durable.");
     sheet.counter("catena_drive_busy_seconds_total", labels, Duration::from_micros(counters.busy_us), "Time with a write in progress.");

@@ -8,21 +8,25 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use catena_chain::Event;
-use catena_chunks::{Pinned, Span};
+use catena_chunks::{Class, Pinned, Plan, Span};
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
 
+use crate::admission::Admitted;
 use crate::budget;
 use crate::congestion::Congestion;
 use crate::errands::Errands;
 use crate::server::Server;
 use crate::slot::{Answer, Slot};
+use crate::target::Target;
 
 /// How often a waiting request looks whether its client has hung up.
 const PATIENCE: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// Reads of a stalled drive can still be served from memory, but any of them may block until it recovers.
+const READERS_OF_A_STALLED_DRIVE: usize = 32;
 static ZEROS: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
 
 impl LaneHandler for Server {
@@ -44,6 +48,7 @@ impl LaneHandler for Server {
             Request::Inspect { route, after, reads_data } if role == Role::Admin => {
                 let slot = self.route(route).ok_or(Refusal::Unavailable);
                 let page = slot.and_then(|slot| {
+                    let _admitted = self.admit_reader(&slot.target)?;
                     slot.may_serve(route.version).and_then(|()| slot.inspect(after, reads_data))
                 });
                 lane.set_deadline(Instant::now() + LONGEST_WAIT);
@@ -60,11 +65,20 @@ impl Server {
         self.find(route.target, route.chain, route.version)
     }
 
+    fn admit_reader<'a>(&'a self, target: &'a Target) -> Result<Admitted<'a>, Refusal> {
+        let reads = &target.shares.reads;
+        if reads.held() >= READERS_OF_A_STALLED_DRIVE && target.drive.queue().is_stalled() {
+            return Err(Refusal::Busy);
+        }
+        self.admission.admit(reads).ok_or(Refusal::Busy)
+    }
+
     fn read(&self, lane: &mut Lane, read: &Read) -> io::Result<()> {
         if !lane.peer().scope.may_read(VolumeId::of(read.chunk.inode)) {
             return self.refuse(lane, Refusal::Forbidden);
         }
         let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
+        let Ok(_admitted) = self.admit_reader(&slot.target) else { return self.refuse(lane, Refusal::Busy) };
         let meter = &slot.target.meter;
         let (request, _timer) = (meter.request(), meter.reads.time());
         let answers = slot.ask(&mut Errands::default(), |ticket| Event::Read {
@@ -86,6 +100,10 @@ impl Server {
         }
         let is_known = read.known == Some(version) && !read.verify;
         let (offset, length) = read.span(pinned.length());
+        let needs_plan = !is_known && length > 0 && !read.verify;
+        let Ok(plan) = needs_plan.then(|| pinned.plan(offset..offset + length)).transpose() else {
+            return self.refuse(lane, Refusal::Busy);
+        };
         meter.count_read(read.chunk.inode, if is_known { 0 } else { length.into() }, as_tail);
         let chunk_length = pinned.length();
         let data = Data {
@@ -97,17 +115,17 @@ impl Server {
             queue_depth: request.others,
             was_cached: false,
         };
-        if is_known {
+        if let Some(plan) = plan {
+            self.readers.fetch_add(1, Relaxed);
+            let sent = send_unread(lane, &slot, &pinned, plan, data);
+            self.readers.fetch_sub(1, Relaxed);
+            sent
+        } else if is_known {
             lane.send(&Response::Unchanged)
         } else if length == 0 {
             lane.send(&Response::Data(data))
-        } else if read.verify {
-            self.send_verified(lane, &slot, read.chunk, &pinned, data)
         } else {
-            self.readers.fetch_add(1, Relaxed);
-            let sent = send_unread(lane, &slot, &pinned, data);
-            self.readers.fetch_sub(1, Relaxed);
-            sent
+            self.send_verified(lane, &slot, read.chunk, &pinned, data)
         }
     }
 
@@ -122,16 +140,18 @@ impl Server {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
         }
         let _timer = self.metrics.writes.time();
-        let admitted = self.route(route).ok_or(Refusal::Unavailable).and_then(|slot| {
-            slot.may_serve(route.version)?;
-            let chain = slot.chain();
-            let head = chain.head().filter(|head| head.target != route.target);
+        let slot = self.route(route);
+        let admitted = slot.as_ref().ok_or(Refusal::Unavailable).and_then(|slot| {
+            let head = slot.chain().head().filter(|head| head.target != route.target);
             let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
+            let share = slot.target.shares.for_write(hop, Class::of_write(length));
+            let thread = self.admission.admit(share).ok_or(Refusal::Busy)?;
+            slot.may_serve(route.version)?;
             let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
             let charges = take(&slot.budget).and_then(|own| Some((own, take(slot.target.budget(hop))?)));
-            Ok((slot, head, charges.ok_or(Refusal::Unavailable)?))
+            Ok((slot.clone(), thread, head, charges.ok_or(Refusal::Unavailable)?))
         });
-        let (slot, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) = match admitted {
+        let (slot, _thread, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
         };
@@ -198,6 +218,7 @@ impl Server {
 
     fn list(&self, route: Route, mut after: Option<ChunkId>, limit: u32) -> Result<Vec<ChunkId>, Refusal> {
         let slot = self.route(route).ok_or(Refusal::Unavailable)?;
+        let _admitted = self.admit_reader(&slot.target)?;
         loop {
             slot.may_serve(route.version)?;
             let page = slot.target.drive.list(route.chain, after, limit.clamp(1, MAX_LISTED) as usize);
@@ -213,8 +234,7 @@ impl Server {
 }
 
 /// The bytes go from the page cache to the socket untouched. The reader checks them.
-fn send_unread(lane: &mut Lane, slot: &Slot, pinned: &Pinned, data: Data) -> io::Result<()> {
-    let plan = pinned.plan(data.offset..data.offset + data.length);
+fn send_unread(lane: &mut Lane, slot: &Slot, pinned: &Pinned, plan: Plan, data: Data) -> io::Result<()> {
     lane.set_deadline(Instant::now() + LONGEST_WAIT);
     lane.queue(&Response::Data(Data { checksums: plan.checksums, was_cached: plan.is_cached, ..data }))?;
     let mut sent = 0;

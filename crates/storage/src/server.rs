@@ -13,6 +13,7 @@ use catena_wire::{Endpoint, Leader};
 use parking_lot::{Mutex, RwLock};
 
 use crate::Config;
+use crate::admission::Admission;
 use crate::congestion::Congestion;
 use crate::heartbeat::Nudge;
 use crate::metrics::Metrics;
@@ -27,6 +28,7 @@ pub struct Server {
     pub config: Config,
     pub endpoint: Endpoint,
     pub nudge: Nudge,
+    pub admission: Admission,
     /// Those that bytes are being sent to. They share one link, whichever drives they read.
     pub readers: AtomicU32,
     pub metrics: Metrics,
@@ -62,6 +64,7 @@ impl Server {
         let server = Self {
             peers: Peers::new(&endpoint).into(),
             nudge: Nudge::default(),
+            admission: Admission::default(),
             readers: 0.into(),
             metrics: Metrics::default(),
             lease_until: Mutex::default(),

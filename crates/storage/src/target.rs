@@ -13,6 +13,7 @@ use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
+use crate::admission::Shares;
 use crate::budget::Budget;
 use crate::condition::DamageClock;
 use crate::errands;
@@ -43,6 +44,8 @@ pub struct Target {
     pub peers: Arc<Peers>,
     pub meter: Meter,
     pub damage_clock: DamageClock,
+    /// Of the server's connection threads.
+    pub shares: Shares,
     /// Held by the reader that is sending a hot chunk's bytes.
     pub hot_turn: parking_lot::FairMutex<()>,
     pub tombstones: Tombstones,
@@ -75,6 +78,7 @@ impl Target {
             peers,
             meter: Meter::default(),
             damage_clock: DamageClock::default(),
+            shares: Shares::default(),
             hot_turn: ().into(),
             tombstones: Tombstones::default(),
             disk_workers: Workers::new("disk", DISK_THREADS),

@@ -132,8 +132,8 @@ pub enum Refusal {
     /// A write that meets this may still take effect: retry it under the same identity.
     #[error("the chain has moved on to {}", .0.version)]
     NewerChain(Box<Chain>),
-    /// No lease, not a member, behind the client's chain version, or too busy. Try another replica, or
-    /// later. A write that meets this may still take effect.
+    /// No lease, not a member, behind the client's chain version, or out of time. Try another replica,
+    /// or later. A write that meets this may still take effect.
     #[error("the replica cannot serve now")]
     Unavailable,
     #[error("the chain has too few copies to take writes")]
@@ -155,6 +155,9 @@ pub enum Refusal {
     Invalid,
     #[error("these credentials do not allow that")]
     Forbidden,
+    /// The drive's queue is full, or the drive has stalled. The request has had no effect.
+    #[error("the drive is too busy")]
+    Busy,
 }
 
 #[cfg(test)]

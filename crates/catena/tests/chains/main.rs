@@ -3,6 +3,7 @@
 mod checker;
 mod cluster;
 mod faults;
+mod hung_drive;
 mod intruders;
 mod lanes;
 mod replicas;

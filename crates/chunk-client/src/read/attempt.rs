@@ -11,6 +11,9 @@ use super::body::{Body, Progress};
 use crate::Shared;
 use crate::call::Call;
 
+/// A drive that refuses a read as busy is avoided as if it had kept that read waiting this long.
+const BUSY_COUNTS_AS: Duration = Duration::from_millis(500);
+
 pub enum Verdict {
     Answered(Outcome),
     Refused(Refusal),
@@ -108,6 +111,10 @@ impl<'a> Attempt<'a> {
                 load.read_answered(member.target, bytes, self.waited, queue, now);
                 load.note_cache(is_detour, body.was_cached());
                 drop(load);
+                self.call.finish();
+            }
+            (Verdict::Refused(Refusal::Busy), _) => {
+                shared.load.lock().read_overtaken(member.target, bytes, BUSY_COUNTS_AS, Instant::now());
                 self.call.finish();
             }
             (Verdict::Answered(_) | Verdict::Refused(_) | Verdict::Crowded(_), _) => self.call.finish(),

@@ -69,7 +69,7 @@ fn check_ranges(drive: &Drive, workload: &mut Workload) {
         let wanted = range.start..range.end.min(pinned.length());
         assert!(wanted.is_empty() || (start <= wanted.start && wanted.end <= end));
         assert!(end - start < wanted.len() as u32 + 2 * BLOCK_BYTES);
-        assert_eq!(follow(&pinned.plan(range)), Some(read));
+        assert_eq!(follow(&pinned.plan(range).unwrap()), Some(read));
         assert_eq!(pinned.scrub(), Ok(()));
     }
 }
@@ -279,7 +279,7 @@ fn the_throttle_stalls_data_but_not_lookups_and_shares_its_rate() {
     let drive = open_with_faults(directory.path()).unwrap();
     let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
     let released = thread::scope(|scope| {
-        scope.spawn(|| pinned.plan(0..CHUNK_BYTES));
+        scope.spawn(|| pinned.plan(0..CHUNK_BYTES).unwrap());
         scope.spawn(|| pinned.scrub().unwrap());
         scope.spawn(|| write(&drive, 0, 2, Patch::replace(CHUNK_BYTES)).unwrap());
         eventually("all three wait", || drive.queue_depth() == 3);
@@ -312,7 +312,7 @@ fn only_a_chunk_that_is_read_and_rewritten_is_served_from_memory() {
     let drive = open(directory.path()).unwrap();
     let is_from_memory = |sequence| {
         let pinned = drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap();
-        let plan = pinned.plan(0..CHUNK_BYTES);
+        let plan = pinned.plan(0..CHUNK_BYTES).unwrap();
         assert_eq!(follow(&plan), Some(pinned.read(0..CHUNK_BYTES).unwrap()), "version {sequence}");
         plan.spans.iter().all(|span| matches!(span, Span::Memory(_)))
     };
@@ -334,7 +334,7 @@ fn a_chunk_that_readers_call_hot_is_kept_before_its_first_overwrite() {
     let drive = open(directory.path()).unwrap();
     write(&drive, 0, 1, Patch::replace(BLOCK_BYTES)).unwrap();
     let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
-    let is_kept = || (0..3).any(|_| matches!(pinned.plan(0..BLOCK_BYTES).spans[0], Span::Memory(_)));
+    let is_kept = || (0..3).any(|_| matches!(pinned.plan(0..BLOCK_BYTES).unwrap().spans[0], Span::Memory(_)));
     assert!(!is_kept());
     pinned.expect_overwrites();
     assert!(is_kept());
@@ -344,8 +344,9 @@ fn a_chunk_that_readers_call_hot_is_kept_before_its_first_overwrite() {
 fn a_new_version_of_a_hot_chunk_is_read_without_the_device() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
-    let plan =
-        |sequence| drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap().plan(0..CHUNK_BYTES);
+    let plan = |sequence| {
+        drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap().plan(0..CHUNK_BYTES).unwrap()
+    };
     for sequence in 1..=3 {
         write(&drive, 0, sequence, Patch::replace(BLOCK_BYTES)).unwrap();
         (0..2).for_each(|_| drop(plan(sequence)));

@@ -25,7 +25,7 @@ fn writable(path: &Path) -> File {
 }
 
 fn flip_in_chunk(pinned: &Pinned, offset: u32) {
-    let plan = pinned.plan(offset..offset + 1);
+    let plan = pinned.plan(offset..offset + 1).unwrap();
     let Span::File { file, offset: start, .. } = &plan.spans[0] else { panic!("a hole") };
     flip(file, start + u64::from(offset - plan.offset), 3);
 }
@@ -160,7 +160,7 @@ fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
         assert_eq!(pinned.scrub(), Ok(()));
         flip_in_chunk(&pinned, offset);
         assert_eq!(pinned.read(offset..offset + 1), Err(Error::Corrupt));
-        assert_eq!(follow(&pinned.plan(0..length)), None);
+        assert_eq!(follow(&pinned.plan(0..length).unwrap()), None);
         assert_eq!(pinned.scrub(), Err(Error::Corrupt));
         assert!(pinned.read(BLOCK_BYTES..2 * BLOCK_BYTES).is_ok(), "other blocks are still served");
         drive.repair(&pinned, &payload(1, 0, length)).unwrap();

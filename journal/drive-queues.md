@@ -1,0 +1,51 @@
+# A queue for each drive
+
+**Problem.** One hung drive took all 1,024 connection threads of its server within 9 s, and so stopped the other eleven drives. And
+a busy drive served reads, checkpoint writes and repair in whatever order they arrived, so the class with the most threads won.
+
+**Choice.** Two gates, neither of which has threads of its own. The server shares its connection threads among its drives
+(`storage/src/admission.rs`). Each drive has an I/O queue that orders four classes of work by weight (`chunks/src/queue/`). A request
+that finds no room is answered `Busy` at once, and its reader goes to another replica.
+
+**Figure.** With 600 readers and one of 48 drives hung, its server holds about 110 threads, of which 64 are stuck at the device.
+The cluster serves the same 6,000 reads a second as before the fault, with a p99 under 0.5 ms.
+
+## Threads
+
+A request runs on its connection's thread, and can block on its drive in the index, behind a replica's lock, in the write budget or at
+the device. A limit at the device alone would miss most of those places, so the limit is at the entrance.
+
+| Option | Verdict |
+|---|---|
+| A pool of threads for each drive | Not built. Every read would pay for two hand-offs between threads |
+| A fixed twelfth of the threads for each drive | Not built. One drive with a hot chunk, or with readers on slow links, would refuse requests on an idle server |
+| **A share may grow to a quarter of the threads that are still free** | Chosen. One share alone gets 820 of 4,096. Behind eight blocked shares, a ninth still gets over 128 |
+
+Each drive has one share for reads, and one each for small and large writes at each hop of a chain. Hops are kept apart because a
+write waits for the next hop: if the writes that wait at the middle could take the threads of the tail, two servers could block each other.
+
+## The I/O queue
+
+The queue replaces [the write window](slow-disks.md), and keeps its idea: the device is given what it can finish in 40 ms, because
+nothing can overtake a request once the device has it. The window is now computed from the bytes finished in each 80 ms of busy time.
+The latency of the latest write, which it used before, would let one descheduled reader shrink it to its minimum.
+
+Below the window a request starts at once. On an NVMe drive the window is about 280 MiB, so requests wait only when the drive is saturated.
+Then the classes take turns:
+
+| Class | Weight | Share when all but small writes are waiting | May pass a full window |
+|---|--:|--:|---|
+| Reads that miss memory | 8 | 73% | Up to half its size |
+| Small writes | 2 | | Up to an eighth |
+| Large writes | 2 | 18% | No |
+| Repair and scrubbing | 1 | 9% | No |
+
+The weights follow [the target](job-and-target.md): a drive reads 0.7 GB/s for training and writes 0.26 for a checkpoint. A class that is alone gets
+the whole drive. Reads and small writes may pass a full window because a large write holds its place until it is synced, and a drive
+with a slow sync still has bandwidth for them. Background copies and scrubs still wait for a gap between clients' requests before they queue.
+
+A read is refused if 256 are waiting, or if the device has finished nothing for a second. The exception is a drive with no read at the device,
+so that a very slow drive with the last copy of a chunk can still be read. Writes are never refused by the queue: no other drive can do
+them, and the write budget bounds their number.
+
+`catena_drive_waiting` and `catena_drive_oldest_wait_seconds` show the queue, and `catena_storage_refusals_total{reason="busy"}` counts refusals.
