@@ -23,6 +23,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Rolled-back drives](rolled-back-drives.md) | A snapshot that passes for the real drive, why the survivors of an outage pool what they have, and when one may serve alone |
 | [Placement and repair](placement-and-repair.md) | Keeping 30,000 chains whole on a fraction of a core |
 | [Leader election](leader-election.md) | A failover that fits inside a storage lease, which etcd's own leases cannot give |
+| [Cut-off leaders](cut-off-leaders.md) | A leader that reaches etcd but not its users hands over in under two seconds, on the evidence of those users |
 | [The wrong store](wrong-stores.md) | Keeping a manager or meta server that was started on an empty or old store from destroying data |
 
 ## Drives

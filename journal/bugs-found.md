@@ -105,3 +105,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Races: **`stat` gave an old size** at the end of this host's `fallocate` | The mount counted the new size as the kernel's once it had answered `fallocate`, and so did not raise it. The kernel had not yet acted on the answer | After `fallocate` or a copy, the next `stat` raises the size by force | Races only, where it appeared once in about 2,000 rounds |
 | Review: **when two replicas had lost their last writes, the third was overwritten to match them, and nobody was told** | A chain forgot its witnesses once two holders agreed | [It records who was away, and checks each on its return](two-rolled-back-drives.md) | `writes_that_two_replicas_lost_come_back_with_the_third_and_raise_an_alert`, and the test after it |
 | Review: **one hung drive stopped its whole server** | Its readers waited on the server's connection threads until all 1,024 were taken | [Each drive has a share of the threads, and a queue that refuses readers when it stalls](drive-queues.md) | `a_hung_drive_refuses_most_of_its_readers_as_busy_and_serves_again_once_it_recovers` |
+| Review: **a leader that reached etcd but not its users stopped every host for the whole cut**, and a meta leader then expired healthy hosts | The election asked only whether the leader reaches etcd | [Users say which candidates they reach, and the leader hands over](cut-off-leaders.md) | The simulator's `StrandLeader`; `after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_living` |

@@ -45,6 +45,13 @@ groups:
           summary: "No meta server leads volume {{ $labels.volume }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenanometaleads
 
+      - alert: CatenaLeaderOrStandbyUnreachable
+        expr: max without (instance) (catena_cluster_unreachable_from)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} machines cannot reach the {{ $labels.office }} server at {{ $labels.address }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenaleaderorstandbyunreachable
+
       - alert: CatenaCallsStall
         expr: count(catena_mount_oldest_call_seconds > 30)
         for: 1m

@@ -206,7 +206,11 @@ impl Drop for Table {
 
 impl Follower {
     async fn run(self: Arc<Self>) {
-        tokio::join!(self.follow_changes(), self.fetch_wanted());
+        tokio::join!(
+            self.follow_changes(),
+            self.fetch_wanted(),
+            self.manager.check_in_for_ever(&self.manager)
+        );
     }
 
     async fn fetch_wanted(&self) {

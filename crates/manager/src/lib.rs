@@ -16,6 +16,7 @@ pub mod restore;
 mod service;
 #[cfg(test)]
 mod tests;
+mod unreachable;
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -26,7 +27,7 @@ use anyhow::ensure;
 use catena_monitor::Identity;
 use catena_store::{Location, Store};
 use catena_wire::manager::Manager;
-use catena_wire::{Credentials, Endpoint, Listener};
+use catena_wire::{Credentials, Endpoint, Leader, Listener, check_in_with_metas};
 
 use crate::office::Office;
 pub use crate::office::{FORMAT, decode};
@@ -103,7 +104,12 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, config.source_ip.or(Some(config.listen.ip())))?;
         let listener = Listener::bind(&endpoint, config.listen)?;
-        serve(listener, store, settings, |service| show(&config, &endpoint, service)).await
+        let as_user = endpoint.clone().with_source_ip(config.source_ip.or(Some(config.listen.ip())));
+        let itself = Leader::new(&as_user, &[listener.address()]);
+        tokio::select! {
+            outcome = serve(listener, store, settings, |service| show(&config, &endpoint, service)) => outcome,
+            never = check_in_with_metas(&as_user, &itself) => match never {},
+        }
     })
 }
 

@@ -32,6 +32,10 @@ pub fn measure(office: &Office, status: Option<&Status>, sheet: &mut Sheet) {
     ] {
         sheet.gauge("catena_cluster_chains", &[("state", &state)], count, "Chains, by how many members answer.");
     }
+    for server in &status.unreachable {
+        let labels: Labels = &[("office", &server.office), ("address", &server.address)];
+        sheet.gauge("catena_cluster_unreachable_from", labels, server.machines, "Machines that cannot reach a manager or a meta server.");
+    }
     measure_work(status, sheet);
     measure_fleet(status, sheet);
 }

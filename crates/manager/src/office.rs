@@ -110,6 +110,9 @@ impl Office {
             if let Some(reason) = self.term.lock().as_ref().and_then(|term| term.planner.wrong_store()) {
                 return Ok(reason.into());
             }
+            if leader.is_outbid() {
+                self.while_leading(Planner::doubt_silence);
+            }
             let Some(changes) = self.while_leading(Planner::plan).flatten() else {
                 tokio::time::sleep(PLAN_INTERVAL).await;
                 continue;

@@ -16,6 +16,7 @@ use crate::hot_files::HotFiles;
 use crate::office::{FORMAT, Office, PLAN_INTERVAL, stored_records};
 use crate::planner::Planner;
 use crate::pooled::Pooled;
+use crate::unreachable::Reports;
 
 /// A meta server that has not announced itself for this long is no longer listed.
 const META_EXPIRY: Duration = Duration::from_secs(10);
@@ -35,6 +36,7 @@ pub struct Service {
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
     hot_files: HotFiles,
+    unreachable: Reports,
     statuses: Pooled<Option<Status>>,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
@@ -51,6 +53,7 @@ impl Handler<Manager> for Service {
                 self.office.answer(&heartbeat)
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
+            (Request::CheckIn(check_in), _) => Some(Response::Receipt(self.store.check_in(&peer, check_in))),
             (Request::Condemn(target), Role::Server) => {
                 self.in_turn(|planner, now| planner.allow_condemning(target, now)).await
             }
@@ -60,7 +63,16 @@ impl Handler<Manager> for Service {
             (Request::NoteVolume(volume, lineage), Role::Server | Role::Admin) => {
                 self.durably(|planner, _| planner.note_volume(volume, lineage)).await
             }
-            (Request::Status | Request::Volume(_), _) if peer.scope.is_limited() => Some(needs("unlimited")),
+            (Request::Status | Request::Volume(_) | Request::Unreachable(..), _)
+                if peer.scope.is_limited() =>
+            {
+                Some(needs("unlimited"))
+            }
+            (Request::Unreachable(office, server), _) => {
+                let now = self.in_turn(|_, now| now).await;
+                now.map(|now| self.unreachable.heard(office, server, peer.address.ip(), now))
+                    .map(|()| Response::Done)
+            }
             (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
             (Request::Table { since }, _) => self.page(since).await,
             (Request::Chains(ids), _) => {
@@ -104,6 +116,7 @@ impl Service {
             metas: Mutex::default(),
             expiries: Expiries::default(),
             hot_files: HotFiles::default(),
+            unreachable: Reports::default(),
             statuses: Pooled::default(),
             turnstile: tokio::sync::Mutex::default(),
             pages_sent_at: Instant::now().into(),
@@ -151,9 +164,11 @@ impl Service {
             leader,
             sent_bytes,
             metas: self.metas(now),
+            unreachable: self.unreachable.current(now),
             file_traffic: self.hot_files.busiest(now),
             ..status
         };
+        status.warnings.extend(status.unreachable.iter().map(ToString::to_string));
         let volumes = status.volumes();
         status.warnings.extend(founded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
             format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")

@@ -157,6 +157,9 @@ impl Office {
 /// Every member of the cluster may use the file system, as far as its scope allows.
 impl Handler<Meta> for Office {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        if let Request::CheckIn(check_in) = request {
+            return Ok(Reply::Receipt(self.role.check_in(&peer, check_in)));
+        }
         let is_for_admins = matches!(
             request,
             Request::SetQuota(_) | Request::Backup { .. } | Request::FinishRestore | Request::Layout(_)

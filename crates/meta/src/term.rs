@@ -243,7 +243,12 @@ impl Term {
     /// Time stands still while the store is away, so that no session lapses for want of a leader.
     async fn tick_for_ever(self: &Arc<Self>) {
         while self.leader.valid().await.is_ok() {
-            self.with_volume(|volume| volume.tick(now()));
+            self.with_volume(|volume| {
+                if self.leader.is_outbid() {
+                    volume.postpone_lapses(Moment::now());
+                }
+                volume.tick(now());
+            });
             sleep(TICK).await;
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use catena_types::Moment;
 use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
-use catena_wire::{Race, lane_bytes_moved, runtime};
+use catena_wire::{Leader, Race, check_in_with_metas, lane_bytes_moved, runtime};
 use parking_lot::{Condvar, Mutex};
 
 use crate::probe::Probes;
@@ -44,6 +44,7 @@ impl Nudge {
 
 pub fn run(server: &Server) -> anyhow::Result<()> {
     let mut manager = Race::<Manager>::new(&server.endpoint, &server.config.managers);
+    start_check_ins(server);
     let mut pulse = Pulse::new(server);
     let mut complaint_due = Moment::now() + FIRST_COMPLAINT;
     loop {
@@ -56,6 +57,15 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
         std::thread::sleep(LEAST_INTERVAL);
         server.nudge.wait(asked + HEARTBEAT_INTERVAL - Moment::now());
     }
+}
+
+/// Tells the managers and the meta servers which of them this server reaches, for their elections.
+fn start_check_ins(server: &Server) {
+    let (endpoint, managers) =
+        (server.endpoint.clone(), Leader::new(&server.endpoint, &server.config.managers));
+    runtime().spawn(async move {
+        tokio::join!(managers.check_in_for_ever(&managers), check_in_with_metas(&endpoint, &managers))
+    });
 }
 
 /// What one heartbeat leaves for the next.

@@ -1,6 +1,7 @@
 //! The handle of an elected leader.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use catena_types::Moment;
 use tokio::runtime::Handle;
@@ -45,6 +46,7 @@ pub struct Leader {
     standing: watch::Receiver<Standing>,
     verdict: watch::Sender<Standing>,
     committer: Arc<Mutex<Committer>>,
+    pub(crate) outbid: Arc<AtomicBool>,
 }
 
 impl Leader {
@@ -60,6 +62,7 @@ impl Leader {
             standing: verdict.subscribe(),
             verdict,
             committer: Arc::new(Mutex::new(committer)),
+            outbid: Arc::default(),
         }
     }
 
@@ -86,6 +89,12 @@ impl Leader {
     /// No earlier leader timed a lease from later than this.
     pub fn inherited_anchor(&self) -> Moment {
         self.inherited_anchor
+    }
+
+    /// Whether this leader is about to [hand over](crate::handover) to a standby that more users reach. Meanwhile a
+    /// user's silence is no sign of its death.
+    pub fn is_outbid(&self) -> bool {
+        self.outbid.load(Ordering::Relaxed)
     }
 
     pub fn is_deposed(&self) -> bool {

@@ -27,6 +27,7 @@ mod batch;
 pub mod election;
 mod embedded;
 mod etcd;
+pub mod handover;
 mod journal;
 mod leader;
 mod location;
@@ -39,9 +40,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
+use catena_types::Moment;
+use catena_wire::{CandidateId, CheckIn, Peer, Receipt};
 pub use etcd::{ETCD_FLAGS, ETCD_QUOTA_BYTES};
 pub use leader::{Deposed, Leader};
 pub use location::Location;
+
+use crate::handover::UserKind;
 
 const VACANCY_WAIT: Duration = Duration::from_secs(10);
 
@@ -107,6 +112,22 @@ impl Role {
             let mut batch = Batch::default();
             page.into_iter().take(MAX_BATCH_OPERATIONS).for_each(|(key, _)| batch.delete(key));
             leader.commit(batch).await?;
+        }
+    }
+
+    /// Answers a user's check-in, whether this process leads or stands by. See [`handover`].
+    pub fn check_in(&self, peer: &Peer, check_in: CheckIn) -> Receipt {
+        let kind = match peer.role {
+            catena_wire::Role::Server => UserKind::Server,
+            _ if peer.scope.is_limited() => UserKind::Guest,
+            _ => UserKind::Client,
+        };
+        match &self.0 {
+            Backend::Etcd(role) => role.census.lock().hear(peer.address, kind, check_in, Moment::now()),
+            // There is no standby to hand over to.
+            Backend::Embedded(_) => {
+                Receipt { candidate: CandidateId(0), interval: handover::LONGEST_INTERVAL }
+            }
         }
     }
 

@@ -56,6 +56,12 @@ bugs! {
     InheritedLeasesIgnored,
     /// A manager times its leases from the present, however late its renewals are.
     LeaseOutrunsRenewals,
+    /// A leader keeps its term although its users reach only a standby.
+    BidsIgnored,
+    /// A leader yields to any bid, however many of its own users cannot reach the bidder.
+    OwnUsersUncounted,
+    /// A standby takes the leader's nomination of an earlier term for one of the current term.
+    OldNominationAccepted,
     /// The manager takes every clock to run at its own rate.
     NoDriftAllowance,
     /// A restarted server keeps its place in its chains.

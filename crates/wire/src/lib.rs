@@ -27,8 +27,9 @@ pub mod storage;
 mod tests;
 
 pub use control::{
-    Caller, Handler, LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, Leader, MAX_CALLS, Race, Service,
-    control_bytes_sent,
+    CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, Contacts, Elected, Handler, LARGE_FRAME_BUDGET_BYTES,
+    LARGE_FRAME_BYTES, Leader, LinkQuality, MAX_CALLS, REPORT_INTERVAL, Race, Receipt, Service,
+    check_in_with_metas, control_bytes_sent,
 };
 pub use credentials::{
     Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry, RENEW,

@@ -1,11 +1,11 @@
 //! What the manager is asked, and what it answers.
 //!
-//! Only the leader answers. A standby says [`Response::NotLeader`], and the caller tries the next address.
+//! Only the leader answers, check-ins apart. A standby says [`Response::NotLeader`], and the caller tries the next address.
 //! Every request may be repeated safely.
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,8 +13,8 @@ use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
 use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
 use serde::{Deserialize, Serialize};
 
-use crate::Service;
 use crate::meta::Usage;
+use crate::{CheckIn, Elected, Receipt, Service};
 
 /// How often a meta server announces itself. It also does so at once when it starts to lead.
 pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,6 +37,18 @@ impl Service for Manager {
 
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Response::NotLeader)
+    }
+}
+
+impl Elected for Manager {
+    const OFFICE: Office = Office::Manager;
+
+    fn check_in(check_in: CheckIn) -> Request {
+        Request::CheckIn(check_in)
+    }
+
+    fn receipt(response: Response) -> Option<Receipt> {
+        if let Response::Receipt(receipt) = response { Some(receipt) } else { None }
     }
 }
 
@@ -68,6 +80,10 @@ pub enum Request {
     Backup,
     /// May this drive, whose index is damaged but still works, give up its copies now? `Done` or `NotYet`.
     Condemn(TargetId),
+    /// Answered by `Receipt`, by standbys too.
+    CheckIn(CheckIn),
+    /// The sender has been unable to reach this manager or meta server for some seconds. Answered by `Done`.
+    Unreachable(Office, SocketAddr),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +113,46 @@ pub enum Response {
     /// To a heartbeat: the table is being restored, so send the drives' chains and holdings with the next.
     Recount,
     Chains(Vec<PackedChain>),
+    Receipt(Receipt),
+}
+
+/// The kinds of server that elect a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Office {
+    Manager,
+    Meta,
+}
+
+impl fmt::Display for Office {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Manager => "manager",
+            Self::Meta => "meta",
+        })
+    }
+}
+
+/// A manager or a meta server that other nodes cannot reach. As text, it is a warning for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unreachable {
+    pub office: Office,
+    pub address: SocketAddr,
+    /// How many machines say so.
+    pub machines: u32,
+    /// One of them.
+    pub example: IpAddr,
+}
+
+impl fmt::Display for Unreachable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { office, address, machines, example } = self;
+        write!(formatter, "The {office} server at {address} cannot be reached from {example}")?;
+        if *machines > 1 {
+            write!(formatter, " and {} more", machines - 1)?;
+        }
+        formatter.write_str(": check that it runs, and the network between them.")
+    }
 }
 
 /// A chain, encoded once. The manager sends each to thousands of clients, who keep it as it comes.
@@ -239,6 +295,8 @@ pub struct Status {
     pub activities: Vec<Activity>,
     pub servers: Vec<ServerStatus>,
     pub metas: Vec<MetaServer>,
+    /// Each of these is in `warnings` too.
+    pub unreachable: Vec<Unreachable>,
     /// The busiest first.
     pub file_traffic: Vec<FileTraffic>,
     pub faulty_parts: Vec<FaultyPart>,

@@ -48,6 +48,8 @@ impl Keeper {
     }
 
     pub fn run(mut self) {
+        let (servers, managers) = (self.servers.clone(), self.core.chunks.manager().clone());
+        let check_ins = runtime().spawn(async move { servers.check_in_for_ever(&managers).await });
         let mut step = Step::Join(None);
         while self.session.check_alive().is_ok() {
             self.discover();
@@ -57,6 +59,7 @@ impl Keeper {
             };
             step = outcome.unwrap_or_else(|refusal| self.recover(step, refusal));
         }
+        check_ins.abort();
     }
 
     fn recover(&mut self, step: Step, refusal: meta::Error) -> Step {

@@ -2,7 +2,8 @@
 //!
 //! An expired lease makes an eviction safe, but not wise: the fault may be the manager's. So silence is
 //! counted only while the manager itself was listening, and when much of the fleet falls silent together,
-//! the verdict waits. It only waits: a rack, or most of a small cluster, can really die.
+//! the verdict waits. It only waits: a rack, or most of a small cluster, can really die. But while no server at all
+//! is heard, none is declared dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -278,6 +279,10 @@ impl Fleet {
         self.listened < self.doubt_until
     }
 
+    pub fn doubt_silence(&mut self) {
+        self.doubt_until = self.listened + self.lease / 2;
+    }
+
     /// Returns the servers that count as dead from now on.
     pub fn judge(&mut self) -> Vec<ServerId> {
         let (now, listened, lease) = (self.now, self.listened, self.lease);
@@ -285,7 +290,13 @@ impl Fleet {
         let living = || self.servers.values().filter(|server| !server.dead);
         let (count, silent) = (living().count(), living().filter(|&server| self.is_silent(server)).count());
         if silent > (count / 2).min((count / 4).max(3)) {
-            self.doubt_until = listened + lease / 2;
+            self.doubt_silence();
+        }
+        if silent == count && count > 1 {
+            // This manager may be the one that is cut off, and evictions could revive no chain anyway.
+            for server in self.servers.values_mut() {
+                server.heard_listened = server.heard_listened.max(listened.saturating_sub(lease * 3 / 4));
+            }
         }
         let patience = if self.is_in_doubt() { lease * 5 / 2 } else { lease * 3 / 4 };
 

@@ -236,6 +236,12 @@ impl Planner {
         }
     }
 
+    /// A standby reaches nodes that this manager does not, so silent servers get a few seconds more to be heard.
+    pub fn doubt_silence(&mut self, now: Moment) {
+        self.advance(now);
+        self.fleet.doubt_silence();
+    }
+
     /// The next changes to commit, all or none. There are none while an earlier batch is out.
     pub fn plan(&mut self, now: Moment) -> Option<Vec<Change>> {
         self.advance(now);

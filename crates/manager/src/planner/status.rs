@@ -288,7 +288,12 @@ impl Planner {
             ));
         }
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
-        if self.fleet.is_in_doubt() {
+        if self.fleet.is_in_doubt() && !self.fleet.servers.values().any(|server| self.fleet.answers(server)) {
+            warnings.push(
+                "This manager hears no storage server: either all are down, or it is cut off from them."
+                    .into(),
+            );
+        } else if self.fleet.is_in_doubt() {
             warnings.push("Many servers fell silent at once, so evictions wait a few seconds longer.".into());
         }
         warnings

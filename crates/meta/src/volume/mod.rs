@@ -131,6 +131,8 @@ pub struct Volume {
     ticked: Moment,
     reminded: Moment,
     rationed: Moment,
+    /// No session lapses before this.
+    lapses_from: Moment,
     serial: u64,
     /// Inodes below this may be under an earlier leader's leases.
     first_own_inode: InodeId,
@@ -187,6 +189,7 @@ impl Volume {
             ticked: now.moment,
             reminded: now.moment,
             rationed: now.moment,
+            lapses_from: now.moment,
             serial: term << TERM_SHIFT,
             sessions: BTreeMap::new(),
             unreclaimed: BTreeSet::new(),
@@ -236,8 +239,8 @@ impl Volume {
                 self.change(Change::SparedBelow(0));
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
-            // It is answered from the store.
-            Request::Backup { .. } => self.reply(ticket, Err(Error::Invalid)),
+            // These are answered by the store.
+            Request::Backup { .. } | Request::CheckIn(_) => self.reply(ticket, Err(Error::Invalid)),
             Request::SetQuota(limits) => {
                 limits.into_iter().for_each(|limit| self.set_limit(limit));
                 self.reply_when_durable(ticket, Ok(Reply::Usage(self.usage())));

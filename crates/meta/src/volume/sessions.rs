@@ -2,6 +2,9 @@
 //!
 //! A session that is silent past its lease *lapses*. That voids its read leases and lets others take what
 //! else it holds, but takes nothing by itself. The lapse is durable, so no later leader waits for it either.
+//!
+//! If all sessions fall silent together, this leader may be the one that is cut off. Then none lapses until a few
+//! seconds after some client is heard again, so that the first to reconnect cannot take the others' files.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,6 +26,12 @@ pub const LAPSE_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis(
 pub const EXPIRE_AFTER: Duration = Duration::from_secs(3600);
 /// A longer gap between ticks means that this process stood still. That is not held against clients.
 const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
+/// Several times the longest gap between a healthy client's polls.
+const ISOLATED_AFTER: Duration = Duration::from_secs(2);
+/// After that, the clients are taken to be dead, so that their unlinked files are collected.
+const LONGEST_ISOLATION: Duration = Duration::from_secs(300);
+/// How long a client may need to notice that a partition has healed.
+const RECONNECTION: Duration = Duration::from_secs(3);
 const SESSIONS_MAX: usize = 100_000;
 /// A new leader must hear of every hold before it lets most changes through, so this bounds a failover.
 pub const HOLDS_MAX: usize = 300_000;
@@ -171,8 +180,23 @@ impl Volume {
         self.flush_poll(client);
     }
 
+    /// The clients' silence may be this leader's fault, so they get time to reconnect before any session lapses.
+    pub fn postpone_lapses(&mut self, now: Moment) {
+        self.lapses_from = now + RECONNECTION;
+    }
+
+    /// Whether several sessions are open, and no client at all is heard.
+    fn is_isolated(&self) -> bool {
+        let last_heard = self.sessions.values().map(|session| session.heard).max().unwrap_or_default();
+        (ISOLATED_AFTER..LONGEST_ISOLATION).contains(&(self.now.moment - last_heard))
+            && self.sessions.keys().filter(|&&client| !self.is_lapsed(client)).nth(1).is_some()
+    }
+
     pub(super) fn tick_sessions(&mut self) {
         let now = self.now.moment;
+        if self.is_isolated() {
+            self.postpone_lapses(now);
+        }
         let stood_still = now - self.ticked > LONGEST_COUNTED_GAP;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions {
@@ -192,7 +216,7 @@ impl Volume {
         for (client, silence) in silent {
             if silence >= EXPIRE_AFTER {
                 self.end_session(client);
-            } else if !self.is_lapsed(client) {
+            } else if !self.is_lapsed(client) && now >= self.lapses_from {
                 self.lapse(client);
             }
         }

@@ -136,6 +136,13 @@ impl Cluster {
 
     /// Returns the longest stall, if the run was one that promises a limit.
     pub(super) fn check_stalls(&self) -> Result<Duration, String> {
+        let handovers = self.world.coverage.count(Path::Handover);
+        if self.world.scenario.has_one_fault && handovers > 1 {
+            return Err(format!(
+                "{:?} made the managers trade places {handovers} times",
+                self.world.scenario.faults
+            ));
+        }
         let stalls = self.clients.iter().map(|client| client.longest_stall);
         let limit = if self.world.scenario.lasting.is_some() { LONGEST_PARTIAL_STALL } else { LONGEST_STALL };
         match stalls.max().filter(|_| self.world.scenario.has_one_fault).unwrap_or_default() {

@@ -68,6 +68,7 @@ paths! {
     RestartedTookOver "restarted members that took a chain over",
     LeaseHandedBack "grants that withheld a lease",
     Failover "manager failovers",
+    Handover "terms handed to a standby that more servers reached",
     ValidityLapsed "heartbeats turned away by a leader whose validity had lapsed",
     FencedCommit "commits of a deposed manager refused",
     Crash "server crashes",

@@ -13,6 +13,8 @@ use super::world::{Happening, MANAGERS, Node};
 
 const OPERATOR_DELAY: Duration = Duration::from_secs(10);
 const STORE_ELECTION: Duration = Duration::from_millis(1000);
+/// Several times the longest stall that is allowed.
+const LONG_CUT: Duration = Duration::from_secs(12);
 const RECENTLY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,10 @@ pub enum Fault {
     Isolate,
     /// One server loses the managers, and nothing else.
     Estrange,
+    /// The leading manager loses most or all of the servers, and still reaches the store.
+    StrandLeader,
+    /// Each manager loses one server, so neither is the better leader.
+    StrandBoth,
     /// Two nodes lose each other.
     Sever,
     FullDrive,
@@ -59,6 +65,7 @@ impl Fault {
         Self::Split,
         Self::Isolate,
         Self::Estrange,
+        Self::StrandLeader,
         Self::Sever,
         Self::FullDrive,
         Self::SlowDrive,
@@ -114,6 +121,19 @@ impl Cluster {
             Fault::Machine => self.lose_machine(server, span),
             Fault::Split | Fault::Isolate | Fault::Estrange | Fault::Sever => {
                 self.partition(fault, server, span)
+            }
+            Fault::StrandLeader => {
+                let leader = self.leading_manager();
+                let lost = (self.world.dice.below(2)..self.servers.len()).map(Node::Server).collect();
+                let span = if self.world.scenario.has_one_fault { LONG_CUT } else { span };
+                self.cut(vec![leader], lost, span);
+            }
+            Fault::StrandBoth => {
+                let until = self.world.now + LONG_CUT;
+                for manager in 0..MANAGERS {
+                    let server = Node::Server((server + manager) % self.servers.len());
+                    self.world.link(server, Node::Manager(manager)).cut_until = until;
+                }
             }
             Fault::FullDrive => {
                 self.servers[server].bays[bay].target.drive.is_full = true;
@@ -239,10 +259,13 @@ impl Cluster {
         world.machine(node).paused_until = until;
     }
 
-    fn lose_machine(&mut self, server: usize, span: Duration) {
+    fn leading_manager(&mut self) -> Node {
         let leader = self.managers.iter_mut().position(|manager| manager.leading(&self.world).is_some());
-        let (machine, until) =
-            ([Node::Server(server), Node::Manager(leader.unwrap_or(0))], self.world.now + span);
+        Node::Manager(leader.unwrap_or(0))
+    }
+
+    fn lose_machine(&mut self, server: usize, span: Duration) {
+        let (machine, until) = ([Node::Server(server), self.leading_manager()], self.world.now + span);
         self.world.coverage.hit(Path::MachineLost);
         match self.world.dice.below(3) {
             0 => machine.into_iter().for_each(|node| self.crash(node, span)),
@@ -275,6 +298,12 @@ impl Cluster {
             }
             _ => nodes.iter().partition(|_| world.dice.percent(30)),
         };
+        self.cut(near, far, span);
+    }
+
+    /// In one direction or in both.
+    fn cut(&mut self, near: Vec<Node>, far: Vec<Node>, span: Duration) {
+        let world = &mut self.world;
         let (outward, inward) = world.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         let (is_held, until) = (world.dice.percent(40), world.now + span);
         world.trace(format_args!(

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use catena_manager::planner::{Change, Key, Planner, Record, Vigil, first_misfit};
 use catena_store::election::{RENEWAL_INTERVAL, Stamp, Tenure, Watch};
+use catena_store::handover::{Bid, Census, Contest, Nomination, UserKind, Verdict};
 use catena_types::Moment;
+use catena_wire::CandidateId;
 use catena_wire::manager::Response;
 
 use super::coverage::Path;
-use super::world::{Node, Packet, Timer, World};
+use super::world::{Node, Packet, Timer, World, address_of};
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -20,7 +22,14 @@ pub enum StoreRequest {
     Claim {
         pulse: u64,
         watch: Watch,
+        candidate: CandidateId,
     },
+    Bid {
+        term: u64,
+        standby: CandidateId,
+        stranded_users: u32,
+    },
+    Nominate(Nomination),
     /// Without a moment it only asks whether the term is current.
     Renew {
         term: u64,
@@ -35,11 +44,22 @@ pub enum StoreRequest {
 
 #[derive(Clone, Debug)]
 pub enum StoreAnswer {
-    Pulse(u64, Option<Stamp>),
+    Pulse(View),
     Elected { term: u64, records: Vec<Record>, watch: Watch },
-    Renewed { term: u64, asked: Option<Moment> },
+    Renewed { term: u64, asked: Option<Moment>, bids: Vec<Bid> },
     Committed { term: u64, serial: u64 },
     Deposed { term: u64 },
+    Noted,
+}
+
+/// What a standby reads of the office.
+#[derive(Clone, Copy, Debug)]
+pub struct View {
+    term: u64,
+    holder: Option<CandidateId>,
+    pulse: u64,
+    stamp: Option<Stamp>,
+    nomination: Option<Nomination>,
 }
 
 /// Linearizable and durable, as etcd is. Its failures are those of the network, and pauses.
@@ -50,6 +70,9 @@ pub struct Store {
     pulse: u64,
     stamp: Option<Stamp>,
     serial: u64,
+    holder: Option<CandidateId>,
+    bids: BTreeMap<CandidateId, Bid>,
+    nomination: Option<Nomination>,
 }
 
 impl Store {
@@ -61,7 +84,9 @@ impl Store {
     ) -> (StoreAnswer, Vec<(Key, Option<Record>)>) {
         let mut replaced = Vec::new();
         let answer = match request {
-            StoreRequest::Claim { pulse, watch } if pulse == self.pulse => {
+            StoreRequest::Claim { pulse, watch, candidate } if pulse == self.pulse => {
+                self.holder = Some(candidate);
+                self.bids.clear();
                 world.coverage.add(Path::Failover, self.term > 0);
                 (self.term, self.pulse, self.stamp, self.serial) = (self.term + 1, pulse + 1, None, 0);
                 StoreAnswer::Elected {
@@ -70,13 +95,25 @@ impl Store {
                     watch,
                 }
             }
-            StoreRequest::Look | StoreRequest::Claim { .. } => StoreAnswer::Pulse(self.pulse, self.stamp),
+            StoreRequest::Bid { term, standby, stranded_users } if term == self.term => {
+                self.bids.insert(standby, Bid { standby, stranded_users, revision: world.next_number() });
+                StoreAnswer::Noted
+            }
+            StoreRequest::Nominate(nomination) if nomination.term == self.term => {
+                self.nomination = Some(nomination);
+                StoreAnswer::Noted
+            }
+            StoreRequest::Bid { .. } | StoreRequest::Nominate(_) => StoreAnswer::Noted,
+            StoreRequest::Look | StoreRequest::Claim { .. } => {
+                let Self { term, holder, pulse, stamp, nomination, .. } = *self;
+                StoreAnswer::Pulse(View { term, holder, pulse, stamp, nomination })
+            }
             StoreRequest::Renew { term, asked } if term == self.term => {
                 let stamp = asked.map(|asked| Stamp { term, asked });
                 if stamp > self.stamp {
                     (self.pulse, self.stamp) = (self.pulse + 1, stamp);
                 }
-                StoreAnswer::Renewed { term, asked }
+                StoreAnswer::Renewed { term, asked, bids: self.bids.values().copied().collect() }
             }
             StoreRequest::Commit { term, serial, changes } if term == self.term => {
                 if serial == self.serial + 1 {
@@ -117,6 +154,9 @@ pub struct Manager {
     node: Node,
     watch: Watch,
     vigil: Vigil,
+    /// Nothing until the process first needs it.
+    census: Option<Census>,
+    contest: Contest,
     office: Option<Office>,
     last_term: u64,
     store_due: Moment,
@@ -128,6 +168,8 @@ impl Manager {
             node: Node::Manager(index),
             watch: Watch::default(),
             vigil: Vigil::default(),
+            census: None,
+            contest: Contest::default(),
             office: None,
             last_term: 0,
             store_due: Moment::ZERO,
@@ -174,6 +216,13 @@ impl Manager {
                     Packet::HeartbeatAnswer(number, response.unwrap_or(Response::NotLeader)),
                 );
             }
+            Packet::CheckIn(sent, check_in) => {
+                let (Node::Server(server), now) = (from, world.clock(self.node)) else {
+                    unreachable!("only servers check in")
+                };
+                let receipt = self.census(world).hear(address_of(server), UserKind::Server, check_in, now);
+                world.send(self.node, from, Packet::Receipt(sent, receipt));
+            }
             Packet::TableSince(revision) => {
                 if let Some(table) = self.leading(world).map(|(planner, _)| planner.table(revision)) {
                     world.send(self.node, from, Packet::Table(table));
@@ -190,12 +239,7 @@ impl Manager {
     fn take_answer(&mut self, world: &mut World, answer: StoreAnswer) {
         let now = world.clock(self.node);
         match (answer, &mut self.office) {
-            (StoreAnswer::Pulse(pulse, stamp), None) => {
-                let is_silent = self.watch.saw(pulse, stamp, now);
-                if is_silent || pulse == 0 {
-                    self.ask(world, StoreRequest::Claim { pulse, watch: self.watch });
-                }
-            }
+            (StoreAnswer::Pulse(view), None) => self.stand_by(world, view, now),
             (StoreAnswer::Elected { term, records, watch }, _) if term > self.last_term => {
                 let mut tenure = Tenure::default();
                 tenure.heard(now);
@@ -203,10 +247,12 @@ impl Manager {
                     .inherit(watch.last_anchor(now), &self.vigil);
                 self.office = Some(Office { term, tenure, planner, serial: 0, uncommitted: None });
                 (self.last_term, self.store_due) = (term, Moment::ZERO);
+                self.contest.begin_term(now);
             }
-            (StoreAnswer::Renewed { term, asked }, Some(office)) if term == office.term => {
+            (StoreAnswer::Renewed { term, asked, bids }, Some(office)) if term == office.term => {
                 office.tenure.heard(now);
                 asked.into_iter().for_each(|asked| office.tenure.renewed(asked));
+                self.answer_bids(world, term, &bids, now);
             }
             (StoreAnswer::Committed { term, serial }, Some(office))
                 if (term, serial) == (office.term, office.serial) && office.uncommitted.is_some() =>
@@ -217,6 +263,40 @@ impl Manager {
             }
             (StoreAnswer::Deposed { term }, Some(office)) if term == office.term => self.office = None,
             _ => {}
+        }
+    }
+
+    fn candidate(&self, world: &mut World) -> CandidateId {
+        CandidateId(world.machine(self.node).boot)
+    }
+
+    fn census(&mut self, world: &mut World) -> &mut Census {
+        let candidate = self.candidate(world);
+        self.census.get_or_insert_with(|| Census::new(candidate))
+    }
+
+    fn stand_by(&mut self, world: &mut World, view: View, now: Moment) {
+        let (View { term, pulse, .. }, candidate) = (view, self.candidate(world));
+        let is_nominated = view.nomination.is_some_and(|nomination| nomination.admits(candidate, term));
+        if self.watch.saw(pulse, view.stamp, now) || is_nominated || pulse == 0 {
+            self.ask(world, StoreRequest::Claim { pulse, watch: self.watch, candidate });
+        } else if let Some(stranded_users) =
+            view.holder.and_then(|holder| self.census(world).bid(holder, now))
+        {
+            self.ask(world, StoreRequest::Bid { term, standby: candidate, stranded_users });
+        }
+    }
+
+    fn answer_bids(&mut self, world: &mut World, term: u64, bids: &[Bid], now: Moment) {
+        let Some(census) = &self.census else { return };
+        match self.contest.judge(bids, census, now) {
+            Verdict::Stay => {}
+            Verdict::Outbid => _ = self.leading(world).map(|(planner, now)| planner.doubt_silence(now)),
+            Verdict::HandOver(successor) => {
+                world.coverage.hit(Path::Handover);
+                self.office = None;
+                self.ask(world, StoreRequest::Nominate(Nomination { term, successor }));
+            }
         }
     }
 

@@ -10,10 +10,12 @@
 //! - a commit publishes a chunk that is not as its owner wrote it, or a losing copy is never collected (`owner`);
 //! - an operation stalls over 3 s, in the seeds whose storm is the failure of just one node, or over 6 s if that
 //!   failure is partial; or a part that stays faulty is not replaced, or a healthy one is (`partial`);
+//! - the failure of just one node makes the managers trade places;
 //! - after the storm, some chain is not whole, some operation does not finish, or some copies differ.
 
 mod audit;
 mod campaign;
+mod check_ins;
 mod client;
 mod courier;
 mod coverage;
@@ -166,7 +168,7 @@ impl Cluster {
         match (to, packet) {
             (Node::Store, Packet::StoreRequest(boot, request)) => self.serve_store(from, boot, request),
             (Node::Store, other) => unreachable!("the store is never sent {other:?}"),
-            (Node::Server(server), packet) => self.servers[server].on_packet(&mut self.world, packet),
+            (Node::Server(server), packet) => self.servers[server].on_packet(&mut self.world, from, packet),
             (Node::Client(client), packet) => match &mut self.owner {
                 Some(owner) if client == self.clients.len() => owner.on_packet(&mut self.world, packet),
                 _ => self.clients[client].on_packet(&mut self.world, &mut self.files, packet),

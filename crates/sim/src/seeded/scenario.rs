@@ -98,6 +98,8 @@ impl Scenario {
                 Machine,
                 Isolate,
                 Estrange,
+                StrandLeader,
+                StrandBoth,
                 Sever,
                 FailedDrive,
                 Wipe,

@@ -10,6 +10,7 @@ use catena_types::heartbeat::{
 use catena_types::{Chain, ChainId, Moment, Refusal, TargetId};
 use catena_wire::manager::Response;
 
+use super::check_ins::CheckIns;
 use super::coverage::Path;
 use super::partial::PROBE_US;
 use super::routes::client_of;
@@ -119,6 +120,7 @@ struct Memory {
     heartbeat_due: Moment,
     holdings_due: Moment,
     probes: BTreeMap<u64, (ProbeSubject, Probe)>,
+    check_ins: CheckIns,
 }
 
 pub struct Server {
@@ -168,7 +170,7 @@ impl Server {
         self.bays.iter_mut().for_each(|bay| bay.crash(world));
     }
 
-    pub fn on_packet(&mut self, world: &mut World, packet: Packet) -> Result<(), String> {
+    pub fn on_packet(&mut self, world: &mut World, from: Node, packet: Packet) -> Result<(), String> {
         match packet {
             Packet::Peer(envelope, payload) => match self.bay_with(envelope.to, envelope.chain) {
                 Some(bay) => self.step(world, bay, envelope.chain, Event::Peer { envelope, payload }),
@@ -190,6 +192,10 @@ impl Server {
                     Some((_, asked)) => self.take_answer(world, response, asked),
                     None => Ok(()),
                 }
+            }
+            Packet::Receipt(sent, receipt) => {
+                self.memory.check_ins.take_receipt(from, sent, receipt, world.clock(self.node()));
+                Ok(())
             }
             other => unreachable!("a server is never sent {other:?}"),
         }
@@ -234,6 +240,8 @@ impl Server {
             self.advance_probe(world, *subject, probe, TICK.as_micros() as u64);
         }
         self.memory.probes = probes;
+        let node = self.node();
+        self.memory.check_ins.tick(world, node);
         let (now, memory) = (world.clock(self.node()), &mut self.memory);
         if memory.asking.take_if(|(_, asked)| now - *asked >= HEARTBEAT_PATIENCE).is_some() {
             memory.manager += 1;

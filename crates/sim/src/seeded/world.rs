@@ -10,6 +10,7 @@ use catena_chain::{Envelope, Event, Message, Ticket};
 use catena_types::heartbeat::Heartbeat;
 use catena_types::{ChainId, Moment, Payload, TargetId};
 use catena_wire::manager::{Response, Table};
+use catena_wire::{CheckIn, Receipt};
 
 use super::coverage::Coverage;
 use super::dice::Dice;
@@ -66,6 +67,9 @@ pub enum Packet {
     /// The number matches an answer to its heartbeat, as a connection would.
     Heartbeat(u64, Heartbeat),
     HeartbeatAnswer(u64, Response),
+    /// The moment is the sender's, and comes back with the receipt.
+    CheckIn(Moment, CheckIn),
+    Receipt(Moment, Receipt),
     TableSince(u64),
     Table(Table),
     /// The number is the asker's boot.

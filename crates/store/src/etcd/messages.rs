@@ -64,6 +64,8 @@ pub struct Put {
 pub struct Delete {
     #[prost(bytes, tag = 1)]
     key: Vec<u8>,
+    #[prost(bytes, tag = 2)]
+    end: Vec<u8>,
 }
 
 #[derive(Clone, Oneof)]
@@ -99,7 +101,11 @@ impl Operation {
     }
 
     pub fn delete(key: &[u8]) -> Self {
-        Self { request: Some(Request::Delete(Delete { key: key.to_vec() })) }
+        Self::delete_range(Range::of(key))
+    }
+
+    pub fn delete_range(Range { key, end, .. }: Range) -> Self {
+        Self { request: Some(Request::Delete(Delete { key, end })) }
     }
 }
 

@@ -1,10 +1,12 @@
 //! The store on an etcd cluster.
 //!
-//! A role's keys are under `catena/NAME:`, in four parts:
+//! A role's keys are under `catena/NAME:`, in these parts:
 //!
 //! | Key | Holds | Written by |
 //! |---|---|---|
-//! | `office/holder` | the term, a random number, and the leader's address | a claim |
+//! | `office/bid/ID` | how many users reach that standby but not the leader | a standby; a claim deletes them |
+//! | `office/holder` | the term, a random number, and the leader's [`CandidateId`] and address | a claim |
+//! | `office/nominee` | a term, and the standby to which its leader has handed over | that leader |
 //! | `office/pulse` | the [`Stamp`] of the latest renewal; nothing before the first | a claim, each renewal |
 //! | `serial` | the holder, and how many batches it has committed | a claim, each batch |
 //! | `data/...` | the role's own keys | batches |
@@ -12,6 +14,7 @@
 //! A batch applies only if `serial` is as its predecessor left it. That one condition fences a deposed
 //! leader and disarms a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
 
+mod bids;
 mod lane;
 mod messages;
 mod renewal;
@@ -21,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
+use catena_wire::CandidateId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -31,6 +35,7 @@ use self::messages::{
 };
 pub use self::scan::Scan;
 use crate::election::{RENEWAL_INTERVAL, Stamp, Tenure, Watch};
+use crate::handover::{Census, Contest, Nomination};
 use crate::leader::Standing;
 use crate::{Backend, Batch, Deposed, Leader, key_after};
 
@@ -64,8 +69,14 @@ const PATIENCE_PER_KIB: Duration = Duration::from_micros(100);
 struct Holder(Vec<u8>);
 
 impl Holder {
-    fn new(term: u64, address: &str) -> Self {
-        Self([&term.to_be_bytes(), &rand::random::<u64>().to_be_bytes(), address.as_bytes()].concat())
+    fn new(term: u64, candidate: CandidateId, address: &str) -> Self {
+        let numbers = [term, rand::random(), candidate.0].map(u64::to_be_bytes);
+        Self([numbers.as_flattened(), address.as_bytes()].concat())
+    }
+
+    /// `None` if the office is vacant.
+    fn candidate(&self) -> Option<CandidateId> {
+        Some(CandidateId(u64::from_be_bytes(*self.0.get(16..)?.first_chunk()?)))
     }
 
     fn term(&self) -> u64 {
@@ -74,7 +85,8 @@ impl Holder {
 
     /// `None` if the office is vacant.
     fn address(&self) -> Option<String> {
-        self.0.get(16..).map(|address| String::from_utf8_lossy(address).into_owned())
+        let after_candidate = self.0.get(16..)?.get(8..).unwrap_or_default();
+        Some(String::from_utf8_lossy(after_candidate).into_owned())
     }
 
     fn serial(&self, batches: u64) -> Vec<u8> {
@@ -93,10 +105,24 @@ fn decode_stamp(bytes: &[u8]) -> Option<Stamp> {
     Some(Stamp { term: u64::from_be_bytes(*term), asked: Moment(asked) })
 }
 
+/// What a standby reads of the office.
+struct View {
+    holder: Holder,
+    /// The revision of the pulse.
+    pulse: i64,
+    stamp: Option<Stamp>,
+    nomination: Option<Nomination>,
+}
+
 pub struct Role {
+    candidate: CandidateId,
+    pub census: Mutex<Census>,
+    contest: Mutex<Contest>,
     cluster: Arc<Cluster>,
     lane: Lane,
     holder_key: Vec<u8>,
+    bid_prefix: Vec<u8>,
+    nominee_key: Vec<u8>,
     pulse_key: Vec<u8>,
     serial_key: Vec<u8>,
     data_prefix: Vec<u8>,
@@ -107,10 +133,16 @@ impl Role {
     pub fn new(cluster: &Arc<Cluster>, name: &str) -> Self {
         assert!(!name.contains(':'), "a role's name cannot contain ':'");
         let key = |part| format!("catena/{name}:{part}").into_bytes();
+        let candidate = CandidateId(rand::random());
         Self {
+            candidate,
+            census: Mutex::new(Census::new(candidate)),
+            contest: Mutex::default(),
             cluster: cluster.clone(),
             lane: Lane::new(cluster),
             holder_key: key("office/holder"),
+            bid_prefix: key("office/bid/"),
+            nominee_key: key("office/nominee"),
             pulse_key: key("office/pulse"),
             serial_key: key("serial"),
             data_prefix: key("data/"),
@@ -125,11 +157,12 @@ impl Role {
     pub async fn campaign(self: &Arc<Self>, address: &str, least_term: u64) -> Leader {
         let mut watch = Watch::default();
         loop {
-            let (rival, pulse, stamp) = self.look().await;
+            let View { holder: rival, pulse, stamp, nomination } = self.look().await;
             let silent = watch.saw(pulse as u64, stamp, Moment::now());
             *self.rival_address.lock() = rival.address();
-            if silent || rival.address().is_none() {
-                let holder = Holder::new(least_term.max(rival.term() + 1), address);
+            let is_nominated = nomination.is_some_and(|named| named.admits(self.candidate, rival.term()));
+            if silent || is_nominated || rival.address().is_none() {
+                let holder = Holder::new(least_term.max(rival.term() + 1), self.candidate, address);
                 if self.claim(&holder, pulse).await {
                     *self.rival_address.lock() = None;
                     let leader = self.take_office(holder, watch.last_anchor(Moment::now()));
@@ -138,7 +171,7 @@ impl Role {
                     }
                 }
             }
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            tokio::join!(self.bid_against(&rival), tokio::time::sleep(RENEWAL_INTERVAL));
         }
     }
 
@@ -147,18 +180,18 @@ impl Role {
         attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)
     }
 
-    /// Reads the holder, and the revision and stamp of its pulse.
-    async fn look(&self) -> (Holder, i64, Option<Stamp>) {
+    async fn look(&self) -> View {
         let office = Range { end: key_after(&self.pulse_key), ..Range::of(&self.holder_key) };
         let answer = self.read_newest(&office, RENEWAL_INTERVAL).await;
         let find = |key: &[u8]| answer.entries.iter().find(|entry| entry.key == key);
         let holder = find(&self.holder_key).map(|entry| Holder(entry.value.clone())).unwrap_or_default();
         let pulse = find(&self.pulse_key);
-        (
+        View {
             holder,
-            pulse.map_or(0, |entry| entry.mod_revision),
-            pulse.and_then(|entry| decode_stamp(&entry.value)),
-        )
+            pulse: pulse.map_or(0, |entry| entry.mod_revision),
+            stamp: pulse.and_then(|entry| decode_stamp(&entry.value)),
+            nomination: find(&self.nominee_key).and_then(|entry| bids::decode_nomination(&entry.value)),
+        }
     }
 
     async fn claim(&self, holder: &Holder, pulse: i64) -> bool {
@@ -176,6 +209,7 @@ impl Role {
             Operation::put(&self.holder_key, &holder.0),
             Operation::put(&self.pulse_key, &[]),
             Operation::put(&self.serial_key, &holder.serial(0)),
+            Operation::delete_range(self.bids()),
         ]
     }
 
@@ -184,6 +218,7 @@ impl Role {
         let standing = watch::Sender::new(Standing::Elected(Tenure::default()));
         let committer = Committer { role: self.clone(), holder: holder.clone(), batches: 0 };
         let leader = Leader::new(holder.term(), inherited_anchor, standing.clone(), Backend::Etcd(committer));
+        tokio::spawn(self.clone().answer_bids(holder.clone(), standing.clone(), leader.outbid.clone()));
         let role = self.clone();
         renewal::start(Lane::new(&self.cluster), move |asked| role.renewal(&holder, asked), standing);
         leader

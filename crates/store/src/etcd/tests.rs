@@ -106,10 +106,10 @@ async fn etcd_keeps_the_contract() {
 async fn a_standby_replaces_a_silent_leader_and_fences_it() {
     let etcd = Etcd::start(1);
     let role = etcd.raw_role("manager");
-    let holder = Holder::new(1, "frozen");
+    let holder = Holder::new(1, CandidateId(1), "frozen");
     assert!(timed("first claim", role.claim(&holder, 0)).await);
     assert!(role.claim(&holder, 0).await, "a repeated claim recognises its own success");
-    assert!(!role.claim(&Holder::new(1, "frozen"), 0).await);
+    assert!(!role.claim(&Holder::new(1, CandidateId(1), "frozen"), 0).await);
 
     let standby = etcd.store().role("manager");
     let successor = timed("failover", standby.campaign("standby")).await;
@@ -126,20 +126,20 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
 #[tokio::test]
 async fn a_renewal_that_was_overtaken_leaves_the_later_stamp() {
     let etcd = Etcd::start(1);
-    let (role, holder) = (etcd.raw_role("manager"), Holder::new(1, ""));
+    let (role, holder) = (etcd.raw_role("manager"), Holder::new(1, CandidateId(1), ""));
     assert!(timed("claim", role.claim(&holder, 0)).await);
     let at = |seconds| Moment(Duration::from_secs(seconds));
     for asked in [at(1), at(300), at(2)] {
         assert!(role.transact(&role.renewal(&holder, Some(asked)), PATIENCE).await.succeeded);
     }
-    assert_eq!(role.look().await.2, Some(Stamp { term: 1, asked: at(300) }));
+    assert_eq!(role.look().await.stamp, Some(Stamp { term: 1, asked: at(300) }));
 }
 
 #[tokio::test]
 async fn a_duplicate_batch_is_recognised_and_never_applies_late() {
     let etcd = Etcd::start(1);
     let role = etcd.raw_role("meta");
-    let holder = Holder::new(1, "");
+    let holder = Holder::new(1, CandidateId(1), "");
     assert!(timed("claim", role.claim(&holder, 0)).await);
     let mut committer = Committer { role: role.clone(), holder, batches: 0 };
 

@@ -1,6 +1,7 @@
 //! Control connections: typed calls and one-way messages, multiplexed over TLS.
 
 mod caller;
+mod check_in;
 mod dispatch;
 mod frame;
 mod leader;
@@ -9,6 +10,10 @@ mod race;
 use std::sync::Arc;
 
 pub use caller::Caller;
+pub use check_in::{
+    CHECK_IN_TIMEOUT, CandidateId, CheckIn, Contacts, Elected, LinkQuality, REPORT_INTERVAL, Receipt,
+    check_in_with_metas,
+};
 pub(crate) use dispatch::Dispatcher;
 pub use dispatch::{LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES};
 pub use frame::control_bytes_sent;

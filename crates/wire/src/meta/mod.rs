@@ -54,7 +54,8 @@ pub use requester::*;
 use serde::{Deserialize, Serialize};
 pub use usage::*;
 
-use crate::Service;
+use crate::manager::Office;
+use crate::{CheckIn, Elected, Receipt, Service};
 
 pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 /// A poll with nothing to report is answered after this long.
@@ -79,6 +80,18 @@ impl Service for Meta {
 
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Err(Error::NotLeader))
+    }
+}
+
+impl Elected for Meta {
+    const OFFICE: Office = Office::Meta;
+
+    fn check_in(check_in: CheckIn) -> Request {
+        Request::CheckIn(check_in)
+    }
+
+    fn receipt(response: Response) -> Option<Receipt> {
+        if let Ok(Reply::Receipt(receipt)) = response { Some(receipt) } else { None }
     }
 }
 
@@ -111,6 +124,8 @@ pub enum Request {
     },
     /// For admins. Answered with [`Reply::Layout`], and recalls nothing.
     Layout(InodeId),
+    /// Answered with [`Reply::Receipt`], by standbys too. Needs no session.
+    CheckIn(CheckIn),
 }
 
 pub type Response = Result<Reply, Error>;
@@ -444,6 +459,7 @@ pub enum Reply {
     Ordered(Ordered),
     Conflict(Option<Lock>),
     Usage(Usage),
+    Receipt(Receipt),
     /// Paths from the volume's root. Ask again from `next`, if there is one.
     Survey {
         paths: Vec<Name>,

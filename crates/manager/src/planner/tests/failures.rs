@@ -119,6 +119,20 @@ fn a_manager_that_was_paused_or_cut_off_evicts_nobody() {
 }
 
 #[test]
+fn a_manager_that_heard_no_server_gives_all_of_them_time_to_reconnect() {
+    let mut cluster = Cluster::of(6);
+    let before = versions(&cluster);
+    cluster.set(0..6, State::Paused);
+    cluster.run(seconds(60));
+    assert!(cluster.status().warnings[0].contains("hears no storage server"));
+    cluster.set(0..2, State::Running);
+    cluster.run(seconds(3));
+    cluster.set(2..6, State::Running);
+    cluster.run(seconds(3));
+    assert_eq!(versions(&cluster), before);
+}
+
+#[test]
 fn most_of_a_small_cluster_can_really_die() {
     let mut cluster = Cluster::of(6);
     let before = versions(&cluster);

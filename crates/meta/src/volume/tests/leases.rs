@@ -102,6 +102,23 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
 }
 
 #[test]
+fn after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_living() {
+    let mut rig = Rig::new();
+    let [of_living, of_dead] = [(A, "living"), (C, "dead")].map(|(owner, name)| rig.make_owned(owner, name));
+    [A, B, C].into_iter().for_each(|client| rig.peer(client).manner = Manner::Silent);
+    rig.pass(60 * SECOND);
+    assert_eq!(rig.volume.load().lapsed_sessions, 0);
+
+    rig.peer(B).manner = Manner::Obliging;
+    [of_living, of_dead].iter().for_each(|owned| _ = rig.send(B, acquire(owned.inode, Want::Own)));
+    rig.pass(2 * SECOND);
+    assert_eq!(rig.volume.load().lapsed_sessions, 0);
+    rig.peer(A).manner = Manner::Manual;
+    rig.pass(2 * SECOND);
+    assert_eq!([A, C].map(|client| rig.volume.is_lapsed(client)), [false, true]);
+}
+
+#[test]
 fn a_session_that_never_returns_ends() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);

@@ -1,0 +1,307 @@
+//! When a leader hands its term to a standby that more of its users can reach. Free of I/O.
+//!
+//! Every node that depends on a leader (a *user*) checks in with the leader and its standbys, and says which of them
+//! it can reach ([`catena_wire::CheckIn`]). Each of them keeps a [`Census`] of those check-ins.
+//!
+//! 1. A standby counts the users that reach it but not the leader. If there are any, it writes that count to the
+//!    store as its [`Bid`], again and again while it holds.
+//! 2. The leader counts the users that reach it but not that standby. If the bid stays clearly higher, the leader
+//!    ends its own validity and then names the standby as its successor, which claims the next term at once.
+//!
+//! A user that is dead, or cut off from all candidates, checks in with nobody and counts for nobody. So neither the
+//! end of a large job nor a fault that hits all candidates alike causes a handover. None of this bears on safety: a
+//! needless handover costs one failover.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use catena_types::Moment;
+use catena_types::sabotage::Bug;
+use catena_wire::{CandidateId, CheckIn, LinkQuality, Receipt};
+
+/// The time between one user's check-ins grows with the number of users, within these bounds.
+const INTERVAL_PER_USER: Duration = Duration::from_micros(333);
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Added to the interval wherever every user must have had time to check in.
+const SLACK: Duration = Duration::from_millis(250);
+const MAX_USERS: usize = 100_000;
+const MAX_CANDIDATES_LISTED: usize = 1024;
+
+/// A standby that has not repeated its bid for this long has withdrawn it.
+const BID_LIFETIME: Duration = Duration::from_secs(1);
+/// A leader that is outbid this soon after its election has been no improvement on its predecessor.
+const SHORT_TERM: Duration = Duration::from_secs(3);
+/// Each short term in a row doubles the time for which a bid must stand, up to this many times.
+const MOST_DOUBLINGS: u32 = 6;
+
+/// Whose check-in it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UserKind {
+    /// A storage server, a manager or a meta server.
+    Server,
+    Client,
+    /// A client with limited credentials. It is not trusted to move a leader by itself.
+    Guest,
+}
+
+/// The latest check-in of each user with one candidate.
+#[derive(Clone, Debug)]
+pub struct Census {
+    candidate: CandidateId,
+    users: BTreeMap<SocketAddr, User>,
+    pruned_at: Moment,
+}
+
+#[derive(Clone, Debug)]
+struct User {
+    kind: UserKind,
+    check_in: CheckIn,
+    heard_at: Moment,
+}
+
+impl User {
+    fn reaches(&self, candidate: CandidateId) -> bool {
+        self.check_in.reaches.contains(&candidate)
+    }
+}
+
+impl Census {
+    pub fn new(candidate: CandidateId) -> Self {
+        Self { candidate, users: BTreeMap::new(), pruned_at: Moment::ZERO }
+    }
+
+    /// Records a check-in. A guest's machine counts once, however many connections it opens.
+    pub fn hear(&mut self, mut from: SocketAddr, kind: UserKind, check_in: CheckIn, now: Moment) -> Receipt {
+        if kind == UserKind::Guest {
+            from.set_port(0);
+        }
+        if now - self.pruned_at >= LONGEST_INTERVAL {
+            let lifetime = self.lifetime();
+            self.users.retain(|_, user| now - user.heard_at < lifetime);
+            self.pruned_at = now;
+        }
+        let has_room = self.users.len() < MAX_USERS || self.users.contains_key(&from);
+        if has_room && check_in.reaches.len() <= MAX_CANDIDATES_LISTED {
+            self.users.insert(from, User { kind, check_in, heard_at: now });
+        }
+        Receipt { candidate: self.candidate, interval: self.interval() }
+    }
+
+    /// For a standby: how many users reach it but not the leader, if that is evidence against the leader.
+    ///
+    /// A user whose own link loses packets misses now one candidate and now another. So one user is believed only if
+    /// its link to this standby is clean. Half of all servers, or of all clients, are believed in any case.
+    pub fn bid(&self, leader: CandidateId, now: Moment) -> Option<u32> {
+        let is_stranded = |user: &&User| user.check_in.link != LinkQuality::New && !user.reaches(leader);
+        let stranded = || self.users(now).filter(is_stranded);
+        let is_believed =
+            |user: &User| user.check_in.link == LinkQuality::Clean && user.kind != UserKind::Guest;
+        let is_half_of = |servers: bool| {
+            let is_of_class = |user: &&User| (user.kind == UserKind::Server) == servers;
+            let count = stranded().filter(is_of_class).count();
+            count > 1 && 2 * count >= self.users(now).filter(is_of_class).count()
+        };
+        (stranded().any(is_believed) || is_half_of(true) || is_half_of(false))
+            .then(|| stranded().count() as u32)
+    }
+
+    /// For the leader: how many of its users would be left without a leader if `standby` took over.
+    fn left_behind_by(&self, standby: CandidateId, now: Moment) -> u32 {
+        self.users(now).filter(|user| !user.reaches(standby)).count() as u32
+    }
+
+    /// The users that have checked in lately, and that receive this candidate's answers.
+    fn users(&self, now: Moment) -> impl Iterator<Item = &User> {
+        let lifetime = self.lifetime();
+        self.users.values().filter(move |user| now - user.heard_at < lifetime && user.reaches(self.candidate))
+    }
+
+    fn interval(&self) -> Duration {
+        (INTERVAL_PER_USER * self.users.len() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
+    }
+
+    fn lifetime(&self) -> Duration {
+        2 * (self.interval() + SLACK)
+    }
+}
+
+/// What a standby has written to the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bid {
+    pub standby: CandidateId,
+    /// The users that reach the standby but not the leader.
+    pub stranded_users: u32,
+    /// Changes each time that the standby repeats the bid.
+    pub revision: u64,
+}
+
+/// A leader's choice of its successor. The leader is no longer valid by the time that this is in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Nomination {
+    pub term: u64,
+    pub successor: CandidateId,
+}
+
+impl Nomination {
+    /// Whether `standby` may claim the term after `current_term` without waiting out the leader's silence.
+    pub fn admits(self, standby: CandidateId, current_term: u64) -> bool {
+        self.successor == standby && (self.term == current_term || Bug::OldNominationAccepted.is_on())
+    }
+}
+
+/// What a leader should do about the bids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Stay,
+    /// A standby is ahead, but not yet for long enough. The users that seem dead may be alive, so the leader should
+    /// neither evict nor expire them.
+    Outbid,
+    /// End this term's validity, and only then name the successor.
+    HandOver(CandidateId),
+}
+
+/// A leader's view of the bids against it. It outlasts the term, to slow down leaders that trade places.
+#[derive(Clone, Debug, Default)]
+pub struct Contest {
+    term_began: Moment,
+    short_terms: u32,
+    bidders: BTreeMap<CandidateId, Bidder>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Bidder {
+    revision: u64,
+    repeated_at: Moment,
+    ahead_since: Option<Moment>,
+}
+
+impl Contest {
+    pub fn begin_term(&mut self, now: Moment) {
+        self.term_began = now;
+        self.bidders.clear();
+    }
+
+    /// Takes all the bids of this term, as the store has just given them.
+    pub fn judge(&mut self, bids: &[Bid], census: &Census, now: Moment) -> Verdict {
+        let mut leading = None;
+        for bid in bids.iter().filter(|_| !Bug::BidsIgnored.is_on()) {
+            let bidder = self.bidders.entry(bid.standby).or_default();
+            let is_repeated = std::mem::replace(&mut bidder.revision, bid.revision) != bid.revision;
+            if is_repeated {
+                bidder.repeated_at = now;
+            }
+            let is_ahead = now - bidder.repeated_at < BID_LIFETIME && is_clearly_better(bid, census, now);
+            bidder.ahead_since = is_ahead.then(|| bidder.ahead_since.unwrap_or(now));
+            let rank = |since| (is_repeated, bid.stranded_users, since, bid.standby);
+            leading = leading.max(bidder.ahead_since.map(rank));
+        }
+        let Some((is_repeated, _, ahead_since, standby)) = leading else { return Verdict::Stay };
+
+        // Within one interval the users that the standby would leave behind have said so too.
+        let is_short = ahead_since - self.term_began < SHORT_TERM;
+        let doublings = if is_short { self.short_terms.min(MOST_DOUBLINGS) } else { 0 };
+        if !is_repeated || now - ahead_since < (census.interval() + SLACK) * (1 << doublings) {
+            return Verdict::Outbid;
+        }
+        self.short_terms = if is_short { self.short_terms + 1 } else { 0 };
+        Verdict::HandOver(standby)
+    }
+}
+
+fn is_clearly_better(bid: &Bid, census: &Census, now: Moment) -> bool {
+    let left_behind = u64::from(census.left_behind_by(bid.standby, now));
+    2 * u64::from(bid.stranded_users) > 3 * left_behind || Bug::OwnUsersUncounted.is_on()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEADER: CandidateId = CandidateId(1);
+    const STANDBY: CandidateId = CandidateId(2);
+
+    fn at(ms: u64) -> Moment {
+        Moment(Duration::from_millis(ms))
+    }
+
+    /// One user for each entry, which lists the candidates that it reaches.
+    fn census(
+        of: CandidateId,
+        users: &[&[CandidateId]],
+        kind: UserKind,
+        link: LinkQuality,
+        ms: u64,
+    ) -> Census {
+        let mut census = Census::new(of);
+        for (index, reaches) in users.iter().enumerate() {
+            let from = SocketAddr::from(([10, 0, 0, index as u8], 1));
+            census.hear(from, kind, CheckIn { reaches: reaches.to_vec(), link }, at(ms));
+        }
+        census
+    }
+
+    /// How long the leader holds out against a bid that is repeated from `from_ms` on.
+    fn holds_out_ms(
+        contest: &mut Contest,
+        stranded_users: u32,
+        left_behind: usize,
+        from_ms: u64,
+    ) -> Option<u64> {
+        (0..60_000).step_by(100).find(|waited| {
+            let ms = from_ms + waited;
+            let users = vec![&[LEADER][..]; left_behind];
+            let census = census(LEADER, &users, UserKind::Client, LinkQuality::Clean, ms);
+            let bid = Bid { standby: STANDBY, stranded_users, revision: ms + 1 };
+            contest.judge(&[bid], &census, at(ms)) == Verdict::HandOver(STANDBY)
+        })
+    }
+
+    #[test]
+    fn one_user_is_believed_only_over_a_clean_link_and_half_of_them_over_any() {
+        use {LinkQuality::*, UserKind::*};
+        let (stranded, served): (&[_], &[_]) = (&[STANDBY], &[LEADER, STANDBY]);
+        let bid = |users: &[_], kind, link| census(STANDBY, users, kind, link, 0).bid(LEADER, at(100));
+        assert_eq!(bid(&[served, served], Client, Clean), None);
+        assert_eq!(bid(&[stranded, served, served], Client, Clean), Some(1));
+        assert_eq!(bid(&[stranded, served, served], Server, Lossy), None);
+        assert_eq!(bid(&[stranded, served, served], Guest, Clean), None);
+        assert_eq!(bid(&[stranded, stranded, served], Server, Lossy), Some(2));
+        assert_eq!(bid(&[stranded, stranded], Client, New), None);
+    }
+
+    #[test]
+    fn users_that_have_died_or_do_not_hear_the_standby_count_for_nothing() {
+        let bid = |reaches: &[_], ms| {
+            census(STANDBY, &[reaches], UserKind::Server, LinkQuality::Clean, 0).bid(LEADER, at(ms))
+        };
+        assert_eq!([bid(&[STANDBY], 0), bid(&[STANDBY], 1000), bid(&[], 0)], [Some(1), None, None]);
+    }
+
+    #[test]
+    fn a_leader_yields_only_to_a_clearly_higher_bid() {
+        let outcome = |stranded, left_behind| holds_out_ms(&mut Contest::default(), stranded, left_behind, 0);
+        assert_eq!([outcome(1, 0), outcome(4, 2)], [Some(500); 2]);
+        assert_eq!([outcome(1, 1), outcome(3, 2), outcome(2, 4)], [None; 3]);
+    }
+
+    #[test]
+    fn a_bid_that_is_not_repeated_moves_nothing() {
+        let (mut contest, census) = (Contest::default(), Census::new(LEADER));
+        let bid = Bid { standby: STANDBY, stranded_users: 9, revision: 7 };
+        let verdicts = [0, 900, 1000].map(|ms| contest.judge(&[bid], &census, at(ms)));
+        assert_eq!(verdicts, [Verdict::Outbid, Verdict::Outbid, Verdict::Stay]);
+    }
+
+    #[test]
+    fn each_short_term_doubles_the_wait_and_a_long_one_ends_that() {
+        let mut contest = Contest::default();
+        let waits = [0, 0, 0, 0, 5000, 0].into_iter().enumerate().map(|(term, outbid_after_ms)| {
+            let began_ms = term as u64 * 100_000;
+            contest.begin_term(at(began_ms));
+            holds_out_ms(&mut contest, 6, 0, began_ms + outbid_after_ms).unwrap()
+        });
+        assert_eq!(waits.collect::<Vec<_>>(), [500, 1000, 2000, 4000, 500, 500]);
+    }
+}

@@ -1,0 +1,231 @@
+//! Tells a leader and its standbys which of them this node can reach.
+//!
+//! A leader that reaches etcd keeps its term even if nobody else can reach it, and it cannot tell that from the
+//! death of its users. So every node that depends on a leader *checks in* with all the *candidates*, the leader and
+//! its standbys, a few times a second. Each check-in lists the candidates that answered the previous ones. The
+//! election uses these lists to hand the term to a better connected standby (`catena_store::handover`).
+//!
+//! [`Contacts`] holds the rules, free of I/O. [`Leader::check_in_for_ever`] drives it.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use catena_types::Moment;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::{Caller, Leader, Service};
+use crate::Endpoint;
+use crate::manager::{self, Manager, Office};
+use crate::meta::Meta;
+
+/// A candidate that takes longer than this to answer a check-in counts as unreachable.
+pub const CHECK_IN_TIMEOUT: Duration = Duration::from_secs(1);
+/// TCP's shortest retransmission timeout. A slower answer may have lost a packet.
+const PROMPT: Duration = Duration::from_millis(200);
+/// After a slow answer, a link counts as lossy until this many in a row have been prompt.
+const PROMPT_ANSWERS_NEEDED: u8 = 12;
+/// Time for the first handshakes with new candidates.
+const SETTLING: Duration = Duration::from_secs(2);
+/// After a failure, and between two looks at the list of candidates.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the manager is told of a candidate that stays unreachable.
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A candidate that merely restarts is not reported.
+const REPORT_AFTER: Duration = Duration::from_secs(3);
+const META_DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// A meta server that the manager no longer lists may be running, but cut off from the manager.
+const META_REMEMBERED_FOR: Duration = Duration::from_secs(300);
+
+/// Names one manager or meta process, by whatever address it is reached. Drawn at random when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CandidateId(pub u64);
+
+/// What a node tells a candidate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckIn {
+    /// The candidates that answered its latest check-ins.
+    pub reaches: Vec<CandidateId>,
+    /// Its link to the candidate that receives this.
+    pub link: LinkQuality,
+}
+
+/// How far a candidate can rely on what is missing from [`CheckIn::reaches`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkQuality {
+    /// The sender has only just learnt of some candidate, and may still be connecting to it.
+    New,
+    /// Answers have been slow, so the fault may be in the sender's own link.
+    Lossy,
+    Clean,
+}
+
+/// A candidate's answer to a [`CheckIn`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub candidate: CandidateId,
+    /// When to check in again.
+    pub interval: Duration,
+}
+
+/// A service whose servers elect a leader.
+pub trait Elected: Service {
+    const OFFICE: Office;
+
+    fn check_in(check_in: CheckIn) -> Self::Request;
+    fn receipt(response: Self::Response) -> Option<Receipt>;
+}
+
+/// One node's record of which candidates answer it.
+#[derive(Clone, Debug, Default)]
+pub struct Contacts {
+    links: BTreeMap<SocketAddr, Contact>,
+    settled_at: Moment,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Contact {
+    /// Nothing, unless the last check-in was answered.
+    candidate: Option<CandidateId>,
+    prompt_answers_owed: u8,
+}
+
+impl Contacts {
+    /// Replaces the list of candidates. What is known of those that stay is kept.
+    pub fn set_addresses(&mut self, addresses: &[SocketAddr], now: Moment) {
+        let known = |address| self.links.get(address).copied().unwrap_or_default();
+        self.links = addresses.iter().map(|address| (*address, known(address))).collect();
+        self.settled_at = now + SETTLING;
+    }
+
+    /// What to send to the candidate at `address`.
+    pub fn check_in(&self, address: SocketAddr, now: Moment) -> CheckIn {
+        let link = match self.links.get(&address) {
+            _ if now < self.settled_at => LinkQuality::New,
+            Some(contact) if contact.prompt_answers_owed == 0 => LinkQuality::Clean,
+            _ => LinkQuality::Lossy,
+        };
+        CheckIn { reaches: self.links.values().filter_map(|contact| contact.candidate).collect(), link }
+    }
+
+    /// Records who answered a check-in that was `sent` then, if anyone did. Returns whether that is news.
+    pub fn note(
+        &mut self,
+        address: SocketAddr,
+        answered: Option<CandidateId>,
+        sent: Moment,
+        now: Moment,
+    ) -> bool {
+        let Some(contact) = self.links.get_mut(&address) else { return false };
+        // A refused connection is prompt too: a candidate that has restarted is as good as ever.
+        if now - sent < PROMPT {
+            contact.prompt_answers_owed = contact.prompt_answers_owed.saturating_sub(1);
+        } else if sent >= self.settled_at {
+            contact.prompt_answers_owed = PROMPT_ANSWERS_NEEDED;
+        }
+        std::mem::replace(&mut contact.candidate, answered) != answered
+    }
+}
+
+impl<S: Elected> Leader<S> {
+    /// Checks in with each of the servers, and tells `managers` of any that stays unreachable, for the status.
+    pub async fn check_in_for_ever(&self, managers: &Leader<Manager>) -> Infallible {
+        let sorted_addresses = || {
+            let mut addresses = self.addresses();
+            addresses.sort();
+            addresses
+        };
+        let rounds = Rounds { contacts: Mutex::default(), news: Notify::new(), managers };
+        loop {
+            let addresses = sorted_addresses();
+            rounds.contacts.lock().set_addresses(&addresses, Moment::now());
+            let check_ins = addresses.iter().map(|&address| rounds.check_in_with(self.caller(address)));
+            let change = async {
+                while sorted_addresses() == addresses {
+                    sleep(RETRY_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                _ = join_all(check_ins), if !addresses.is_empty() => {}
+                () = change => {}
+            }
+        }
+    }
+}
+
+/// What the check-ins with one service's candidates share.
+struct Rounds<'a> {
+    contacts: Mutex<Contacts>,
+    /// Some candidate has become reachable or unreachable, and the others should hear of it at once.
+    news: Notify,
+    managers: &'a Leader<Manager>,
+}
+
+impl Rounds<'_> {
+    async fn check_in_with<S: Elected>(&self, caller: Caller<S>) -> Infallible {
+        let answered_at = Mutex::new(Moment::now());
+        let check_ins = async {
+            loop {
+                let receipt = self.check_in_once(&caller).await;
+                if receipt.is_some() {
+                    *answered_at.lock() = Moment::now();
+                }
+                let pause = receipt.map_or(RETRY_INTERVAL, |receipt| receipt.interval);
+                let _ = timeout(pause, self.news.notified()).await;
+            }
+        };
+        let reports = async {
+            let report = manager::Request::Unreachable(S::OFFICE, caller.address());
+            loop {
+                sleep(REPORT_INTERVAL).await;
+                if Moment::now() - *answered_at.lock() > REPORT_AFTER {
+                    let _ =
+                        self.managers.round(&report, REPORT_INTERVAL, Instant::now() + REPORT_AFTER).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            never = check_ins => never,
+            never = reports => never,
+        }
+    }
+
+    async fn check_in_once<S: Elected>(&self, caller: &Caller<S>) -> Option<Receipt> {
+        let (address, sent) = (caller.address(), Moment::now());
+        let request = S::check_in(self.contacts.lock().check_in(address, sent));
+        let receipt = caller.call(&request, CHECK_IN_TIMEOUT).await.ok().and_then(S::receipt);
+        if self.contacts.lock().note(address, receipt.map(|receipt| receipt.candidate), sent, Moment::now()) {
+            self.news.notify_waiters();
+        }
+        receipt
+    }
+}
+
+/// Checks in with the meta servers of every volume. A meta leader needs the manager and the storage servers to
+/// write appends, so they take part in its election as its clients do.
+pub async fn check_in_with_metas(endpoint: &Endpoint, managers: &Leader<Manager>) -> Infallible {
+    let metas = Leader::<Meta>::new(endpoint, &[]);
+    let discovery = async {
+        let mut listed_at = BTreeMap::new();
+        loop {
+            let deadline = Instant::now() + REPORT_AFTER;
+            let answer = managers.round(&manager::Request::Metas, CHECK_IN_TIMEOUT, deadline).await;
+            if let Ok(manager::Response::Metas(listed)) = answer {
+                listed_at.extend(listed.iter().map(|meta| (meta.address, Moment::now())));
+            }
+            listed_at.retain(|_, &mut at| Moment::now() - at < META_REMEMBERED_FOR);
+            metas.set_addresses(&Vec::from_iter(listed_at.keys().copied()));
+            sleep(META_DISCOVERY_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        never = discovery => never,
+        never = metas.check_in_for_ever(managers) => never,
+    }
+}
