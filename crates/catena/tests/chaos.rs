@@ -52,7 +52,16 @@ fn killing_the_meta_leader_gives_no_error_and_no_stale_answer() {
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    chaos(4, true, "--seconds=25 --gibps=0.02");
+    chaos(4, true, "--seconds=25 --gibps=0.02 --no-partial");
+}
+
+#[test]
+fn a_meta_leader_that_loses_its_users_gives_no_error_and_is_named_in_the_status() {
+    chaos(
+        3,
+        true,
+        "--seconds=2 --overlap=1 --faults=strand --on=meta --gibps=0 --workloads=overwrite,append",
+    );
 }
 
 #[test]

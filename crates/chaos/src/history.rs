@@ -208,6 +208,8 @@ pub struct Episode {
     pub faults: usize,
     /// The longest that a call may take, if that is promised.
     pub stall_limit: Option<Time>,
+    /// For a partial failure: how long the status took to name the faulty part.
+    pub named_after: Option<Time>,
 }
 
 /// A time in which a host was itself the victim.
@@ -288,7 +290,7 @@ pub const FIRST_AUDIT_ID: u64 = 1_000_000_000;
 
 impl Timeline {
     pub fn begin(&mut self, kind: String, faults: usize, stall_limit: Option<Time>) {
-        self.episodes.push(Episode { start: now(), kind, faults, stall_limit });
+        self.episodes.push(Episode { start: now(), kind, faults, stall_limit, named_after: None });
     }
 
     /// Begins a time without faults.

@@ -40,6 +40,7 @@ impl Report {
         let mut violations = check::answers(history, workloads.iter().copied());
         violations.extend(stalls.hung);
         violations.extend(stalls.too_long.into_iter().filter(|_| !ignore_stalls));
+        mishaps.extend(stalls::named_late(history).filter(|_| !ignore_stalls));
         stalls.by_kind.into_iter().for_each(|(kind, tally)| self.stalls.entry(kind).or_default().add(tally));
         self.rounds += 1;
         self.violations += violations.len() + mishaps.len();
@@ -52,13 +53,14 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "{:<28}{:>6}{:>15}{:>15}{:>8}",
-            "Fault", "Count", "Longest read", "Longest call", "Limit"
+            "{:<36}{:>6}{:>15}{:>15}{:>8}{:>13}",
+            "Fault", "Count", "Longest read", "Longest call", "Limit", "Named after"
         )?;
         for (kind, tally) in &self.stalls {
             let limit = tally.limit.map_or("-".into(), |limit| format!("{} s", limit / SECOND));
             let (read, call) = (seconds(tally.longest_read), seconds(tally.longest));
-            writeln!(out, "{kind:<28}{:>6}{read:>13.2} s{call:>13.2} s{limit:>8}", tally.faults)?;
+            let named = tally.named_after.map_or("-".into(), |after| format!("{:.1} s", seconds(after)));
+            writeln!(out, "{kind:<36}{:>6}{read:>13.2} s{call:>13.2} s{limit:>8}{named:>13}", tally.faults)?;
         }
         let each: Vec<_> = self.answered.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "Calls checked: {} ({})", self.answered.values().sum::<usize>(), each.join(", "))?;

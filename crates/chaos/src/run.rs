@@ -35,6 +35,9 @@ pub struct Config {
     /// Inject only these [default: all]
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     pub faults: Vec<Action>,
+    /// Leave out the partial failures, from strand on, each of which takes 15 s or more
+    #[arg(long, conflicts_with = "faults")]
+    pub no_partial: bool,
     /// Hit only these of storage, manager, meta, etcd and mount [default: all that have a spare]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     pub on: Vec<Kind>,
@@ -66,7 +69,8 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     };
     let (plan, lab) = (lab.plan(), Arc::new(lab));
     ensure!(plan.mounts >= 2, "chaos needs two mounts, and a third to hit; use 'catena lab up --mounts 4'");
-    let menu = Menu::new(&plan, &config.faults, &config.on, config.overlap.into());
+    let faults = if config.no_partial { Action::all_but_partial() } else { config.faults.clone() };
+    let menu = Menu::new(&plan, &faults, &config.on, config.overlap.into());
     ensure!(config.overlap == 0 || !menu.is_empty(), "this lab has no node that could survive those faults");
     let was_down = plan.all_nodes().into_iter().all(|node| lab.process_id(node).is_none());
     lab.up()?;

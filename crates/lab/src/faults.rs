@@ -59,8 +59,13 @@ impl Lab {
     pub fn cut_together(&self, nodes: &[Node]) -> Result<()> {
         let others = self.plan().all_nodes().into_iter().filter(|other| !nodes.contains(other));
         let links = others.flat_map(|other| nodes.iter().map(move |&node| Cut::between(node, other)));
+        self.cut_all(&Vec::from_iter(links))
+    }
+
+    /// Makes several cuts at one moment.
+    pub fn cut_all(&self, new: &[Cut]) -> Result<()> {
         let _lock = self.directory.lock()?;
-        self.change_cuts(|cuts| cuts.extend(links))
+        self.change_cuts(|cuts| cuts.extend(new))
     }
 
     /// Ends every cut that names the node, or only those between it and `from`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Violation;
+use crate::faults::NAMING;
 use crate::history::{Call, History, Request, SECOND, Time};
 
 /// Whatever the faults, they are over well within this. A call that takes longer is taken to hang.
@@ -17,6 +18,9 @@ pub struct Tally {
     pub longest: Time,
     #[serde(rename = "limit_ns")]
     pub limit: Option<Time>,
+    /// The longest that the status took to name a partial failure.
+    #[serde(rename = "named_after_ns")]
+    pub named_after: Option<Time>,
 }
 
 #[derive(Default)]
@@ -34,6 +38,7 @@ impl Tally {
             longest_read: self.longest_read.max(other.longest_read),
             longest: self.longest.max(other.longest),
             limit: other.limit,
+            named_after: self.named_after.max(other.named_after),
         };
     }
 }
@@ -62,13 +67,27 @@ pub fn measure(history: &History) -> Stalls {
         let longest_read = within.clone().filter(|(_, call)| reads(call)).map(|(wait, _)| wait).max();
         let Some((longest, worst)) = within.max_by_key(|(wait, _)| *wait) else { continue };
         let (faults, limit) = (episode.faults, episode.stall_limit);
-        let tally = Tally { faults, longest_read: longest_read.unwrap_or(0), longest, limit };
+        let tally = Tally {
+            faults,
+            longest_read: longest_read.unwrap_or(0),
+            longest,
+            limit,
+            named_after: episode.named_after,
+        };
         stalls.by_kind.entry(episode.kind.clone()).or_default().add(tally);
         if limit.is_some_and(|limit| longest > limit) {
             stalls.too_long.push(Violation::new("a call stalled for longer than is promised", [worst]));
         }
     }
     stalls
+}
+
+/// A sentence for each partial failure that the status named later than is promised.
+pub fn named_late(history: &History) -> impl Iterator<Item = String> {
+    history.timeline.episodes.iter().filter_map(|episode| {
+        let late = episode.named_after.filter(|&after| after > NAMING)?;
+        Some(format!("the status named '{}' only after {:.1} s", episode.kind, crate::report::seconds(late)))
+    })
 }
 
 fn reads(call: &Call) -> bool {
@@ -85,7 +104,13 @@ mod tests {
         let mut sketch = Sketch::default();
         sketch.call(0, "file", Request::Stat, Reply::Done).end = end;
         let mut history = sketch.history();
-        let episode = Episode { start: 0, kind: "kill".into(), faults: 1, stall_limit: Some(3 * SECOND) };
+        let episode = Episode {
+            start: 0,
+            kind: "kill".into(),
+            faults: 1,
+            stall_limit: Some(3 * SECOND),
+            named_after: None,
+        };
         history.timeline.episodes.push(episode);
         history.timeline.hits.push(Hit { host: victim, from: 0, until: 9 * SECOND, killed: false });
         history.timeline.crash = 2 * HANG;
@@ -98,6 +123,17 @@ mod tests {
         assert_eq!(stalls(4 * SECOND, 1).too_long.len(), 1);
         assert!(stalls(4 * SECOND, 0).too_long.is_empty());
         assert!(stalls(4 * SECOND, 1).by_kind["kill"].longest > 3 * SECOND);
+    }
+
+    #[test]
+    fn a_partial_failure_must_be_named_within_ten_seconds() {
+        let mut history = Sketch::default().history();
+        for named_after in [None, Some(9 * SECOND), Some(11 * SECOND)] {
+            let episode =
+                Episode { start: 0, kind: "strand".into(), faults: 1, stall_limit: None, named_after };
+            history.timeline.episodes.push(episode);
+        }
+        assert_eq!(Vec::from_iter(named_late(&history)), ["the status named 'strand' only after 11.0 s"]);
     }
 
     #[test]

@@ -57,6 +57,12 @@ impl Menu {
         let mut faults: Vec<Fault> = Vec::new();
         for _ in 0..wanted * 10 {
             faults.extend(self.fault(faults.is_empty(), random));
+            if let [partial] = &faults[..]
+                && partial.action.is_partial()
+            {
+                faults.extend((wanted > 1).then(|| self.dead_server_beside(partial, random)).flatten());
+                break;
+            }
             if !is_survivable(&faults) {
                 faults.pop();
             }
@@ -75,9 +81,15 @@ impl Menu {
             Kind::Etcd if random.random() => kind.node(0),
             _ => kind.node(random.random_range(0..self.count(kind))),
         };
-        let neighbour = if action == Action::Split { Some(self.neighbour(node, random)?) } else { None };
+        let neighbour = match action {
+            Action::Split => Some(self.neighbour(node, random)?),
+            Action::Sever => Some(self.other_server(&[node], random)?),
+            Action::Strand => Some(self.user_of(kind, random)?),
+            _ => None,
+        };
         // Too short to be noticed; long enough for a failover; past the wait for a rebuild and a client's lease.
         let length_ms = match random.random_range(0..10) {
+            _ if action.is_partial() => 12_000..14_000,
             0..2 => 100..2_500,
             2..9 if kind != Kind::Mount => 4_000..6_000,
             2..4 => 4_000..10_000,
@@ -87,6 +99,35 @@ impl Menu {
         let length = Duration::from_millis(random.random_range(length_ms));
         let roommates = if action.hits_machine() { self.roommates(random) } else { Vec::new() };
         Some(Fault { action, node, neighbour, roommates, delay, length, seed: random.random() })
+    }
+
+    /// Nothing, in a lab too small to keep two copies of every chunk beside both faults.
+    fn dead_server_beside(&self, partial: &Fault, random: &mut Random) -> Option<Fault> {
+        let taken = Vec::from_iter([partial.node].into_iter().chain(partial.neighbour));
+        let node = self.other_server(&taken, random).filter(|_| self.count(Kind::Storage) > 3)?;
+        let delay = Duration::from_millis(random.random_range(0..3_000));
+        Some(Fault {
+            action: Action::Kill,
+            node,
+            neighbour: None,
+            delay,
+            seed: random.random(),
+            ..partial.clone()
+        })
+    }
+
+    fn other_server(&self, taken: &[Node], random: &mut Random) -> Option<Node> {
+        let servers = (0..self.count(Kind::Storage)).map(|index| Kind::Storage.node(index));
+        Vec::from_iter(servers.filter(|server| !taken.contains(server))).choose(random).copied()
+    }
+
+    /// Stands for all the nodes of its kind.
+    fn user_of(&self, leader: Kind, random: &mut Random) -> Option<Node> {
+        let kinds: &[Kind] = match leader {
+            Kind::Manager => &[Kind::Storage, Kind::Storage, Kind::Mount],
+            _ => &[Kind::Mount, Kind::Mount, Kind::Storage, Kind::Manager],
+        };
+        kinds.choose(random).map(|kind| kind.node(0))
     }
 
     /// As the guide to installing arranges them, at its worst: etcd's member is its leader two times in three.
@@ -130,8 +171,11 @@ fn applies(action: Action, kind: Kind) -> bool {
         Action::Wipe => matches!(kind, Kind::Storage | Kind::Etcd),
         Action::Rewind | Action::Flip | Action::Slow | Action::Rollback => kind == Kind::Storage,
         Action::MachineKill | Action::MachinePause | Action::MachineCut => kind == Kind::Storage,
-        Action::Chase => matches!(kind, Kind::Manager | Kind::Meta),
+        Action::Chase | Action::Strand => matches!(kind, Kind::Manager | Kind::Meta),
         Action::Outage => kind == Kind::Meta,
+        Action::LossyLink | Action::SlowLink | Action::Sever => kind == Kind::Storage,
+        Action::HungDrive | Action::HungReplacement | Action::SlowDrive => kind == Kind::Storage,
+        Action::MediaErrors | Action::FullDrive | Action::DeadAtBoot => kind == Kind::Storage,
     }
 }
 
@@ -139,7 +183,8 @@ fn applies(action: Action, kind: Kind) -> bool {
 ///
 /// A write is acknowledged by two servers at least, so one may always lose its disks. Two may only if nothing
 /// else can have put the third out of the chain. A server with flipped bits must not be the only one to ask.
-/// etcd needs a quorum to take a wiped member back. A fault that spreads leaves only the mounts to hit.
+/// etcd needs a quorum to take a wiped member back. A fault that spreads leaves only the mounts to hit. A partial
+/// failure overlaps with nothing but a dead server, which [`Menu::episode`] adds itself.
 fn is_survivable(faults: &[Fault]) -> bool {
     let touching = |kind: Kind| {
         let touches =
@@ -157,6 +202,7 @@ fn is_survivable(faults: &[Fault]) -> bool {
         .all(|(index, fault)| faults[..index].iter().all(|it| it.node != fault.node));
     let on_servers = faults.iter().filter(|fault| fault.node.kind != Kind::Mount).count();
     distinct
+        && faults.iter().all(|fault| !fault.action.is_partial())
         && (on_servers == 1 || faults.iter().all(|fault| !fault.action.spreads()))
         && (destroyed <= 1 || (destroyed == 2 && faults.len() == 2))
         && (!has(Action::Flip, Kind::Storage) || touching(Kind::Storage) == 1)

@@ -22,13 +22,13 @@ const RECOVERY: Duration = Duration::from_secs(180);
 const RECONNECTING: Time = FAILOVER;
 
 pub struct Injector<'a> {
-    lab: &'a Arc<Lab>,
+    pub(super) lab: &'a Arc<Lab>,
     menu: &'a Menu,
     random: Random,
     twins: Twins,
     /// Nodes on their way up. Each thread gives the time at which its node got there.
     starting: Vec<(Node, JoinHandle<Result<Time>>)>,
-    timeline: Timeline,
+    pub(super) timeline: Timeline,
 }
 
 impl Stage for Injector<'_> {
@@ -80,6 +80,13 @@ impl<'a> Injector<'a> {
             fault.roommates =
                 fault.roommates.iter().map(|&node| self.resolve(node)).collect::<Result<_>>()?;
         }
+        if let [fault, kill @ ..] = &faults[..]
+            && fault.action.is_partial()
+        {
+            let played = self.partial_episode(fault, kill.first());
+            played.and(self.await_starts()).with_context(|| format!("in the fault '{}'", fault.kind()))?;
+            return self.recover(&faults, Instant::now());
+        }
         match &faults[..] {
             [only] => self.timeline.begin(only.kind(), 1, only.stall_limit()),
             _ => self.timeline.begin("several at once".into(), faults.len(), None),
@@ -108,7 +115,7 @@ impl<'a> Injector<'a> {
         Ok(node.kind.node((leader.index + node.index) % self.lab.plan().count(node.kind)))
     }
 
-    fn inflict(&mut self, fault: &Fault) -> Result<()> {
+    pub(super) fn inflict(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node, mut random) = (self.lab, fault.node, Random::seed_from_u64(fault.seed));
         let neighbour = fault.neighbour.map(|neighbour| format!(" from {neighbour}")).unwrap_or_default();
         let roommates: String = fault.roommates.iter().map(|roommate| format!(" {roommate}")).collect();
@@ -136,10 +143,11 @@ impl<'a> Injector<'a> {
                 let mibps = [0, 2, 10, 30].choose(&mut random).copied();
                 lab.slow(node, random.random_range(0..lab.plan().drives), mibps)
             }
+            partial => unreachable!("{partial:?} has an episode of its own"),
         }
     }
 
-    fn relieve(&mut self, fault: &Fault) -> Result<()> {
+    pub(super) fn relieve(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node) = (self.lab, fault.node);
         match fault.action {
             Action::Kill
@@ -164,6 +172,7 @@ impl<'a> Injector<'a> {
             // Damage that nobody has come across yet would add up with that of later episodes.
             Action::Flip => lab.wipe(node).and_then(|()| lab.start(node))?,
             Action::Slow => (0..lab.plan().drives).try_for_each(|drive| lab.slow(node, drive, None))?,
+            partial => unreachable!("{partial:?} has an episode of its own"),
         }
         self.note(format!("end of {} {node}", fault.action.name()));
         if fault.action != Action::Kill {
@@ -298,7 +307,7 @@ impl<'a> Injector<'a> {
         }
     }
 
-    fn note(&mut self, text: String) {
+    pub(super) fn note(&mut self, text: String) {
         eprintln!("{:9.3}  {text}", crate::report::seconds(now() - self.timeline.origin()));
         self.timeline.notes.push((now(), text));
     }

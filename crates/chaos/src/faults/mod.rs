@@ -6,6 +6,7 @@
 mod disks;
 mod draw;
 mod inject;
+mod partial;
 
 use std::time::Duration;
 
@@ -17,10 +18,15 @@ use crate::history::{SECOND, Time};
 
 /// The longest stall that the loss of one server or leader may cause.
 pub const FAILOVER: Time = 3 * SECOND;
+/// The longest stall that a partial failure may cause, also beside a dead server.
+pub const PARTIAL_FAILOVER: Time = 6 * SECOND;
+/// How soon the status must name the part that has partly failed.
+pub const NAMING: Time = 10 * SECOND;
 /// How much longer a call may wait for what a dead client holds.
 pub const CLIENT_LEASE: Time = 10 * SECOND;
 
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+/// Those from `Strand` on are partial failures.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum)]
 pub enum Action {
     /// SIGKILL
     Kill,
@@ -52,6 +58,26 @@ pub enum Action {
     MachinePause,
     /// Cut such a machine off, while its own nodes still reach each other
     MachineCut,
+    /// Cut a leader off from some or all of its users, while it still reaches etcd
+    Strand,
+    /// Drop 30% of a server's packets
+    LossyLink,
+    /// Limit a server's link to 10 Mbit/s
+    SlowLink,
+    /// Cut two servers off from each other, until the cluster has rebuilt around them
+    Sever,
+    /// A drive completes no I/O
+    HungDrive,
+    /// Wipe a server, and hang one of its new drives while it is being filled
+    HungReplacement,
+    /// Limit a drive to 1 MiB/s
+    SlowDrive,
+    /// All the data on a drive gives EIO until it is overwritten
+    MediaErrors,
+    /// Another program fills a drive's file system
+    FullDrive,
+    /// Restart a server with a drive that gives EIO for everything
+    DeadAtBoot,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +98,15 @@ pub struct Fault {
 impl Action {
     fn destroys(self) -> bool {
         matches!(self, Self::Wipe | Self::Rewind | Self::Flip | Self::Rollback)
+    }
+
+    pub fn all_but_partial() -> Vec<Self> {
+        let all = <Self as clap::ValueEnum>::value_variants().iter().copied();
+        all.filter(|action| !action.is_partial()).collect()
+    }
+
+    fn is_partial(self) -> bool {
+        self >= Self::Strand
     }
 
     /// Whether it hits servers beside its own.
