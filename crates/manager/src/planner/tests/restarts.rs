@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use catena_types::heartbeat::Note;
 use catena_types::{ChainId, ChainVersion, Version};
-use catena_wire::manager::{Admin, Response};
+use catena_wire::manager::{Admin, Resolution, Response};
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
@@ -286,4 +286,38 @@ fn a_witness_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN) == [second]);
     cluster.restart(first);
     cluster.until_whole(seconds(5));
+}
+
+#[test]
+fn a_copy_with_lost_writes_is_kept_though_its_chain_was_rebuilt_until_the_operator_decides() {
+    for resolution in [Resolution::Merge, Resolution::Discard] {
+        let (mut cluster, [_, middle, tail]) = head_returns_first(false);
+        let kept =
+            cluster.chain(CHAIN).witnesses.iter().copied().find(|&it| cluster.owner(it) == tail).unwrap();
+        cluster.restart(middle);
+        cluster.until(seconds(60), |cluster| cluster.members(CHAIN).len() == 3);
+        let lost = Version { chain: ChainVersion(1), sequence: 9 };
+        cluster.nodes.iter_mut().for_each(|node| node.highest = Version { chain: ChainVersion(9), ..lost });
+        cluster.run(seconds(2));
+        let node = &mut cluster.nodes[tail];
+        (node.highest, node.is_ahead) = (lost, true);
+        let drive = node.heartbeat.targets.iter_mut().find(|drive| drive.id == kept).unwrap();
+        drive.newest_committed = vec![(CHAIN, lost)];
+        cluster.restart(tail);
+        cluster.run(seconds(30));
+        assert_eq!(cluster.status().rolled_back[0].kept_on.len(), 1);
+        assert!(cluster.takes_writes(CHAIN) && !cluster.chain(CHAIN).has_member(kept));
+        assert!(!cluster.nodes[tail].discarded.contains(&(kept, CHAIN)));
+
+        assert_eq!(
+            cluster.planner.admin(&Admin::Resolve(vec![CHAIN], resolution), cluster.now),
+            Response::NotYet
+        );
+        cluster.until(seconds(5), |cluster| match resolution {
+            Resolution::Merge => cluster.members(CHAIN) == [tail],
+            _ => cluster.nodes[tail].discarded.contains(&(kept, CHAIN)),
+        });
+        cluster.until_whole(seconds(30));
+        assert!(cluster.takes_writes(CHAIN) && cluster.status().rolled_back.is_empty());
+    }
 }
