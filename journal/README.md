@@ -113,3 +113,4 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Hostile writers](hostile-writers.md) | Sharing write memory between credentials without demanding a rate, and keeping the index from filling a drive |
 | [Media errors](media-errors.md) | Treating `EIO` as a checksum failure, and a mirror for the log that writers do not wait for |
 | [Two rolled-back drives](two-rolled-back-drives.md) | Noticing that a chain resumed without its last writes, and what can be restored without the operator |
+| [Drives that fill up, die and come back](drive-lifecycle.md) | Restarting one drive in a running server, numbers on the drives, and space held for the log and the index |

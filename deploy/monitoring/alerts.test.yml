@@ -54,6 +54,7 @@ tests:
       - {series: 'catena_cluster_drive_state{state="laggard"}', values: 1x40}
       - {series: 'catena_cluster_faulty_part{part="drive 0 of s"}', values: 1x40}
       - {series: 'catena_drive_works', values: 0x40}
+      - {series: 'catena_drive_file_system_full', values: 1x40}
       - {series: 'catena_drive_has_read_errors', values: 1x40}
       - {series: 'catena_drive_mended_total', values: 0x20 1x20}
       - {series: 'catena_drive_unmendable_total', values: 0x20 1x20}
@@ -87,6 +88,7 @@ tests:
           - {labels: '{alertname="CatenaServerDown"}', value: 1}
           - {labels: '{alertname="CatenaNodeUnreachable"}', value: 1}
           - {labels: '{alertname="CatenaDriveFailed"}', value: 1}
+          - {labels: '{alertname="CatenaDriveFileSystemFull"}', value: 1}
           - {labels: '{alertname="CatenaDriveReadErrors"}', value: 1}
           - {labels: '{alertname="CatenaDriveImpaired"}', value: 1}
           - {labels: '{alertname="CatenaCorruptionMended"}', value: 1}

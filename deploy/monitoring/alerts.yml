@@ -97,6 +97,13 @@ groups:
           summary: "{{ $labels.instance }} drive {{ $labels.drive }} has failed"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivefailed
 
+      - alert: CatenaDriveFileSystemFull
+        expr: catena_drive_file_system_full == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Something has filled the file system of {{ $labels.instance }} drive {{ $labels.drive }}"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivefilesystemfull
+
       - alert: CatenaDriveReadErrors
         expr: catena_drive_has_read_errors == 1
         labels: {severity: warning}

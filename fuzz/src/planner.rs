@@ -67,6 +67,7 @@ fn server(number: usize) -> Heartbeat {
         replaces: None,
         applied: None,
         delay: Duration::ZERO,
+        unusable: Vec::new(),
         network: Default::default(),
         probes: Vec::new(),
         targets: vec![target],

@@ -1,14 +1,20 @@
-//! `catena drain` and `catena forget`: taking drives out of a cluster.
+//! `catena drain`, `catena forget` and `catena drive`: putting drives into a cluster, and taking them out.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use catena_wire::manager::{Admin, Drives, Status, TargetState};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use catena_types::heartbeat::BayInfo;
+use catena_wire::LanePool;
+use catena_wire::manager::{Admin, Drives, ServerStatus, Status, TargetState};
+use catena_wire::storage::{Request, Response};
 use serde_json::json;
 
-use crate::cluster::{Address, Cluster};
+use crate::cluster::{Address, Cluster, PATIENCE};
 use crate::status;
 use crate::terminal::{Output, Step};
+
+/// Opening a drive replays its log, and closing one waits for its last writes.
+const SERVER_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(allow_missing_positional = true)]
@@ -34,6 +40,26 @@ pub struct Drain {
     /// Put it back into use
     #[arg(long, conflicts_with = "wait")]
     undo: bool,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Change {
+    /// Open the drive in a directory of the server, formatting the directory if it is empty
+    #[command(allow_missing_positional = true)]
+    Add {
+        #[command(flatten)]
+        address: Address,
+        /// The server's name, as in `catena status`
+        server: String,
+        /// A directory on the new drive, as an absolute path on that server
+        #[arg(long, value_name = "PATH")]
+        directory: String,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Drain a drive if it still works, close it so that it can be unmounted, and forget it
+    #[command(mut_arg("drive", |drive| drive.required(true).help("Which of its drives, as in `catena status --drives`")))]
+    Remove(Selection),
 }
 
 impl Selection {
@@ -69,6 +95,82 @@ pub fn forget(selection: &Selection) -> Result<()> {
         "forgotten",
         format!("{} is forgotten, and its chains are being rebuilt.", selection.drives()),
     )
+}
+
+pub fn change(change: &Change) -> Result<()> {
+    match change {
+        Change::Add { address, server, directory, output } => {
+            add(&address.connect()?, server, directory, output)
+        }
+        Change::Remove(selection) => remove(selection),
+    }
+}
+
+fn add(cluster: &Cluster, name: &str, directory: &str, output: &Output) -> Result<()> {
+    ensure!(directory.starts_with('/'), "--directory must be an absolute path on {name}");
+    let bay = ask_server(cluster, &find_server(cluster, name)?, &Request::AddDrive(directory.into()))?;
+    let number = bay.context("the server did not say which drive it added")?.number;
+    output.report(
+        &json!({ "server": name, "drive": number, "state": "in_use" }),
+        format!(
+            "{directory} is drive {number} of {name}. Make sure that it is listed under `drives` in that server's \
+             configuration, or the server will start without it next time."
+        ),
+    )
+}
+
+fn remove(selection: &Selection) -> Result<()> {
+    let (cluster, drives) = (selection.address.connect()?, selection.drives());
+    let number = selection.drive.context("say which drive, with --drive")?;
+    let server = find_server(&cluster, &drives.server)?;
+    let states = Vec::from_iter(server.targets.iter().filter(|it| it.slot == number).map(|it| it.state));
+    if states.iter().any(|state| !matches!(state, TargetState::Failed | TargetState::Down)) {
+        cluster.order(Admin::Drain(drives.clone()))?;
+        await_drained(&cluster, &drives);
+    }
+    // The server and the manager each learn of the other's last step with the next heartbeat.
+    let bay = retry(|| ask_server(&cluster, &server, &Request::RemoveDrive(number)))?;
+    ensure!(bay.is_some() || !states.is_empty(), "there is no {drives}; `catena status --drives` lists them");
+    if !states.is_empty() {
+        retry(|| cluster.order(Admin::Forget(drives.clone())))?;
+    }
+    let advice =
+        bay.map(|bay| format!(" Take {} out of `drives` in that server's configuration.", bay.directory));
+    selection.report(
+        "removed",
+        format!("{drives} is removed, and can be unmounted.{}", advice.unwrap_or_default()),
+    )
+}
+
+fn find_server(cluster: &Cluster, name: &str) -> Result<ServerStatus> {
+    let server = cluster.status()?.servers.into_iter().find(|server| server.name == name);
+    let server = server
+        .with_context(|| format!("{name} is not part of this cluster; `catena status` lists what is"))?;
+    ensure!(server.up, "{name} is down; change `drives` in its configuration before you start it");
+    Ok(server)
+}
+
+fn ask_server(cluster: &Cluster, server: &ServerStatus, request: &Request) -> Result<Option<BayInfo>> {
+    let exchange = || {
+        let mut lane =
+            LanePool::new(&cluster.endpoint).get(server.address, Instant::now() + SERVER_PATIENCE)?;
+        lane.send(request)?;
+        lane.receive()
+    };
+    match exchange().with_context(|| format!("{} does not answer", server.name))? {
+        Response::Bay(outcome) => outcome.map_err(|reason| anyhow!("{} refuses: {reason}", server.name)),
+        other => bail!("{} answered {other:?}; this command needs admin credentials", server.name),
+    }
+}
+
+fn retry<T>(mut step: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match step() {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(100)),
+            outcome => return outcome,
+        }
+    }
 }
 
 fn await_drained(cluster: &Cluster, drives: &Drives) {

@@ -66,6 +66,9 @@ enum Command {
     Drain(drives::Drain),
     /// Declare a dead server or drive gone for good, and rebuild its chains at once
     Forget(drives::Selection),
+    /// Add a drive to a running storage server, or remove one
+    #[command(subcommand)]
+    Drive(drives::Change),
     /// Make a further volume appear as a directory, when one is not enough for the files or the opens
     Graft(graft::Graft),
     /// Show how much each volume holds, or limit the bytes and files of one
@@ -185,6 +188,7 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
         Command::Fsck(options) => fsck::run(&options),
         Command::Doctor(options) => doctor::run(&options, settings),
         Command::Drain(drain) => drives::drain(&drain),
+        Command::Drive(change) => drives::change(&change),
         Command::Forget(selection) => drives::forget(&selection),
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),

@@ -11,8 +11,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use catena_types::heartbeat::Lineage;
-use catena_types::{Chain, ClusterId, TargetId, checksum};
+use catena_types::{ClusterId, TargetId, checksum};
 use rustix::fs::{OFlags, fstatvfs};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, DiskFile, Mutation, at};
 use crate::{Error, FAULT_FILE, Result, THROTTLE_FILE};
@@ -26,8 +28,17 @@ const FORMATTING_FILE: &str = "identity.new";
 /// Raised by any change to what a drive holds that another release would misread.
 pub const FORMAT: u64 = 2;
 const LINEAGE_FILE: &str = "lineage";
-const CHAINS_FILE: &str = "chains";
-const NEXT_CHAINS_FILE: &str = "chains.new";
+pub const CHAINS_FILE: &str = "chains";
+pub const LABEL_FILE: &str = "label";
+const NOTE_FILES: [&str; 2] = [CHAINS_FILE, LABEL_FILE];
+const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
+
+/// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub server: String,
+    pub number: u16,
+}
 
 pub struct Directory {
     disk: Arc<dyn Disk>,
@@ -41,7 +52,9 @@ impl Directory {
         let refuse = |reason: String| Error::Refused(format!("drive {}: {reason}", path.display()));
         let lock = File::open(path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory | io::ErrorKind::PermissionDenied => {
-                refuse(format!("{error}; create the directory, or mount the drive there"))
+                refuse(format!(
+                    "{error}; mount the drive, and create the directory on it if the drive is new"
+                ))
             }
             _ => Error::Failed(at(path)(error).to_string()),
         })?;
@@ -150,22 +163,29 @@ impl Directory {
         file.sync()
     }
 
-    /// Every member of a chain records it, so a file that is damaged counts as none.
-    pub fn chains(&self) -> Option<Vec<Chain>> {
-        let bytes = fs::read(self.path.join(CHAINS_FILE)).ok()?;
+    /// What was last given to [`Self::record_note`]. No note is vital, so one that is damaged counts as none.
+    pub fn note<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        let bytes = fs::read(self.path.join(name)).ok()?;
         let (sum, body) = bytes.split_first_chunk()?;
         (u32::from_le_bytes(*sum) == checksum(body)).then(|| postcard::from_bytes(body).ok())?
     }
 
-    pub fn record_chains(&self, chains: &[Chain]) -> io::Result<()> {
-        let body = postcard::to_stdvec(chains).map_err(io::Error::other)?;
+    /// Atomically and durably replaces one of the [`NOTE_FILES`].
+    pub fn record_note(&self, name: &str, note: &impl Serialize) -> io::Result<()> {
+        let (body, draft) = (postcard::to_stdvec(note).map_err(io::Error::other)?, format!("{name}.new"));
         // A crash may have left one.
-        let _ = self.apply(NEXT_CHAINS_FILE, Mutation::Remove);
-        let file = self.create(NEXT_CHAINS_FILE).map_err(io::Error::other)?;
+        let _ = self.apply(&draft, Mutation::Remove);
+        let file = self.create(&draft).map_err(io::Error::other)?;
         file.write(0, &[&checksum(&body).to_le_bytes()[..], &body].concat())?;
         file.sync()?;
-        self.apply(NEXT_CHAINS_FILE, Mutation::Rename { to: &self.path.join(CHAINS_FILE) })?;
+        self.apply(&draft, Mutation::Rename { to: &self.path.join(name) })?;
         self.sync()
+    }
+
+    /// Whether it shares a file system with the operating system.
+    pub fn is_on_system_disk(&self) -> io::Result<bool> {
+        let device = self.lock.metadata()?.dev();
+        Ok(SYSTEM_DIRECTORIES.iter().any(|path| fs::metadata(path).is_ok_and(|it| it.dev() == device)))
     }
 
     /// Opens a file, first making it durably if it does not exist.
@@ -209,7 +229,7 @@ impl Directory {
         self.disk.apply(&path, mutation).map_err(at(&path))
     }
 
-    fn refuse(&self, reason: String) -> Error {
+    pub fn refuse(&self, reason: String) -> Error {
         Error::Refused(format!("drive {}: {reason}", self.path.display()))
     }
 }
@@ -219,17 +239,8 @@ pub fn data_file_number(name: &str) -> Option<u64> {
 }
 
 fn is_ours(name: &str) -> bool {
-    [
-        IDENTITY_FILE,
-        FORMATTING_FILE,
-        LINEAGE_FILE,
-        CHAINS_FILE,
-        NEXT_CHAINS_FILE,
-        INDEX_FILE,
-        LOG_FILE,
-        LOG_MIRROR_FILE,
-    ]
-    .contains(&name)
+    [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE].contains(&name)
+        || NOTE_FILES.contains(&name.strip_suffix(".new").unwrap_or(name))
         || data_file_number(name).is_some()
 }
 

@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -19,13 +19,35 @@ pub const PAGE_BYTES: usize = 4096;
 pub enum Mutation<'a> {
     Create,
     Remove,
-    Rename { to: &'a Path },
+    Rename {
+        to: &'a Path,
+    },
     SyncDirectory,
-    Write { file: &'a File, offset: u64, bytes: &'a [u8] },
-    SetLength { file: &'a File, length: u64 },
-    Allocate { file: &'a File, range: Range<u64> },
-    Punch { file: &'a File, range: Range<u64> },
-    Sync { file: &'a File },
+    Write {
+        file: &'a File,
+        offset: u64,
+        bytes: &'a [u8],
+    },
+    SetLength {
+        file: &'a File,
+        length: u64,
+    },
+    Allocate {
+        file: &'a File,
+        range: Range<u64>,
+    },
+    /// Allocates the first `bytes` without changing the file's length.
+    Reserve {
+        file: &'a File,
+        bytes: u64,
+    },
+    Punch {
+        file: &'a File,
+        range: Range<u64>,
+    },
+    Sync {
+        file: &'a File,
+    },
 }
 
 pub trait Disk: Send + Sync + std::fmt::Debug {
@@ -55,6 +77,7 @@ impl Disk for HostDisk {
             Mutation::Write { file, offset, bytes } => file.write_all_at(bytes, offset),
             Mutation::SetLength { file, length } => file.set_len(length),
             Mutation::Allocate { file, range } => advise_space(file, FallocateFlags::empty(), range),
+            Mutation::Reserve { file, bytes } => advise_space(file, FallocateFlags::KEEP_SIZE, 0..bytes),
             Mutation::Punch { file, range } => {
                 advise_space(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range)
             }
@@ -193,6 +216,15 @@ impl DiskFile {
 
     pub fn allocate(&self, range: Range<u64>) -> io::Result<()> {
         self.apply(Mutation::Allocate { file: &self.file, range })
+    }
+
+    pub fn reserve(&self, bytes: u64) -> io::Result<()> {
+        self.apply(Mutation::Reserve { file: &self.file, bytes })
+    }
+
+    /// What the file takes in the file system. For a sparse or a preallocated file, that is not its length.
+    pub fn stored_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(at(&self.path))?.blocks() * 512)
     }
 
     pub fn punch(&self, range: Range<u64>) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The drive as the storage server sees it. Calls block, and any number of threads may make them.
 
 use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,7 +13,7 @@ use catena_types::{
 
 use crate::carried;
 use crate::data::{Source, Stay};
-use crate::directory::Directory;
+use crate::directory::{CHAINS_FILE, Directory, LABEL_FILE, Label};
 use crate::disk::{Disk, HostDisk};
 use crate::engine::{Claim, Engine};
 use crate::faults::FaultyDisk;
@@ -30,6 +31,8 @@ const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
 const MOST_QUEUED: usize = 4096;
 /// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
 const NO_CHAIN: ChainId = ChainId(u32::MAX);
+const ON_SYSTEM_DISK: &str = "is on the system disk, so its drive is probably not mounted; mount the drive, or pass \
+                              --allow-system-disk if chunks really belong there";
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -39,6 +42,10 @@ pub struct Options {
     pub tally_directory: Option<PathBuf>,
     /// Obey the files [`FAULT_FILE`](crate::FAULT_FILE) and [`THROTTLE_FILE`](crate::THROTTLE_FILE). For tests only.
     pub inject_faults: bool,
+    /// Allocate the log and room for the index in advance, so that the drive survives a full file system.
+    pub preallocate: bool,
+    /// Refuse to format a directory on the system disk, where it is most likely an empty mount point.
+    pub avoid_system_disk: bool,
 }
 
 impl Options {
@@ -129,6 +136,9 @@ impl Drive {
     ) -> Result<Self> {
         let id = match id {
             Some(id) => id,
+            None if options.avoid_system_disk && directory.is_on_system_disk()? => {
+                return Err(directory.refuse(ON_SYSTEM_DISK.into()));
+            }
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
         let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes)?;
@@ -140,6 +150,10 @@ impl Drive {
             Tally::open(directory, id, engine.mark()).inspect_err(complain).ok()
         });
         let token = engine.tally.as_ref().map_or_else(rand::random, |tally| tally.token);
+        if options.preallocate {
+            engine.reserve_log()?;
+            engine.reserve_index()?;
+        }
         engine.measure()?;
         let engine = Arc::new(engine);
         Ok(Self {
@@ -167,12 +181,32 @@ impl Drive {
 
     /// What was last given to [`Self::record_chains`], unless it has been damaged since.
     pub fn chains(&self) -> Vec<Chain> {
-        self.engine.directory.chains().unwrap_or_default()
+        self.engine.directory.note(CHAINS_FILE).unwrap_or_default()
     }
 
     /// Durable on return. An error leaves the drive in use.
     pub fn record_chains(&self, chains: &[Chain]) -> std::io::Result<()> {
-        self.engine.directory.record_chains(chains)
+        self.engine.directory.record_note(CHAINS_FILE, &chains)
+    }
+
+    /// What was last given to [`Self::record_label`], unless it has been damaged since.
+    pub fn label(&self) -> Option<Label> {
+        self.engine.directory.note(LABEL_FILE)
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_label(&self, label: &Label) -> std::io::Result<()> {
+        self.engine.directory.record_note(LABEL_FILE, label)
+    }
+
+    /// Whether some process has the drive in `directory` open.
+    pub fn is_locked(directory: &Path) -> bool {
+        File::open(directory).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// Whether something else has filled the drive's file system, so that it refuses new data.
+    pub fn is_host_full(&self) -> bool {
+        self.engine.space.lock().usage().is_host_full()
     }
 
     /// Counts durable commits. Only an old copy of the drive opens below a mark that it once had.

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::fs::{Advice, fadvise};
 
 use crate::carried::{Cargo, Loading};
 use crate::catalog::{Catalog, Ticket};
@@ -53,6 +54,7 @@ pub struct Engine {
     filing: Mutex<Ticket>,
     mark: AtomicU64,
     pub tally: Option<Tally>,
+    pub preallocates: bool,
     failure: OnceLock<Error>,
     /// Last, so that the lock outlasts the index's final writes.
     pub directory: Directory,
@@ -94,6 +96,7 @@ impl Engine {
             filing: Mutex::default(),
             mark: end.batches.into(),
             tally: None,
+            preallocates: options.preallocate,
             failure: OnceLock::new(),
             directory,
         })
@@ -241,6 +244,9 @@ impl Engine {
             drop(unfiled);
             self.vital(self.data.sync())?;
             self.vital(self.index.file(&changes, end))?;
+            if self.preallocates {
+                self.vital(self.reserve_index())?;
+            }
             self.measure()?;
             self.unfiled.lock().start = end;
             *filed += changes.len() as u64;
@@ -297,5 +303,17 @@ impl Drop for Claim<'_> {
             None => catalog.release(self.key),
         }
         self.engine.claim_ended.notify_all();
+    }
+}
+
+impl Drop for Engine {
+    /// After a failed sync the page cache may hold bytes that never reached the device, and that it will not write
+    /// again. The next opening must not believe them.
+    fn drop(&mut self) {
+        if self.health().is_err() {
+            for file in [INDEX_FILE, LOG_FILE].iter().filter_map(|name| self.directory.open(name).ok()) {
+                let _ = fadvise(file.handle(), 0, None, Advice::DontNeed);
+            }
+        }
     }
 }

@@ -12,8 +12,8 @@ pub enum Error {
     /// The drive no longer knows what it holds. See [`crate::Drive::reformat`].
     #[error("the drive's index is damaged ({0}); it must start over and be filled from its peers")]
     Damaged(String),
-    /// After a failed write or sync nobody knows what is on the disk, so the drive stops for good.
-    #[error("the drive has failed ({0}); check it, then restart the server or replace the drive")]
+    /// After a failed write or sync nobody knows what is on the disk, so the drive stops until it is opened again.
+    #[error("the drive has failed ({0}); its server tries it again, and if it keeps failing, replace it")]
     Failed(String),
     #[error("the drive is full")]
     NoSpace,

@@ -122,7 +122,7 @@ fn needs_space(path: &Path, mutation: &Mutation<'_>) -> io::Result<bool> {
     Ok(match mutation {
         Mutation::Create => !path.exists(),
         Mutation::Write { file, offset, bytes } => !is_data && offset + bytes.len() as u64 > allocated(file)?,
-        Mutation::Allocate { .. } => true,
+        Mutation::Allocate { .. } | Mutation::Reserve { .. } => true,
         _ => false,
     })
 }

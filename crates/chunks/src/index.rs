@@ -6,7 +6,7 @@
 mod backend;
 
 use std::ops::Bound;
-use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{ChainId, ChunkId, ChunkState, InodeId};
@@ -40,6 +40,7 @@ pub struct Summary {
 pub struct Index {
     tree: Database,
     file: DiskFile,
+    length: Arc<AtomicU64>,
     write_failure: Arc<OnceLock<String>>,
 }
 
@@ -58,15 +59,20 @@ impl Index {
     }
 
     fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
-        let write_failure = Arc::default();
-        let sealed = backend::SealedFile::new(file.clone(), Arc::clone(&write_failure));
+        let (write_failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
+        let sealed = backend::SealedFile::new(file.clone(), Arc::clone(&write_failure), length.clone());
         let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(sealed)?;
-        Ok(Self { tree, file, write_failure })
+        Ok(Self { tree, file, length, write_failure })
     }
 
     /// What the index takes in the host file system. The file is sparse, so its length says little.
     pub fn stored_bytes(&self) -> std::io::Result<u64> {
-        Ok(self.file.handle().metadata()?.blocks() * 512)
+        self.file.stored_bytes()
+    }
+
+    /// How much of its file the tree may write to without growing.
+    pub fn length(&self) -> u64 {
+        self.length.load(Relaxed)
     }
 
     /// The write or sync that failed, if one has. The tree tells other threads only that something did.

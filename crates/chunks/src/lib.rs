@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity   the cluster and the target that this directory belongs to
+//! label      the server that uses the drive, and the drive's number there
 //! data-N     chunks' bytes, in runs of 4 KiB units
 //! log        a ring of the latest changes, one batch for each group commit
 //! log-mirror a second copy of the log, read only where the log has a bad sector
@@ -35,6 +36,7 @@ mod patch;
 mod pinned;
 mod queue;
 mod record;
+mod reserve;
 mod residence;
 mod runs;
 mod scrub;
@@ -46,7 +48,7 @@ mod throttle;
 mod upkeep;
 mod welcome;
 
-pub use directory::FORMAT;
+pub use directory::{FORMAT, Label};
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
 pub use faults::FAULT_FILE;

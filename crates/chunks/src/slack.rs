@@ -58,6 +58,8 @@ pub struct Usage {
     pub host_size: u64,
     pub host_available: u64,
     pub index_bytes: u64,
+    /// The index holds a [reserve](crate::reserve) in which it can double.
+    pub has_reserve: bool,
 }
 
 impl Usage {
@@ -66,5 +68,11 @@ impl Usage {
         let growth = (unfiled * GROWTH_PER_CHANGE_BYTES).min(self.index_bytes + NEW_RECORDS_BYTES);
         let slack = slack_bytes(self.host_size);
         priority.is_allowed((slack + growth).saturating_sub(self.host_available), slack)
+            || priority == Priority::Bookkeeping && self.has_reserve
+    }
+
+    /// Even the slack is going, which the drive's own data never takes.
+    pub fn is_host_full(self) -> bool {
+        !self.allows(Priority::Write, 0)
     }
 }

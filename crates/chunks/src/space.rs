@@ -83,6 +83,10 @@ impl Space {
         (self.capacity, allowed.min(host_bytes.saturating_add(self.spare.bytes() - self.promised)))
     }
 
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
     pub fn set_usage(&mut self, usage: Usage) {
         self.usage = usage;
     }

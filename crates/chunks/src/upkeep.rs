@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 use catena_types::Patch;
 use parking_lot::{Condvar, Mutex};
 
+use crate::disk::unless_full;
 use crate::engine::Engine;
 use crate::log::MIRROR_LAG;
 use crate::record::Key;
+use crate::reserve::index_reserve_bytes;
 use crate::runs::{Run, length};
 use crate::slack::{Priority, Usage, slack_bytes};
 use crate::space::{GRAIN_BYTES, Shortage};
@@ -119,6 +121,7 @@ fn keep_space(engine: &Engine) -> Result<()> {
     let mut period_end = Instant::now() + PERIOD;
     let mut surplus = 0;
     let mut pause = Duration::ZERO;
+    let mut is_log_reserved = false;
     while engine.space_alarm.wait(pause) {
         engine.health()?;
         let now = Instant::now();
@@ -126,6 +129,10 @@ fn keep_space(engine: &Engine) -> Result<()> {
         if now >= period_end {
             surplus = engine.space.lock().end_period();
             period_end = now + PERIOD;
+            if engine.preallocates {
+                is_log_reserved = is_log_reserved || engine.reserve_log()?;
+                engine.reserve_index()?;
+            }
         }
         let wanted = engine.space.lock().wanted_ahead();
         let busy = if wanted > 0 { engine.grow_ahead(wanted)? } else { engine.shrink(&mut surplus)? };
@@ -177,7 +184,9 @@ impl Engine {
     /// Looks at the host file system and the index's size, and remembers what it finds.
     pub fn measure(&self) -> Result<Usage> {
         let (host_size, host_available) = self.vital(self.directory.host_space())?;
-        let usage = Usage { host_size, host_available, index_bytes: self.vital(self.index.stored_bytes())? };
+        let index_bytes = self.vital(self.index.stored_bytes())?;
+        let has_reserve = index_bytes >= index_reserve_bytes(self.index.length());
+        let usage = Usage { host_size, host_available, index_bytes, has_reserve };
         self.space.lock().set_usage(usage);
         Ok(usage)
     }
@@ -253,7 +262,8 @@ impl Engine {
     }
 
     fn give_back(&self, run: Run) -> Result<()> {
-        self.vital(self.data.punch(&run))?;
+        // Splitting an extent can itself need space. The run is then allocated again, harmlessly, when it is next used.
+        self.vital(unless_full(self.data.punch(&run)))?;
         self.space.lock().add_hole(run);
         Ok(())
     }

@@ -33,6 +33,8 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
         rack: Some(config.rack),
         mounts: Some(0),
         etcd: true,
+        // Thousands of drives share one disk.
+        flags: vec!["storage=--no-preallocate".parse()?],
         ..Options::default()
     };
     let lab = Lab::create(directory, binary, &options)?;

@@ -1,5 +1,5 @@
 //! Each node's command line. It differs from production only in the wait before rebuilding, and in that storage
-//! servers accept injected faults.
+//! servers accept injected faults and drives on the system disk.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -51,7 +51,7 @@ fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
     for drive in 0..plan.drives {
         command.arg("--drive").arg(lab.directory.drive(node, drive));
     }
-    command.arg("--inject-faults");
+    command.args(["--inject-faults", "--allow-system-disk"]);
     command.arg("--run-dir").arg(lab.directory.memory(node));
     command.args(plan.drive_gib.map(|gib| format!("--drive-gib={gib}")));
     command

@@ -51,6 +51,7 @@ fn heartbeat(index: u8) -> Heartbeat {
         replaces: None,
         applied: None,
         delay: Duration::ZERO,
+        unusable: Vec::new(),
         network: Default::default(),
         probes: Vec::new(),
         targets: vec![TargetReport {

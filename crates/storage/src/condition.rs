@@ -9,6 +9,7 @@ use crate::target::Target;
 
 /// Damage is reported for this long after the last of it was found.
 const REPORTED_FOR: Duration = Duration::from_secs(3600);
+const FULL: &str = "its file system is full, so it takes no new data until space is freed there";
 
 /// The damage that a drive has shown since it was opened.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -25,6 +26,11 @@ pub struct DamageClock(Mutex<(Damage, Option<Instant>)>);
 impl Target {
     /// A sentence for the operator. It takes no lock that is held across disk I/O.
     pub fn warning(&self) -> Option<String> {
+        let full = self.drive.is_host_full().then(|| FULL.to_owned());
+        full.into_iter().chain(self.damage_warning()).reduce(|first, second| format!("{first}; {second}"))
+    }
+
+    fn damage_warning(&self) -> Option<String> {
         self.recent_damage().map(|Damage { read_errors, mended, unmendable }| {
             let found =
                 format!("{read_errors} reads failed with media errors, and {mended} repairs were made");

@@ -2,6 +2,7 @@
 //!
 //! This thread has connections of its own, and takes no lock that is ever held across disk I/O.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
@@ -12,6 +13,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::probe::Probes;
 use crate::server::Server;
+use crate::target::Target;
 
 /// After this long a heartbeat is sent on every other connection too.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -89,6 +91,7 @@ impl<'a> Pulse<'a> {
             applied: None,
             delay: Duration::ZERO,
             targets: Vec::new(),
+            unusable: Vec::new(),
             network: NetworkReport::default(),
             probes: Vec::new(),
         };
@@ -107,8 +110,11 @@ impl<'a> Pulse<'a> {
         let has_served = heartbeat.applied.is_some();
         let with_chains = std::mem::take(is_recounting);
         let with_holdings = with_chains || !has_served || asked >= *holdings_due;
-        heartbeat.targets =
-            server.targets().map(|(slot, target)| target.report(slot, with_holdings, with_chains)).collect();
+        let (targets, closed) = server.bays.roll_call();
+        let reports =
+            targets.iter().map(|(number, target)| target.report(*number, with_holdings, with_chains));
+        heartbeat.targets = reports.chain(closed).collect();
+        heartbeat.unusable = server.bays.unusable();
         heartbeat.network = NetworkReport { moved_bytes: lane_bytes_moved(), late: server.peers.late() };
         heartbeat.probes = probes.report();
         let request = Request::Heartbeat(heartbeat.clone());
@@ -116,7 +122,7 @@ impl<'a> Pulse<'a> {
         let sent = answer.as_ref().map_or(asked, |&(_, sent)| sent);
         match answer.map(|(response, _)| response) {
             Ok(Response::Grant(grant)) => {
-                apply(server, &grant, sent);
+                apply(server, &targets, &grant, sent);
                 probes.follow(server, &grant.probes);
                 // The wait for a new leader says nothing about this server.
                 if heartbeat.applied.is_some_and(|applied| applied.term == grant.id.term) {
@@ -153,8 +159,10 @@ impl<'a> Pulse<'a> {
     }
 }
 
-fn apply(server: &Server, grant: &Grant, asked: Moment) {
-    for (_, target) in server.targets() {
+/// Only to the targets that the heartbeat named. One that was opened since must not serve until the
+/// manager has admitted it.
+fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: Moment) {
+    for (_, target) in targets {
         target.apply(grant, asked + grant.lease);
     }
     *server.lease_until.lock() = asked + grant.lease;

@@ -13,6 +13,7 @@
 //! share of the lanes' threads (`admission`), so a hung drive takes out only its own target.
 
 mod admission;
+mod bays;
 mod budget;
 mod condition;
 mod congestion;
@@ -42,7 +43,6 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
-use catena_types::Buffer;
 use catena_wire::{Credentials, Endpoint, Listener};
 
 use crate::server::Server;
@@ -67,12 +67,18 @@ pub struct Config {
     /// The server credentials, from `catena credentials create`
     #[arg(long, value_name = "FILE")]
     pub credentials: PathBuf,
-    /// A directory on a drive of its own; repeat for each drive, always in the same order
+    /// A directory on a drive of its own; repeat for each drive, in any order
     #[arg(long = "drive", required = true, value_name = "DIR")]
     pub drives: Vec<PathBuf>,
     /// Use at most this much of each drive [default: its whole file system]
     #[arg(long, value_name = "GIB", value_parser = parse_gib)]
     pub drive_gib: Option<f64>,
+    /// Allow a new drive in a directory on the system disk, which otherwise means that a drive is not mounted
+    #[arg(long)]
+    pub allow_system_disk: bool,
+    /// Do not set aside 24 MiB or more for each drive's log and index; a full file system then fails the drive
+    #[arg(long)]
+    pub no_preallocate: bool,
     /// Where it notes how far each drive has come; not on a drive, and kept until the machine restarts
     #[arg(long, value_name = "DIR", default_value = "/run/catena-storage")]
     pub run_dir: PathBuf,
@@ -92,6 +98,18 @@ pub struct Config {
     pub monitor: catena_monitor::Config,
 }
 
+impl Config {
+    fn drive_options(&self) -> catena_chunks::Options {
+        catena_chunks::Options {
+            capacity_bytes: self.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64),
+            tally_directory: Some(self.run_dir.clone()),
+            inject_faults: self.inject_faults,
+            preallocate: !self.no_preallocate,
+            avoid_system_disk: !self.allow_system_disk,
+        }
+    }
+}
+
 fn parse_gib(text: &str) -> anyhow::Result<f64> {
     text.parse()
         .ok()
@@ -106,9 +124,6 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     ensure!(
         !listen.ip().is_unspecified(),
         "--listen {listen} is not an address that other nodes can reach; give one of this machine's own"
-    );
-    Buffer::limit_pool(
-        config.drives.len() * (((config.write_memory_mib as usize) << 20) + catena_chunks::KEPT_BYTES),
     );
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?)
         .with_source_ip(config.source_ip.or(Some(listen.ip())))
@@ -125,7 +140,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     tracing::info!(%listen, "serving");
     workers::spawn("caretaker", {
         let server = server.clone();
-        move || server.replace_damaged_drives()
+        move || server.tend_drives()
     });
     catena_wire::be_urgent();
     heartbeat::run(&server)

@@ -1,5 +1,6 @@
-//! A storage server's metrics. A drive is named by its position, which outlives the targets in it.
+//! A storage server's metrics. A drive is named by its number, which outlives the targets in it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -47,12 +48,10 @@ pub fn measure(server: &Server, sheet: &mut Sheet) {
     for (reason, count) in REASONS.iter().zip(refusals) {
         sheet.counter("catena_storage_refusals_total", &[("reason", reason)], count.load(Relaxed), "Requests refused.");
     }
-    let mut works = vec![false; server.config.drives.len()];
-    for (drive, target) in server.targets() {
-        works[usize::from(drive)] = !target.has_failed();
-        measure_drive(&target, &[("drive", &drive)], sheet);
-    }
-    for (drive, works) in works.into_iter().enumerate() {
+    let targets = server.bays.targets();
+    targets.iter().for_each(|(drive, target)| measure_drive(target, &[("drive", drive)], sheet));
+    let open = targets.iter().map(|(drive, target)| (*drive, !target.has_failed()));
+    for (drive, works) in BTreeMap::from_iter(open.chain(server.bays.unusable().iter().map(|bay| (bay.number, false)))) {
         sheet.gauge("catena_drive_works", &[("drive", &drive)], works, "It is open, and has not failed.");
     }
 }
@@ -64,6 +63,7 @@ fn measure_drive(target: &Target, labels: Labels, sheet: &mut Sheet) {
     let (counters, (capacity, free)) = (meter.counters(drive), drive.space());
     sheet.gauge("catena_drive_capacity_bytes", labels, capacity, "Its size.");
     sheet.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
+    sheet.gauge("catena_drive_file_system_full", labels, drive.is_host_full(), "Something else has filled its file system.");
     sheet.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
     sheet.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
     sheet.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of its oldest unfinished transfer.");

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::Event;
 use catena_chunks::{Class, Pinned, Plan, Span};
+use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
@@ -54,7 +55,16 @@ impl LaneHandler for Server {
                 lane.set_deadline(Instant::now() + LONGEST_WAIT);
                 lane.send(&page.map_or_else(Response::Refused, Response::Inspected))
             }
-            Request::List { .. } | Request::Inspect { .. } => self.refuse(lane, Refusal::Forbidden),
+            Request::AddDrive(directory) if role == Role::Admin => {
+                answer_operator(lane, self.bays.add(directory.as_ref()).map(Some))
+            }
+            Request::RemoveDrive(number) if role == Role::Admin => {
+                answer_operator(lane, self.bays.remove(number))
+            }
+            Request::List { .. }
+            | Request::Inspect { .. }
+            | Request::AddDrive(_)
+            | Request::RemoveDrive(_) => self.refuse(lane, Refusal::Forbidden),
             Request::Peer | Request::Probe => self.refuse_and_close(lane, Refusal::Forbidden),
         }
     }
@@ -274,6 +284,11 @@ fn send_in_turn(lane: &mut Lane, slot: &Slot, mut bytes: &[u8]) -> io::Result<()
     let is_sent = lane.try_send(&mut bytes)?;
     drop(turn);
     if is_sent { Ok(()) } else { lane.send_bytes(bytes) }
+}
+
+fn answer_operator(lane: &mut Lane, outcome: Result<Option<BayInfo>, String>) -> io::Result<()> {
+    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.send(&Response::Bay(outcome))
 }
 
 /// For a client that reaches this member but not the head.

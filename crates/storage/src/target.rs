@@ -41,6 +41,8 @@ enum Mail {
 pub struct Target {
     pub id: TargetId,
     pub drive: Drive,
+    /// Higher than that of any target that this process has started before.
+    opening: u32,
     pub peers: Arc<Peers>,
     pub meter: Meter,
     pub damage_clock: DamageClock,
@@ -69,12 +71,13 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn start(drive: Drive, peers: Arc<Peers>, write_memory_bytes: usize) -> Arc<Self> {
+    pub fn start(drive: Drive, opening: u32, peers: Arc<Peers>, write_memory_bytes: usize) -> Arc<Self> {
         let (mail, mailbox) = sync_channel(MAIL);
         let target = Arc::new(Self {
             id: drive.id(),
             witness: Witness::new(&drive),
             drive,
+            opening,
             peers,
             meter: Meter::default(),
             damage_clock: DamageClock::default(),
@@ -143,6 +146,7 @@ impl Target {
         TargetReport {
             id: self.id,
             slot,
+            opening: self.opening,
             mark: self.drive.mark(),
             mark_at_open: self.drive.mark_at_open(),
             stamp: self.drive.stamp(),
@@ -150,7 +154,7 @@ impl Target {
             chains: with_chains.then(|| self.witness.chains()),
             capacity_bytes,
             free_bytes,
-            failure: self.failure.get().cloned(),
+            failure: self.failure(),
             warning: self.warning(),
             counters: self.meter.counters(&self.drive),
             stuck_us: self.meter.stuck_for().as_micros() as u64,
@@ -166,15 +170,19 @@ impl Target {
         outcome.map_err(|error| self.fail(error.to_string())).ok()
     }
 
-    fn fail(&self, reason: String) {
+    pub fn fail(&self, reason: String) {
         self.is_damaged.fetch_or(self.drive.is_damaged(), Relaxed);
         if self.failure.set(reason.clone()).is_ok() {
-            tracing::error!(target = %self.id, %reason, "the drive has failed");
+            tracing::error!(target = %self.id, %reason, "the drive has stopped");
         }
     }
 
     pub fn is_hung(&self) -> bool {
         self.last_tick.lock().elapsed() >= LONGEST_HOLD_UP
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        self.failure.get().cloned()
     }
 
     pub fn has_failed(&self) -> bool {

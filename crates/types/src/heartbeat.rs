@@ -37,6 +37,8 @@ pub struct Heartbeat {
     /// its processors with everything else, so this is how late any of its messages may be.
     pub delay: Duration,
     pub targets: Vec<TargetReport>,
+    /// The drives that the server should have, and cannot use.
+    pub unusable: Vec<BayInfo>,
     pub network: NetworkReport,
     /// Those that the last grant ordered.
     pub probes: Vec<Probe>,
@@ -51,11 +53,23 @@ pub struct NetworkReport {
     pub late: Vec<SocketAddr>,
 }
 
+/// A directory of a storage server that holds a drive, or should.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BayInfo {
+    /// See [`TargetReport::slot`].
+    pub number: u16,
+    pub directory: String,
+    /// Why no drive is in use there.
+    pub problem: Option<String>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TargetReport {
     pub id: TargetId,
-    /// The drive's position in the server's list. A new target in an old slot replaces what was there.
+    /// The drive's number in its server. A new target under an old number replaces what was there.
     pub slot: u16,
+    /// Rises when the same process opens the drive again. The manager treats that as a restart of this one drive.
+    pub opening: u32,
     /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
     pub mark: u64,
     pub mark_at_open: u64,
@@ -67,7 +81,7 @@ pub struct TargetReport {
     pub chains: Option<Vec<Chain>>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    /// Why the target has stopped for the rest of this incarnation, if it has.
+    /// Why the target has stopped for the rest of this opening, if it has.
     pub failure: Option<String>,
     /// What the operator should know about a target that still works.
     pub warning: Option<String>,

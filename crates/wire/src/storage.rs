@@ -1,5 +1,6 @@
 //! What is said on a lane to a storage server: a [`Request`], then its [`Response`].
 
+use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChainId, ChainVersion, ChunkId, Refusal, TargetId, Version, Write};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,10 @@ pub enum Request {
     ReadUnlessCrowded { read: Read, most: u32 },
     /// To any member, from admins only: a page of its own copies above `after`. Answered with `Inspected` or `Refused`.
     Inspect { route: Route, after: Option<ChunkId>, reads_data: bool },
+    /// From admins only: open the drive in this directory of the server. Answered with `Bay`.
+    AddDrive(String),
+    /// From admins only: close the drive with this number. Answered with `Bay`.
+    RemoveDrive(u16),
     /// From servers only, to measure the network. Fixed amounts of filler follow in both directions.
     Probe,
 }
@@ -65,6 +70,8 @@ pub enum Response {
     /// With the number of readers that it is sending to.
     Crowded(u32),
     Inspected(Inspection),
+    /// The drive that was added or removed, if there was one; or why that was refused.
+    Bay(Result<Option<BayInfo>, String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +124,7 @@ impl Request {
             }
             Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessCrowded { read, .. } => Some(read.route),
-            Self::Peer | Self::Ping | Self::Probe => None,
+            Self::Peer | Self::Ping | Self::Probe | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }
     }
 }

@@ -200,6 +200,7 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         replaces: None,
         applied: None,
         delay: Duration::ZERO,
+        unusable: Vec::new(),
         network: Default::default(),
         probes: Vec::new(),
         targets: Vec::new(),

@@ -76,7 +76,7 @@ fn wrong_addresses_settings_credentials_and_protocols_are_each_explained() {
     assert_eq!(cluster.attempt(&nobody, &format!("status --managers {manager}")).1, None);
     let meta = cluster.settings(&cluster.plan().address(Kind::Meta.node(0)).to_string());
     cluster.assert_complains(&meta, "status", &["the address of a meta server", "check the addresses"]);
-    let storage = "storage --name extra --drive empty --listen";
+    let storage = "storage --name extra --allow-system-disk --drive empty --listen";
     cluster.assert_complains(&good, &format!("{storage} 192.0.2.1:7002"), &["this machine's own addresses"]);
     cluster.assert_complains(&good, &format!("{storage} {manager}"), &["choose another port"]);
 

@@ -19,7 +19,7 @@ use catena_wire::manager::{ActivityKind, Status, TargetState, TargetStatus};
 use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, eventually, load, pattern, store};
 use crate::sharing::{Tail, record, while_watching};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 /// How long a call that must not finish is watched.
 const WATCH: Duration = Duration::from_secs(1);
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -96,7 +96,7 @@ pub fn populate(client: &Client, seed: u64) -> Vec<Vec<u8>> {
 }
 
 /// Overwrites and checks the files all through `fault`, and keeps `files` up to date.
-fn under_load(client: &Client, files: &mut [Vec<u8>], fault: impl FnOnce() + Send) {
+pub fn under_load(client: &Client, files: &mut [Vec<u8>], fault: impl FnOnce() + Send) {
     let (is_over, rounds) = (AtomicBool::new(false), AtomicUsize::new(0));
     scope(|scope| {
         for (part, files) in files.chunks_mut(12).enumerate() {

@@ -189,7 +189,11 @@ impl LaneHandler for Node {
                 let page = chunks.into_iter().filter(|&id| Some(id) > after).take(limit as usize).collect();
                 lane.send(&refusal.map_or(Response::Listed(page), Response::Refused))
             }
-            Request::Peer | Request::Probe | Request::Inspect { .. } => {
+            Request::Peer
+            | Request::Probe
+            | Request::Inspect { .. }
+            | Request::AddDrive(_)
+            | Request::RemoveDrive(_) => {
                 unreachable!("clients do not ask that")
             }
         }

@@ -4,11 +4,13 @@
 //! answer or a panic. Here each of its pages is spread over nine sealed sectors, so it gets an I/O error.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use redb::{BackendError, StorageBackend};
 
-use crate::disk::DiskFile;
+use crate::disk::{DiskFile, unless_full};
+use crate::reserve::index_reserve_bytes;
 use crate::sector::{self, SECTOR_BYTES};
 
 const PAGE_BYTES: u64 = 4096;
@@ -22,11 +24,13 @@ pub struct SealedFile {
     file: DiskFile,
     /// redb ignores a write that fails while it trims its cache. Remembering it fails the commit.
     failure: Arc<OnceLock<String>>,
+    /// The length that the tree has asked for, in stored bytes. The file may be longer.
+    length: Arc<AtomicU64>,
 }
 
 impl SealedFile {
-    pub fn new(file: DiskFile, failure: Arc<OnceLock<String>>) -> Self {
-        Self { file, failure }
+    pub fn new(file: DiskFile, failure: Arc<OnceLock<String>>, length: Arc<AtomicU64>) -> Self {
+        Self { file, failure, length }
     }
 
     fn mutate(&self, mutation: impl FnOnce(&DiskFile) -> io::Result<()>) -> Result<(), BackendError> {
@@ -37,13 +41,29 @@ impl SealedFile {
     }
 }
 
+/// Truncating a file gives up its [reserve](crate::reserve), which another program could take. So a file that has one
+/// stays too long until it holds twice what it needs. The tree accepts that, as after a crash before a truncation.
+fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
+    let (before, stored, reserve) = (file.length()?, file.stored_bytes()?, index_reserve_bytes(length));
+    if length > before || stored < reserve {
+        return file.set_length(length);
+    }
+    if stored > 2 * reserve {
+        file.set_length(length)?;
+        if stored > before {
+            unless_full(file.reserve(reserve))?;
+        }
+    }
+    Ok(())
+}
+
 fn sector_of(offset: u64) -> u64 {
     offset / PAGE_BYTES * PAGE_SECTORS + offset % PAGE_BYTES / SHARE_BYTES
 }
 
 impl StorageBackend for SealedFile {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.file.length()? / STORED_PAGE_BYTES * PAGE_BYTES)
+        Ok(self.length.load(Relaxed) / STORED_PAGE_BYTES * PAGE_BYTES)
     }
 
     fn read(&self, mut offset: u64, mut out: &mut [u8]) -> Result<(), BackendError> {
@@ -63,7 +83,10 @@ impl StorageBackend for SealedFile {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.mutate(|file| file.set_length(length.div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES))
+        let length = length.div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES;
+        self.mutate(|file| resize(file, length))?;
+        self.length.store(length, Relaxed);
+        Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {

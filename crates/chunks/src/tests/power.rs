@@ -52,6 +52,7 @@ impl Disk for Recorder {
             }
             Mutation::SetLength { length, .. } => Event::Edit(name, Edit::SetLength(*length as usize)),
             Mutation::Allocate { range, .. } => Event::Edit(name, Edit::Extend(range.end as usize)),
+            Mutation::Reserve { .. } => Event::Edit(name, Edit::Extend(0)),
             Mutation::Punch { range, .. } => {
                 Event::Edit(name, Edit::Zero(range.start as usize, range.end as usize))
             }

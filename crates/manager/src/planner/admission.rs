@@ -70,7 +70,7 @@ impl Planner {
         self.fleet.by_name.get(name).map(|id| &self.fleet.servers[id])
     }
 
-    /// The working drives that are not yet on record as this process's.
+    /// The working drives that are not yet on record as this process's, or that it has opened again since.
     fn unrecorded<'a>(&'a self, heartbeat: &'a Heartbeat) -> impl Iterator<Item = &'a TargetReport> {
         let server = self.fleet.by_name.get(&heartbeat.server).copied();
         heartbeat.targets.iter().filter(move |report| {
@@ -78,6 +78,7 @@ impl Planner {
             report.failure.is_none()
                 && record.is_none_or(|record| {
                     (Some(record.server), record.incarnation) != (server, heartbeat.incarnation)
+                        || report.opening > record.opening
                 })
         })
     }
@@ -173,7 +174,8 @@ impl Planner {
     fn started_over_as(&self, report: &TargetReport, heartbeat: &Heartbeat) -> Option<&TargetRecord> {
         let mut records =
             self.holder_of(&heartbeat.server)?.targets.iter().map(|id| &self.fleet.targets[id].record);
-        records.find(|record| (record.slot, record.incarnation) == (report.slot, heartbeat.incarnation))
+        let works = |id| heartbeat.targets.iter().any(|other| other.id == id && other.failure.is_none());
+        records.find(|it| (it.slot, it.incarnation) == (report.slot, heartbeat.incarnation) && !works(it.id))
     }
 
     fn unused_server_id(&self, batch: &Batch) -> ServerId {

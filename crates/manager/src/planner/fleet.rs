@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use catena_types::heartbeat::{
-    Counters, GrantId, Holding, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
+    BayInfo, Counters, GrantId, Holding, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
 };
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, TargetId, Version};
@@ -69,6 +69,7 @@ pub(super) struct Server {
     pub applied: Option<GrantId>,
     /// No chain counts on an earlier incarnation of it any more.
     pub reseated: bool,
+    pub unusable: Vec<BayInfo>,
 }
 
 #[derive(Clone, Debug)]
@@ -349,6 +350,7 @@ impl Fleet {
             granted: None,
             applied: None,
             reseated: false,
+            unusable: Vec::new(),
         };
         self.servers.insert(server.record.id, server);
     }

@@ -59,9 +59,12 @@ impl Planner {
     }
 
     pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {
+        self.fleet.server_mut(id).unusable.clone_from(&heartbeat.unusable);
         for report in &heartbeat.targets {
             let Some(target) = self.fleet.targets.get_mut(&report.id) else { continue };
-            if (target.record.server, target.record.incarnation) != (id, heartbeat.incarnation) {
+            if (target.record.server, target.record.incarnation) != (id, heartbeat.incarnation)
+                || report.opening < target.record.opening
+            {
                 continue;
             }
             if report.failure.is_some() && target.report.failure.is_none() {

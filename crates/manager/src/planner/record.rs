@@ -90,7 +90,7 @@ pub struct TargetRecord {
     pub free_bytes: u64,
     /// The last incarnation of the server that came up with this drive.
     pub incarnation: u64,
-    /// Counts the incarnations that have.
+    /// Counts the times that an incarnation has opened it.
     pub life: u32,
     /// The life in which it last turned out to be an old copy. Seats from before that are void.
     pub trusted_from: u32,
@@ -100,6 +100,8 @@ pub struct TargetRecord {
     /// A mark that it has reported, though seldom the latest.
     pub mark: u64,
     pub intent: Intent,
+    /// Which opening of the drive by that incarnation began this life. Last, since older records end before it.
+    pub opening: u32,
 }
 
 impl TargetRecord {
@@ -118,6 +120,7 @@ impl TargetRecord {
             stamp: report.stamp,
             mark: report.mark,
             intent: Intent::Serve,
+            opening: report.opening,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use catena_types::heartbeat::BayInfo;
 use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{
     Activity, ActivityKind, ChainHealth, Drives, MAX_CHAINS_ASKED, PackedChain, ServerStatus, Space, Status,
@@ -272,6 +273,12 @@ impl Planner {
             warnings.extend(
                 self.obstacle_to_growth().map(|reason| format!("The cluster has not formed: {reason}.")),
             );
+        }
+        for server in self.fleet.servers.values().filter(|server| self.fleet.answers(server)) {
+            warnings.extend(server.unusable.iter().map(|BayInfo { number, directory, problem }| {
+                let problem = problem.as_deref().unwrap_or_default();
+                format!("{} cannot use drive {number}, at {directory}: {problem}", server.record.name)
+            }));
         }
         let in_doubt = self.table.records().filter(|chain| !chain.witnesses.is_empty()).count();
         if in_doubt > 0 {

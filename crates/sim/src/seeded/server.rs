@@ -91,6 +91,7 @@ impl Bay {
             chains: None,
             id: drive.id,
             slot: slot as u16,
+            opening: 0,
             mark: drive.mark,
             mark_at_open: self.mark_at_open,
             stamp: self.stamp,
@@ -267,6 +268,7 @@ impl Server {
             replaces: memory.replaces,
             applied: memory.applied,
             delay: if world.has_bad_link(node) { BAD_LINK_DELAY } else { Duration::ZERO },
+            unusable: Vec::new(),
             network: Default::default(),
             probes: memory.probes.values().map(|&(_, probe)| probe).collect(),
             targets: self

@@ -134,6 +134,7 @@ impl Cluster {
             replaces: None,
             applied: None,
             delay: Duration::ZERO,
+            unusable: Vec::new(),
             network: Default::default(),
             probes: Vec::new(),
             targets: (0..drives).map(|slot| self.new_drive(index, slot)).collect(),

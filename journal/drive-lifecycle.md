@@ -1,0 +1,40 @@
+# Drives that fill up, die and come back
+
+**Problem.** Three faults of one drive each needed a restart of its whole server, which takes twelve drives out of their chains. A drive failed for good if
+another program filled its file system. A missing drive kept the server from starting. And taking that drive out of the list made its neighbour count as its replacement.
+
+**Choice.** A server opens and closes each drive on its own, and the manager treats a reopening as a restart of that one drive. Each drive carries its number. The log and the index hold their space in advance.
+
+## One drive restarts
+
+The manager already knew how to take back a drive that has lost its memory: it starts a new *life*, and the drive must rejoin each chain. That was tied to a new process. Now each report also
+carries an opening number, and a higher one starts a new life. The same path serves a drive that failed, one that was mounted late, and `catena drive add`.
+
+| Option | Verdict |
+|---|---|
+| Let the server draw a new incarnation for all its drives | Simple, but the eleven healthy drives leave their chains too |
+| Have the manager mark the failed drive absent, and admit it when it is next reported | A delayed heartbeat from before the failure would be admitted. Its old commit count would make the drive look like a restored snapshot, and void its copies |
+| An opening number, stored with the drive's record | Chosen. Delayed heartbeats have a lower number, and are ignored |
+
+A grant is applied only to the drives that its heartbeat named. Otherwise a drive that was opened while the heartbeat was under way would get a lease for chains that still list its earlier life as a member.
+
+A drive that opens but keeps failing waits twice as long each time, up to ten minutes. Before it is reopened, the cached pages of its log and index are dropped: after a failed `fsync`, Linux keeps pages that never reached the device.
+
+## Identity
+
+The drive's number was its position in `--drive`. It is now in a `label` file on the drive. We considered letting the manager assign numbers, but a server needs them for its metrics before any manager answers, and for drives that it cannot open.
+
+An empty directory is formatted, and an unmounted drive looks just like one. We refuse by the device number of `/`, `/usr` and `/var`. Requiring a mount point would also refuse honest layouts such as a subdirectory of a drive.
+
+## A full file system
+
+Chunks were already written only into allocated space. The log and the index were sparse, so on a fresh drive nearly every batch needed a new block.
+
+| Option | Verdict |
+|---|---|
+| A ballast file, released on `ENOSPC` | The program that filled the disk takes the released space too |
+| Wait and retry on `ENOSPC` | Deletes would wait as well, and they are what frees space |
+| Allocate the log, its mirror, and room for the index to double | Chosen. It takes 24 MiB on a fresh drive |
+
+The B-tree shrinks its file whenever the last half is free, and truncation gives up preallocated blocks. So the file is now truncated only when it holds more than twice its reserve.
+If a write fails for lack of space all the same, the drive fails and is reopened like any other.
