@@ -55,14 +55,18 @@ A C program that does not repeat after `EINTR` gets an error where it used to su
 
 - The kernel cuts an asynchronous append of over 16 MiB into requests that are served in any order. The later ones are at no size that the file ever had.
   So a write far enough beyond a possible size is ambiguous too.
+- We took all zeros for unwritten space. But a binary record may begin with eight zero bytes, and a hidden 4-byte append then replaced them. Meta now remembers where
+  each file's highest gap ends. A file that has only been appended to has no gap, so no ambiguous write can replace any of its bytes. The offset is not stored: a new leader
+  knows of no gaps, which can only cause a refusal.
 - The check for zeros ran under a shared lease when the write lay inside the file. Two hosts could both find the zeros and both write. It now needs ownership.
 - `open(O_TRUNC)` zeroes the kernel's size after our answer, which can be after another descriptor's writes. Our first version allowed for writes
   but not for a truncate in that interval. Races found it within 430 rounds: an `O_APPEND` write at offset 0 was taken for `RWF_NOAPPEND`, and failed.
 
 ## What remains
 
-- An ambiguous write over zeros goes to its offset. Refusing it would fail every host that fills its slice of a growing file. If it was an append, it is then in the
-  wrong place, and a record of another host that consists of zeros is not protected. Use `O_APPEND` for such files.
+- An ambiguous write into a gap goes to its offset. Refusing it would fail every host that fills its slice of a growing file. If it was an append, it is then in the
+  wrong place. This needs a file that one host appends to with `RWF_APPEND` while another grows it past unwritten bytes. Meta remembers only where the highest gap ends,
+  so written zeros below that point count as a gap too.
 - A refusal clears the offset for the retry. So a host that issues a plain write and an `RWF_APPEND` at the same offset at the same moment can have the append land there,
   on bytes that it asked to overwrite. Likewise, its own ambiguous asynchronous writes during a long asynchronous append can clear the later parts of that append.
 - Before Linux 6.13 a request holds 256 pages. We assume that each part of a cut write has at least 512 KiB, which a vector of hundreds of tiny segments can undercut.

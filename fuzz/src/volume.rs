@@ -127,7 +127,7 @@ impl Rig<'_> {
                     Run { indexes: indexes(&bytes), generation: epoch.0, stripe: [0, 1].map(ChainId).into() };
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
                 let (size, modified, discarded) = (bytes.end, None, vec![]);
-                let commit = Commit { inode, epoch, size, modified, bound, discarded, then };
+                let commit = Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, then };
                 self.call(client, None, vec![], Operation::Commit(commit));
             }
             Step::Rejoin(client, claims, appends) => {

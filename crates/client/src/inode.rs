@@ -134,6 +134,7 @@ impl State {
             device: 0,
             size: 0,
             allocated_bytes: 0,
+            gaps_end: 0,
             accessed: never,
             modified: never,
             changed: never,
@@ -264,6 +265,7 @@ impl State {
         meta::Attributes {
             size,
             allocated_bytes,
+            gaps_end: ours.gaps_end,
             modified,
             changed: ours.changed.max(theirs.changed),
             ..theirs

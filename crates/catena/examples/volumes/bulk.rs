@@ -138,6 +138,7 @@ impl Session {
                 inode,
                 epoch,
                 size,
+                gaps_end: 0,
                 modified,
                 bound,
                 discarded,

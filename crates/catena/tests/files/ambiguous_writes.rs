@@ -1,4 +1,4 @@
-//! Writes that may be appends at a stale size. Each may replace only zeros, whatever happens while it waits.
+//! Writes that may be appends at a stale size. Each may replace only the zeros of a gap, whatever happens while it waits.
 
 use std::sync::Barrier;
 use std::thread::{scope, sleep};
@@ -23,7 +23,7 @@ fn write_ambiguously(file: &File, offset: u64, bytes: &[u8]) -> Option<i32> {
 fn of_two_hosts_that_find_the_same_zeros_only_one_replaces_them() {
     let cluster = cluster();
     let files = cluster.clients::<2>().map(|client| File::open(&client, "file"));
-    files[0].write(0, &[0; 100]);
+    files[0].write(99, &[0]);
     let start = &Barrier::new(2);
     for offset in 0..20 {
         let outcomes = scope(|scope| {
@@ -40,15 +40,30 @@ fn of_two_hosts_that_find_the_same_zeros_only_one_replaces_them() {
 }
 
 #[test]
+fn zeros_that_another_host_wrote_are_not_replaced() {
+    let cluster = cluster();
+    let [one, other] = cluster.clients::<2>().map(|client| File::open(&client, "file"));
+    let record = *b"\0\0\0\0\0\0\0\0record";
+    other.client.append(other.handle, &record).unwrap();
+    assert_eq!(write_ambiguously(&one, 0, b"mine"), Some(libc::EAGAIN));
+    assert_eq!(one.read(0, 100), record);
+
+    other.write(100, &[0; 10]);
+    assert_eq!(write_ambiguously(&one, 14, b"into the gap"), None);
+    assert_eq!(write_ambiguously(&one, 98, b"out of it"), Some(libc::EAGAIN));
+}
+
+#[test]
 fn one_that_waits_to_cross_the_end_does_not_overwrite_an_append_made_meanwhile() {
     let cluster = cluster();
     let file = File::open(&cluster.client(), "file");
-    file.write(0, &[0; 10]);
+    file.write(0, &[0]);
+    file.client.fallocate(file.handle, 0, 11, 0).unwrap();
     file.close();
     let file = File::open(&cluster.client(), "file");
     file.write(0, b"a");
     file.sync();
-    file.write(10, &[0]);
+    file.write(1, b"b");
     let meta = Kind::Meta.node(0);
     cluster.pause(meta).unwrap();
     let outcome = scope(|scope| {

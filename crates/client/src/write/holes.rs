@@ -70,7 +70,7 @@ impl Core {
         let (layout, Some(epoch)) = (state.layout.slice(indexes(&range)), state.mode.epoch()) else {
             return Ok(());
         };
-        state.note_written(0);
+        state.note_written(0..0);
         let clear = |(index, place): (u64, Place)| {
             let piece = piece_of(&range, index);
             let (patch, payload) = zeros(

@@ -54,7 +54,7 @@ enum Position<'caller> {
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
     Aimed(Aim<'caller>),
-    /// Only for an owner, and only over zeros. That was last `checked` at this tenure and this size of the file.
+    /// Only for an owner, and only over a gap or past the end. That was last `checked` at this tenure and this size of the file.
     Blank {
         offset: u64,
         checked: Option<(u64, u64)>,
@@ -88,7 +88,7 @@ pub struct Aim<'caller> {
 pub enum Meaning {
     Offset,
     Append,
-    /// It goes to its offset if it replaces nothing but zeros there, and otherwise fails with `EAGAIN`.
+    /// It goes to its offset if it replaces nothing there but the zeros of a gap, and otherwise fails with `EAGAIN`.
     Unknown,
 }
 
@@ -263,6 +263,11 @@ impl Core {
     fn check_blank(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write, offset: u64) -> Result<()> {
         let (size, is_owner) = (state.attributes.size, state.owner.is_some());
         let checked = is_owner.then_some((state.tenure, size));
+        // Zeros that lie above every gap were written by someone, so they are data.
+        let replaced_end = size.min(offset.saturating_add(write.bytes.len() as u64));
+        if is_owner && offset < size && replaced_end > state.attributes.gaps_end {
+            return Err(Errno::AGAIN.into());
+        }
         if offset < size || !is_owner {
             let mut present = vec![0; write.bytes.len()];
             let length = Guard::unlocked(state, || self.read(write.file, offset, &mut present))?;

@@ -96,10 +96,28 @@ impl Owner {
             discarded.extend(bound.places().map(|(index, place)| (index, place.chain)));
             // A commit never lowers the size.
             let (size, bound) = (0, Layout::default());
-            return Commit { inode, epoch, size, modified: None, bound, discarded, then: Tenure::Abandon };
+            return Commit {
+                inode,
+                epoch,
+                size,
+                gaps_end: 0,
+                modified: None,
+                bound,
+                discarded,
+                then: Tenure::Abandon,
+            };
         }
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
-        Commit { inode, epoch, size: attributes.size, modified, bound, discarded, then }
+        Commit {
+            inode,
+            epoch,
+            size: attributes.size,
+            gaps_end: attributes.gaps_end,
+            modified,
+            bound,
+            discarded,
+            then,
+        }
     }
 }
 
@@ -120,10 +138,13 @@ impl State {
         self.attributes.allocated_bytes = chunks.saturating_mul(CHUNK).min(self.attributes.size);
     }
 
-    /// For an owner whose change ends at the offset `end`.
-    pub(super) fn note_written(&mut self, end: u64) {
+    /// For an owner that has changed these bytes. An empty range only makes the file at least that long.
+    pub(super) fn note_written(&mut self, Range { start, end }: Range<u64>) {
         let now = Timestamp::now();
         let attributes = &mut self.attributes;
+        if start > attributes.size {
+            attributes.gaps_end = start;
+        }
         attributes.size = attributes.size.max(end);
         (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
         if let Some(owner) = &mut self.owner {
@@ -144,7 +165,7 @@ impl Core {
     ) {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
-        state.note_written(piece.start() + u64::from(piece.length));
+        state.note_written(piece.start()..piece.start() + u64::from(piece.length));
         let slot =
             state.owner.as_mut().expect("only an owner buffers").outbox.slots.entry(piece.index).or_default();
         let is_new_chunk = is_hole && !slot.has_writes();
@@ -170,7 +191,7 @@ impl Core {
         piece: Piece,
         bytes: Bytes,
     ) {
-        state.note_written(piece.start() + CHUNK);
+        state.note_written(piece.start()..piece.start() + CHUNK);
         state.note_allocated(1);
         let frozen = Arc::new(Frozen::whole(bytes));
         state
@@ -378,7 +399,7 @@ impl Core {
             return Ok(false);
         }
         let faults = state.faults.clone();
-        state.note_written(size);
+        state.note_written(size..size);
         self.sync(inode, state)?;
         state.faults.check_writes_since(&faults)?;
         Ok(true)

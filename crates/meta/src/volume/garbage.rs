@@ -166,6 +166,7 @@ impl Volume {
         }
         self.unmark(inode);
         self.set_locks(inode, Vec::new());
+        self.gaps.remove(&inode);
         self.change(Change::Inode { inode, record: None });
     }
 }

@@ -331,6 +331,7 @@ impl Volume {
             device,
             size,
             allocated_bytes,
+            gaps_end: self.gaps.get(&inode).copied().unwrap_or(0),
             accessed,
             modified,
             changed,

@@ -171,6 +171,8 @@ pub struct Volume {
     doomed: VecDeque<(Moment, InodeId)>,
     /// Files whose writers may have left chunks that nothing names.
     littered: BTreeSet<InodeId>,
+    /// Each file's `Attributes::gaps_end`, unless that is 0.
+    gaps: BTreeMap<InodeId, u64>,
 }
 
 impl Volume {
@@ -209,6 +211,7 @@ impl Volume {
             running: BTreeMap::new(),
             failure: None,
             littered: BTreeSet::new(),
+            gaps: BTreeMap::new(),
         };
         if volume.tree.inodes.is_empty() {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));

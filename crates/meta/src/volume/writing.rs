@@ -21,6 +21,8 @@ use crate::tree::{Change, Period, Taint};
 const RUNS_MAX: usize = 500_000;
 /// A shared write that needs a chunk bound gets this many more, as it is likely to go on.
 const BIND_AHEAD: u64 = 3;
+/// Gaps are remembered for this many files. Forgetting one only makes an ambiguous write into it be refused.
+const FILES_WITH_GAPS_MAX: usize = 100_000;
 
 /// The indexes of the chunks that hold these bytes.
 pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
@@ -188,6 +190,7 @@ impl Volume {
                 self.discard(inode, [Run::single(index, place)].into_iter().collect());
             }
         }
+        self.note_gap(inode, commit.gaps_end.min(size));
         self.update(inode, |record| {
             record.size = record.size.max(size);
             record.modified = modified.unwrap_or(record.modified);
@@ -233,13 +236,24 @@ impl Volume {
     pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
-            return self.repair(inode, Taint::Ragged);
+            return self.repair(inode, Taint::Ragged).map(|()| self.note_gap(inode, size));
         }
+        self.gaps.entry(inode).and_modify(|end| *end = size.min(*end));
         self.cut(inode, size);
         if size < old_size && self.boundary(inode, size).is_some() {
             self.add_taint(inode, Taint::Ragged);
         }
         Ok(())
+    }
+
+    /// The file has grown past bytes that nobody wrote, up to `end`.
+    fn note_gap(&mut self, inode: InodeId, end: u64) {
+        if end > self.gaps.get(&inode).copied().unwrap_or(0) {
+            if self.gaps.len() == FILES_WITH_GAPS_MAX {
+                self.gaps.pop_first();
+            }
+            self.gaps.insert(inode, end);
+        }
     }
 
     /// The chunk inside which a file of this size ends.
@@ -313,6 +327,9 @@ impl Volume {
                 return Err(Error::Revoked.into());
             }
             self.change(Change::Reservation { inode, start, reservation: None });
+            if start > self.file(inode)?.record.size {
+                self.note_gap(inode, start);
+            }
             self.grow(inode, end);
             self.woken.insert(inode);
         } else if self.is_being_written(inode) && self.leases.owner(inode).is_none() {

@@ -386,6 +386,8 @@ pub struct Commit {
     pub epoch: Epoch,
     /// Never lowers the size: only `SetAttributes` does.
     pub size: u64,
+    /// See [`Attributes::gaps_end`].
+    pub gaps_end: u64,
     /// The time of the last write, if there was one since the last commit.
     pub modified: Option<Timestamp>,
     /// The chunks created since the last commit, all of generation `epoch`. One may replace a chunk of an

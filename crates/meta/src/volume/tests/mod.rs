@@ -108,6 +108,7 @@ fn commit(node: &Node, size: u64, then: Tenure) -> Operation {
         inode: node.inode,
         epoch,
         size,
+        gaps_end: 0,
         modified: None,
         bound,
         discarded: vec![],

@@ -171,6 +171,7 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
             inode,
             epoch,
             size: 9,
+            gaps_end: 0,
             modified: None,
             bound: bound.clone(),
             discarded: vec![],

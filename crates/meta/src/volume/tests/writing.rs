@@ -79,7 +79,8 @@ fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
     let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
     let bound = [Run::single(1, Place { generation: epoch.0, chain: ChainId(8) })].into_iter().collect();
     let discarded = vec![(1, ChainId(7)), (1, ChainId(8))];
-    let commit = Commit { inode, epoch, size: 0, modified: None, bound, discarded, then: Tenure::Cache };
+    let commit =
+        Commit { inode, epoch, size: 0, gaps_end: 0, modified: None, bound, discarded, then: Tenure::Cache };
     rig.call(A, Operation::Commit(commit)).unwrap();
 
     let first = rig.volume.garbage(Default::default(), 1);
@@ -185,7 +186,16 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
     let (bound, then) = (striped(1..2, epoch.0), Tenure::Release);
     rig.call(
         A,
-        Operation::Commit(Commit { inode, epoch, size: 10, modified: None, bound, discarded: vec![], then }),
+        Operation::Commit(Commit {
+            inode,
+            epoch,
+            size: 10,
+            gaps_end: 0,
+            modified: None,
+            bound,
+            discarded: vec![],
+            then,
+        }),
     )
     .unwrap();
     rig.send(A, append(inode, 5));

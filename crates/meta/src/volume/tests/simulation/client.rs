@@ -300,8 +300,16 @@ impl Client {
                     known.given_up = mode;
                     known.mode = if known.mode == mode { Mode::None } else { known.mode };
                 }
-                let commit =
-                    Commit { inode, epoch, size: bytes.end, modified: None, bound, discarded: vec![], then };
+                let commit = Commit {
+                    inode,
+                    epoch,
+                    size: bytes.end,
+                    gaps_end: 0,
+                    modified: None,
+                    bound,
+                    discarded: vec![],
+                    then,
+                };
                 self.call(vec![], Operation::Commit(commit));
             }
             _ => self.call(vec![], Operation::Wrote { inode, reserved: extends.then_some(bytes) }),
@@ -331,6 +339,7 @@ impl Client {
                     inode,
                     epoch,
                     size: 0,
+                    gaps_end: 0,
                     modified: None,
                     bound,
                     discarded: vec![],
