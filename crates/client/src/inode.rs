@@ -90,6 +90,8 @@ pub(crate) struct State {
     pub leaving: Option<Epoch>,
     /// The last ownership that ended. It is never adopted again.
     pub retired: Epoch,
+    /// When this client last gave its ownership up for another.
+    pub yielded: Moment,
     /// Someone is giving the mode up. Nobody else may start to use it, or to give it up.
     pub surrendering: bool,
     pub shared: SharedUse,
@@ -162,6 +164,7 @@ impl State {
             owner: None,
             leaving: None,
             retired: Epoch(0),
+            yielded: Moment::ZERO,
             surrendering: false,
             shared: SharedUse::default(),
             kept: Kept::default(),

@@ -141,8 +141,12 @@ impl Core {
         if recall.mode {
             let is_early = |state: &mut State| state.mode == Mode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            let was_owner = state.owner.is_some();
             if self.surrender(inode, &mut state, Tenure::Release).is_err() {
                 return;
+            }
+            if was_owner {
+                state.yielded = Moment::now();
             }
         }
         state.serial = state.serial.max(recall.serial);

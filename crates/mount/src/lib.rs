@@ -48,6 +48,9 @@ pub struct Config {
     /// Memory for the reads and writes that are being served; more callers wait their turn
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::LEAST_MIB)..))]
     pub call_memory_mib: u32,
+    /// Memory for copies of the pages of writable mappings, which let two hosts store to different bytes of one page
+    #[arg(long, value_name = "MIB", default_value_t = 256)]
+    pub mapping_copies_mib: u32,
     #[command(flatten)]
     pub client: catena_client::Config,
     #[command(flatten)]
@@ -79,7 +82,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
 
     let (device, mounted) = mount_point.mount(config.read_only || client.scope().is_read_only())?;
     let device = Arc::new(device);
-    let adapter = Adapter::new(client.clone(), device.clone());
+    let adapter = Adapter::new(client.clone(), device.clone(), (config.mapping_copies_mib as usize) << 20);
     let workers = Workers::start(device, adapter, Memory::new(call_bytes, gift_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
     on_ready();

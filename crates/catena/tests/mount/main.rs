@@ -5,6 +5,7 @@ mod hidden_callers;
 mod lifecycle;
 mod listings;
 mod locks;
+mod mapped_stores;
 mod moved_directories;
 mod page_cache;
 mod permissions;

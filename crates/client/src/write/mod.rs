@@ -10,6 +10,7 @@ mod crossing;
 mod dirty;
 mod gift;
 mod holes;
+mod merge;
 pub mod outbox;
 mod owner;
 mod placement;
@@ -48,8 +49,6 @@ pub(crate) const LEAST_BUDGET_BYTES: usize = 2 * STEP_BYTES_MAX;
 #[derive(Clone, Copy)]
 enum Position<'caller> {
     At(u64),
-    /// What lies past the end of the file is dropped.
-    Inside(u64),
     End,
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
@@ -64,10 +63,7 @@ enum Position<'caller> {
 impl Position<'_> {
     fn offset(self) -> Option<u64> {
         match self {
-            Self::At(offset)
-            | Self::Inside(offset)
-            | Self::Aimed(Aim { offset, .. })
-            | Self::Blank { offset, .. } => Some(offset),
+            Self::At(offset) | Self::Aimed(Aim { offset, .. }) | Self::Blank { offset, .. } => Some(offset),
             Self::End | Self::AnyEnd => None,
         }
     }
@@ -142,25 +138,6 @@ impl Client {
         })
     }
 
-    /// For the pages of a mapping, at most 16 MiB: writes only the part of `bytes` that lies inside the file.
-    /// That is decided under the write's own lease, so it never undoes another host's truncation.
-    ///
-    /// The stores have returned long ago and no program sees this call's result, so a failure counts as dropped writes.
-    pub fn write_inside(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
-        if bytes.len() > STEP_BYTES_MAX {
-            return Err(Errno::INVAL.into());
-        }
-        let file = self.core.handles.writable(handle)?;
-        let is_usable = file.check_writes(&file.inode.state.lock());
-        let outcome = is_usable
-            .and_then(|()| self.core.write(&file, Position::Inside(offset), bytes, Shortcuts::default()));
-        outcome.map(drop).map_err(Error::for_open_file).inspect_err(|error| {
-            let state = &mut file.inode.state.lock();
-            owner::note_dropped_writes(&file.inode, state, error.clone());
-            state.drop_pages();
-        })
-    }
-
     /// Writes at the true end of the file, and returns where that was. Up to 16 MiB stay in one piece,
     /// whoever else appends.
     pub fn append(&self, handle: Handle, bytes: &[u8]) -> Result<u64> {
@@ -206,16 +183,6 @@ struct Write<'caller> {
     want: Want,
     credit: Option<Credit>,
     progress: Progress,
-}
-
-impl Write<'_> {
-    /// How many of the bytes go into a file of this size.
-    fn length(&self, size: u64) -> usize {
-        match self.position {
-            Position::Inside(offset) => size.saturating_sub(offset).min(self.bytes.len() as u64) as usize,
-            _ => self.bytes.len(),
-        }
-    }
 }
 
 impl Core {
@@ -282,8 +249,6 @@ impl Core {
     fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
         let (inode, bytes) = (&write.file.inode, write.bytes);
         let outcome = match write.position.offset() {
-            // Only an owner knows for certain where the file ends.
-            _ if write.length(state.attributes.size) < bytes.len() => Err(meta::Error::NeedsOwnership.into()),
             Some(offset) => self.write_shared(inode, state, offset, bytes, &mut write.progress),
             None => {
                 let may_hurry = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
@@ -310,7 +275,7 @@ impl Core {
             return Ok(None);
         }
         let offset = write.position.offset().unwrap_or(state.attributes.size);
-        let range = range_of(offset, write.length(state.attributes.size) as u64)?;
+        let range = range_of(offset, write.bytes.len() as u64)?;
         if let Some(allocated_bytes) = state.lacking_allowance(&range) {
             allowance::ask(inode, state, allocated_bytes)?;
             return Ok(None);
@@ -320,7 +285,11 @@ impl Core {
             write.shortcuts.gift.filter(|_| !crosses).and_then(|gift| gift.uncopied(state, &range));
         let surplus_bytes =
             if crosses { CHUNK as usize } else { uncopied.as_ref().map_or(0, Uncopied::surplus_bytes) };
-        let Some(mut credit) = self.credit_for(state, write, &range, surplus_bytes)? else { return Ok(None) };
+        let Some(mut credit) =
+            self.credit_for(write.file, state, &mut write.credit, &range, surplus_bytes)?
+        else {
+            return Ok(None);
+        };
         // The position was judged by this size, and another thread may write while the crossing is prepared.
         let size = state.attributes.size;
         if crosses
@@ -342,25 +311,26 @@ impl Core {
         Ok(Some(offset))
     }
 
-    /// Memory to buffer `range` in. What it had to wait for is left in `write`, for the next attempt.
+    /// Memory to buffer `range` in. What it had to wait for is left in `reserved`, for the next attempt.
     fn credit_for(
         self: &Arc<Self>,
+        file: &OpenFile,
         state: &mut Guard<'_>,
-        write: &mut Write,
+        reserved: &mut Option<Credit>,
         range: &Range<u64>,
         surplus_bytes: usize,
     ) -> Result<Option<Credit>> {
         let needed = indexes(range).count() * CHUNK_BYTES as usize + surplus_bytes;
-        let enough = write.credit.take().filter(|credit| credit.bytes() >= needed);
+        let enough = reserved.take().filter(|credit| credit.bytes() >= needed);
         if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(state, range) {
             drop(enough);
-            interrupt::wait(&write.file.inode.changed, state)?;
+            interrupt::wait(&file.inode.changed, state)?;
             return Ok(None);
         }
         let credit = enough.or_else(|| self.write_budget.try_take(needed));
         if credit.is_none() {
             let take = || self.write_budget.take(needed, || self.make_room());
-            write.credit = Some(Guard::unlocked(state, take)?);
+            *reserved = Some(Guard::unlocked(state, take)?);
         }
         Ok(credit)
     }

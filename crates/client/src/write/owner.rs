@@ -37,7 +37,7 @@ pub(crate) struct Owner {
     /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
     pub(super) changes: u64,
     pub(super) durable_changes: u64,
-    /// Someone is preparing or making a commit, and while it drains, writes wait.
+    /// Someone is preparing or making a commit or a [merge](super::merge), and while it drains, writes wait.
     pub(super) is_committing: bool,
     pub(super) is_draining: bool,
     pub has_failed: bool,

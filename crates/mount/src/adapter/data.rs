@@ -6,7 +6,7 @@ use catena_client::{Aim, Gift, Handle, InodeId, Meaning, OpenOptions, Shortcuts}
 use rustix::io::{Errno, Result};
 
 use super::aim::Received;
-use super::{AMBIGUOUS, Adapter, ToErrno};
+use super::{AMBIGUOUS, Adapter, ToErrno, baselines};
 use crate::calls::Call;
 use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
@@ -52,7 +52,9 @@ impl Adapter {
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         self.files.note_use(node, handle);
         self.unprivileged.note_release(handle);
-        self.client.release(handle).errno()
+        let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
+        self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
+        outcome
     }
 
     pub(super) fn read<'memory>(
@@ -72,7 +74,26 @@ impl Adapter {
         if is_for_pages && filled.buffer.len() < request.size as usize {
             self.files.note_end_of_pages(node, request.offset + filled.buffer.len() as u64);
         }
+        if is_for_pages {
+            self.record_baselines(node, request.offset, &filled.buffer);
+        }
         Ok(filled)
+    }
+
+    fn record_baselines(&self, node: u64, offset: u64, pages: &[u8]) {
+        let inode = self.nodes.inode(node);
+        if self.client.is_open_for_writing(inode) {
+            self.baselines.record(inode, node, offset, pages);
+        }
+    }
+
+    /// Writes the bytes that mappings have changed in `pages`, and no others.
+    fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
+        let known = self.baselines.of(self.nodes.inode(node), node, offset, pages.len());
+        let merge = |present: &mut [u8]| baselines::merge(&known, pages, present);
+        self.client.write_back(handle, offset, pages.len(), &merge).errno()?;
+        self.record_baselines(node, offset, pages);
+        Ok(())
     }
 
     /// Returns `None` if it has replied already, which lets the writer go on while its bytes are copied.
@@ -94,8 +115,7 @@ impl Adapter {
         let (is_answered, is_unexplained) = (Cell::new(false), Cell::new(false));
         let is_of_pages = request.transfer_flags & abi::WRITE_CACHE != 0;
         if is_of_pages {
-            // A mapping never extends its file, but the kernel may not know that another host has shortened it.
-            self.client.write_inside(handle, request.offset, bytes).errno()?;
+            self.write_back(node, handle, request.offset, bytes)?;
         } else {
             let accepted = || {
                 let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_unexplained.get();
@@ -167,6 +187,10 @@ impl Adapter {
             self.clear_privileges(InodeId(header.node), handle)?;
         }
         self.client.fallocate(handle, request.offset, request.length, request.mode).errno()?;
+        // The kernel is about to zero parts of pages by itself, which their baselines would not show.
+        if request.mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
+            self.files.drop_pages(InodeId(header.node));
+        }
         if request.mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.files.note_growth(node, request.offset.saturating_add(request.length));
         }

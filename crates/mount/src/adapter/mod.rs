@@ -8,6 +8,7 @@ mod access;
 mod aim;
 mod approvals;
 mod attributes;
+mod baselines;
 mod data;
 mod files;
 mod locks;
@@ -27,6 +28,7 @@ use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
 use self::approvals::Approvals;
+use self::baselines::Baselines;
 use self::files::Files;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
@@ -43,6 +45,7 @@ pub struct Adapter {
     client: Client,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
+    baselines: Arc<Baselines>,
     approvals: Approvals,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -63,15 +66,17 @@ impl Answer<'_> {
 }
 
 impl Adapter {
-    pub fn new(client: Client, device: Arc<Device>) -> Self {
+    pub fn new(client: Client, device: Arc<Device>, mapping_copy_bytes: usize) -> Self {
         let nodes = Arc::new(Nodes::default());
-        let files = Arc::new(Files::new(device, nodes.clone()));
+        let files = Arc::new(Files::new(device.clone(), nodes.clone()));
+        let baselines = Arc::new(Baselines::new(mapping_copy_bytes, move |node| device.drop_pages(node)));
         let notified = files.clone();
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         Self {
             client,
             nodes,
             files,
+            baselines,
             approvals: Approvals::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),

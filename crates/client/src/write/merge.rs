@@ -1,0 +1,112 @@
+//! Read-modify-write for the pages of a mapping, which must not replace bytes that others have written.
+//!
+//! The caller's pages are merged with the file's present bytes, and the result is buffered. No other write can come in
+//! between: this host owns the file, and holds back its own writes and any handover of the file as a commit does.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::{Buffer, Moment};
+use catena_wire::meta::Want;
+use rustix::io::Errno;
+
+use super::{STEP_BYTES_MAX, allowance, owner, range_of};
+use crate::budget::Credit;
+use crate::client::Core;
+use crate::file::OpenFile;
+use crate::inode::{Guard, State};
+use crate::piece::pieces;
+use crate::{Client, Error, Handle, Result};
+
+/// How long a write-back leaves the file to the host that recalled it. Without this, a stream of write-backs would take
+/// the file back before that host could finish one read.
+const YIELD: Duration = Duration::from_millis(10);
+
+/// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than once.
+type Merge<'caller> = &'caller dyn Fn(&mut [u8]) -> Result<(), &'static str>;
+
+impl Client {
+    /// Writes back at most 16 MiB of a mapping. `merge` is given the part of the range that lies inside the file, so a
+    /// write-back never undoes another host's truncation. If `merge` refuses, the call fails with `EIO`.
+    ///
+    /// The stores have returned long ago and no program sees this call's result, so a failure counts as dropped writes.
+    pub fn write_back(&self, handle: Handle, offset: u64, length: usize, merge: Merge) -> Result<()> {
+        if length > STEP_BYTES_MAX {
+            return Err(Errno::INVAL.into());
+        }
+        let file = self.core.handles.writable(handle)?;
+        let state = &mut file.inode.state.lock();
+        let outcome = self.core.merge(&file, state, offset, length as u64, merge);
+        outcome.map_err(Error::for_open_file).inspect_err(|error| {
+            owner::note_dropped_writes(&file.inode, state, error.clone());
+            state.drop_pages();
+        })
+    }
+}
+
+impl Core {
+    /// The lease may change during any wait, so each wait is followed by a new look at it.
+    fn merge(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &mut Guard<'_>,
+        offset: u64,
+        length: u64,
+        merge: Merge,
+    ) -> Result<()> {
+        let (inode, whole) = (&file.inode, range_of(offset, length)?);
+        let is_busy = |state: &State| state.owner.as_ref().is_some_and(|owner| owner.is_committing);
+        let mut reserved: Option<Credit> = None;
+        file.check_writes(state)?;
+        loop {
+            inode.wait_while(state, State::is_in_flux)?;
+            if state.owner.is_none() && Moment::now() < state.yielded + YIELD {
+                Guard::unlocked(state, || std::thread::sleep(YIELD));
+            }
+            self.lease(inode, state, Want::Own)?;
+            file.check_writes(state)?;
+            let range = offset..whole.end.min(state.attributes.size);
+            if range.is_empty() {
+                return Ok(());
+            } else if is_busy(state) {
+                inode.wait_while(state, is_busy)?;
+            } else if !state.kept.is_empty() {
+                self.await_appends(inode, state)?;
+            } else if let Some(allocated_bytes) = state.lacking_allowance(&range) {
+                allowance::ask(inode, state, allocated_bytes)?;
+            } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?
+                && let Some(merged) = self.read_and_merge(file, state, &range, merge)?
+            {
+                for piece in pieces(range) {
+                    self.buffer(inode, state, piece, &merged[piece.in_buffer(offset)], &mut credit);
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    /// `None` if the ownership was lost meanwhile. Otherwise the result must be buffered before the state is unlocked.
+    fn read_and_merge(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &mut Guard<'_>,
+        range: &Range<u64>,
+        merge: Merge,
+    ) -> Result<Option<Buffer>> {
+        let (inode, tenure) = (&file.inode, state.tenure);
+        let owner = state.owner.as_mut().expect("the caller owns the file");
+        (owner.is_committing, owner.is_draining) = (true, true);
+        let epoch = owner.epoch;
+        let mut bytes = Buffer::new((range.end - range.start) as usize);
+        let outcome = self
+            .read_owned(inode, state, range.clone(), &mut bytes)
+            .and_then(|()| Guard::unlocked(state, || merge(&mut bytes)).map_err(Error::io));
+        if let Some(owner) = state.owner_at(epoch) {
+            (owner.is_committing, owner.is_draining) = (false, false);
+        }
+        inode.changed.notify_all();
+        let is_current = state.tenure == tenure && inode.session.is_valid();
+        is_current.then(|| outcome.map(|()| bytes)).transpose()
+    }
+}

@@ -1,0 +1,272 @@
+//! What each mapped page held when the kernel got it: its *baseline*.
+//!
+//! The kernel writes back whole pages, and does not say which bytes were stored to. Meanwhile another host, or another
+//! node on this one, may have changed other bytes of the page. So a write-back is a three-way merge of the baseline, the
+//! kernel's page and the file's present bytes. Where that cannot be done the write-back fails; it never guesses.
+//!
+//! Baselines are recorded only while the file is open for writing. That covers every page of a writable mapping, because
+//! the kernel drops a file's pages at each `mmap`. Memory is bounded in two steps:
+//!
+//! - Every page has a hash. That is enough if nobody else has changed the page, or if the page was all zeros.
+//! - The most recent pages also have a copy, which a merge needs.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_client::InodeId;
+use parking_lot::Mutex;
+use rustix::param::page_size;
+use xxhash_rust::xxh3::xxh3_64;
+
+const BLOCK_PAGES: usize = 32;
+/// About 150 MiB of hashes, for 64 GiB of pages. Beyond this the kernel is made to drop the pages.
+const BLOCKS_MAX: usize = 1 << 19;
+/// Before Linux 6.16 a page can be dropped while its write-back is still on its way to the mount.
+const WRITE_BACK_DELAY_MAX: Duration = Duration::from_secs(5);
+
+const NO_COPY: &str = "a mapping and another writer changed one page, and the mount no longer has the \
+                       copy that it needs to merge them; raise --mapping-copies-mib";
+const COLLISION: &str = "a mapping and another writer changed the same bytes at the same time";
+
+/// The baselines of all files.
+pub struct Baselines {
+    table: Mutex<Table>,
+    copies_max: usize,
+    zeros: Copied,
+    /// Has the kernel drop a node's pages, and returns once it has.
+    drop_pages: Box<dyn Fn(u64) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct Table {
+    files: HashMap<InodeId, File>,
+    copies: usize,
+    blocks: usize,
+    /// Counts the times that the hashes reached their limit.
+    sweeps: u64,
+    is_sweeping: bool,
+}
+
+#[derive(Default)]
+struct File {
+    /// By node, and by page index divided by [`BLOCK_PAGES`].
+    blocks: HashMap<(u64, u64), Box<Block>>,
+    copies: HashMap<Hash, Arc<[u8]>>,
+    oldest_first: VecDeque<Hash>,
+}
+
+#[derive(Default)]
+struct Block {
+    /// The value of [`Table::sweeps`] when a page was last recorded.
+    sweeps: u64,
+    hashes: [Option<Hash>; BLOCK_PAGES],
+}
+
+type Hash = NonZeroU64;
+
+struct Copied {
+    hash: Hash,
+    page: Arc<[u8]>,
+}
+
+/// What is known of one page.
+#[derive(Default)]
+pub struct Baseline {
+    hash: Option<Hash>,
+    page: Option<Arc<[u8]>>,
+}
+
+/// The kernel fills a file's last page with zeros.
+fn padded(page: &[u8]) -> Arc<[u8]> {
+    if page.len() == page_size() {
+        page.into()
+    } else {
+        page.iter().copied().chain(std::iter::repeat(0)).take(page_size()).collect()
+    }
+}
+
+fn hash_of(page: &[u8]) -> Hash {
+    let hash = if page.len() == page_size() { xxh3_64(page) } else { xxh3_64(&padded(page)) };
+    Hash::new(hash).unwrap_or(Hash::MIN)
+}
+
+/// The key of the block and the position in it, for each page from `offset` on.
+fn positions(node: u64, offset: u64) -> impl Iterator<Item = ((u64, u64), usize)> {
+    let pages = BLOCK_PAGES as u64;
+    (offset / page_size() as u64..).map(move |index| ((node, index / pages), (index % pages) as usize))
+}
+
+impl Baselines {
+    pub fn new(copy_bytes: usize, drop_pages: impl Fn(u64) + Send + Sync + 'static) -> Self {
+        Self {
+            table: Mutex::default(),
+            copies_max: copy_bytes / page_size(),
+            zeros: Copied { hash: hash_of(&[]), page: padded(&[]) },
+            drop_pages: Box::new(drop_pages),
+        }
+    }
+
+    /// Call before answering a request that gives the kernel these pages, or writes them back.
+    pub fn record(self: &Arc<Self>, inode: InodeId, node: u64, offset: u64, pages: &[u8]) {
+        let copy = |page| {
+            let hash = hash_of(page);
+            (hash, (hash != self.zeros.hash).then(|| padded(page)))
+        };
+        let copies = Vec::from_iter(pages.chunks(page_size()).map(copy));
+        let table = &mut *self.table.lock();
+        let file = table.files.entry(inode).or_default();
+        let before = (file.blocks.len(), file.copies.len());
+        for ((key, position), (hash, copy)) in positions(node, offset).zip(copies) {
+            let block = file.blocks.entry(key).or_default();
+            (block.sweeps, block.hashes[position]) = (table.sweeps, Some(hash));
+            if copy.is_some_and(|copy| file.copies.insert(hash, copy).is_none()) {
+                file.oldest_first.push_back(hash);
+            }
+        }
+        table.blocks += file.blocks.len() - before.0;
+        table.copies += file.copies.len() - before.1;
+        table.trim_copies(self.copies_max);
+        if table.blocks > BLOCKS_MAX && !table.is_sweeping {
+            let baselines = self.clone();
+            let thread = std::thread::Builder::new().name("baselines".into());
+            table.is_sweeping = thread.spawn(move || baselines.sweep(WRITE_BACK_DELAY_MAX)).is_ok();
+        }
+    }
+
+    /// One baseline for each page of a write-back of `length` bytes.
+    pub fn of(&self, inode: InodeId, node: u64, offset: u64, length: usize) -> Vec<Baseline> {
+        let table = self.table.lock();
+        let find = |(key, position): ((u64, u64), usize)| {
+            let file = table.files.get(&inode)?;
+            let hash = file.blocks.get(&key)?.hashes[position]?;
+            let page = if hash == self.zeros.hash { Some(&self.zeros.page) } else { file.copies.get(&hash) };
+            Some(Baseline { hash: Some(hash), page: page.cloned() })
+        };
+        let pages = positions(node, offset).take(length.div_ceil(page_size()));
+        pages.map(|position| find(position).unwrap_or_default()).collect()
+    }
+
+    /// Call after each release. `is_writable` is asked under the lock, so that a new mapping's baselines are never freed.
+    pub fn free_unless(&self, inode: InodeId, is_writable: impl FnOnce() -> bool) {
+        let mut table = self.table.lock();
+        if table.files.contains_key(&inode)
+            && !is_writable()
+            && let Some(file) = table.files.remove(&inode)
+        {
+            table.blocks -= file.blocks.len();
+            table.copies -= file.copies.len();
+            drop(table);
+        }
+    }
+
+    /// The kernel evicts pages without telling the mount. So a hash can be freed only once all pages have been dropped.
+    fn sweep(&self, delay: Duration) {
+        let mut table = self.table.lock();
+        table.sweeps += 1;
+        let keys = table.files.values().flat_map(|file| file.blocks.keys());
+        let nodes = HashSet::<u64>::from_iter(keys.map(|&(node, _)| node));
+        drop(table);
+        nodes.into_iter().for_each(&self.drop_pages);
+        std::thread::sleep(delay);
+        let Table { files, blocks, sweeps, is_sweeping, .. } = &mut *self.table.lock();
+        files.values_mut().for_each(|file| file.blocks.retain(|_, block| block.sweeps == *sweeps));
+        (*blocks, *is_sweeping) = (files.values().map(|file| file.blocks.len()).sum(), false);
+    }
+}
+
+impl Table {
+    /// Takes from the file that has most, so that a scan of a large file leaves a small one its copies.
+    fn trim_copies(&mut self, copies_max: usize) {
+        while self.copies > copies_max {
+            let Some(file) = self.files.values_mut().max_by_key(|file| file.copies.len()) else { return };
+            let count = (self.copies - copies_max).max(BLOCK_PAGES).min(file.copies.len());
+            file.oldest_first.drain(..count).for_each(|hash| drop(file.copies.remove(&hash)));
+            self.copies -= count;
+        }
+    }
+}
+
+/// Makes in `present`, the file's bytes, the changes that `pages` have over their baselines. It may be the shorter.
+pub fn merge(baselines: &[Baseline], pages: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
+    let pairs = pages.chunks(page_size()).zip(present.chunks_mut(page_size()));
+    baselines.iter().zip(pairs).try_for_each(|(baseline, (page, present))| baseline.merge(page, present))
+}
+
+impl Baseline {
+    fn merge(&self, page: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
+        let stored = &page[..present.len()];
+        if self.hash == Some(hash_of(present)) {
+            present.copy_from_slice(stored);
+        } else if stored != present && self.hash != Some(hash_of(page)) {
+            merge_bytes(self.page.as_ref().ok_or(NO_COPY)?, stored, present)?;
+        }
+        Ok(())
+    }
+}
+
+/// A store that leaves a byte as it was cannot be seen. So if the two writers collide at one byte, the mapping may also
+/// have stored to other bytes that only the other writer seems to have changed, and a merge could mix two values.
+fn merge_bytes(baseline: &[u8], stored: &[u8], present: &mut [u8]) -> Result<(), &'static str> {
+    let (mut collides, mut keeps_theirs) = (false, false);
+    for ((&old, &ours), theirs) in baseline.iter().zip(stored).zip(present) {
+        collides |= ours != old && *theirs != old && ours != *theirs;
+        keeps_theirs |= ours == old && *theirs != old;
+        *theirs = if ours == old { *theirs } else { ours };
+    }
+    if collides && keeps_theirs { Err(COLLISION) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: InodeId = InodeId(7);
+
+    fn baselines(copied_pages: usize) -> Arc<Baselines> {
+        Arc::new(Baselines::new(copied_pages * page_size(), |_| ()))
+    }
+
+    fn write_back(baselines: &Baselines, page: &[u8], present: &[u8]) -> Result<Vec<u8>, &'static str> {
+        let mut merged = present.to_vec();
+        merge(&baselines.of(FILE, 7, 0, page.len()), page, &mut merged).map(|()| merged)
+    }
+
+    #[test]
+    fn changes_are_merged_unless_that_could_mix_two_values() {
+        let baselines = baselines(1);
+        baselines.record(FILE, 7, 0, b"....");
+        assert_eq!(write_back(&baselines, b"a.c.", b".b..").unwrap(), b"abc.");
+        assert_eq!(write_back(&baselines, b"aa..", b".b..").unwrap(), b"aa..");
+        assert_eq!(write_back(&baselines, b"a..a", b".b").unwrap(), b"ab");
+        assert_eq!(write_back(&baselines, b"a...", b"bb.."), Err(COLLISION));
+    }
+
+    #[test]
+    fn without_a_copy_only_a_page_that_both_changed_is_refused() {
+        let baselines = baselines(0);
+        assert_eq!(write_back(&baselines, b"a.", b".."), Err(NO_COPY));
+        baselines.record(FILE, 7, 0, b"..");
+        assert_eq!(write_back(&baselines, b"a.", b"..").unwrap(), b"a.");
+        assert_eq!(write_back(&baselines, b"..", b".b").unwrap(), b".b");
+        assert_eq!(write_back(&baselines, b"a.", b".b"), Err(NO_COPY));
+        baselines.record(FILE, 7, 0, b"\0\0");
+        assert_eq!(write_back(&baselines, b"a\0", b"\0b").unwrap(), b"ab");
+    }
+
+    #[test]
+    fn memory_is_bounded_and_a_large_file_leaves_a_small_one_its_copies() {
+        let baselines = baselines(100);
+        baselines.record(FILE, 7, 0, b"..");
+        for index in 0..1000u64 {
+            baselines.record(InodeId(8), 8, index * page_size() as u64, &index.to_le_bytes());
+            assert!(baselines.table.lock().copies <= 100);
+        }
+        assert_eq!(write_back(&baselines, b"a.", b".b").unwrap(), b"ab");
+        baselines.sweep(Duration::ZERO);
+        assert_eq!(baselines.table.lock().blocks, 0);
+        [FILE, InodeId(8)].into_iter().for_each(|inode| baselines.free_unless(inode, || false));
+        assert_eq!(baselines.table.lock().copies, 0);
+    }
+}
