@@ -8,25 +8,26 @@ use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use catena_chunks::Error;
 use catena_types::heartbeat::{PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject};
 use catena_types::{Buffer, TargetId};
 use catena_wire::storage::Request;
-use catena_wire::{Lane, LanePool};
+use catena_wire::{Endpoint, Lane, LanePool, runtime};
 
 use crate::server::Server;
 use crate::target::Target;
 use crate::workers;
 
-/// A network probe is spread over this many new connections. On a full link any one of them may stand still for
-/// seconds, but all of them do so only if the link is cut.
+/// A network probe is spread over this many new connections, so that one lost packet does not decide it.
 const CONNECTIONS: usize = 8;
 /// What each connection carries in each direction.
 const EXCHANGE_BYTES: usize = PROBE_BYTES as usize / CONNECTIONS / 2;
+const CONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The probes that the manager has ordered.
 #[derive(Default)]
@@ -47,7 +48,13 @@ struct Run {
 /// Where a probe's progress can be read.
 enum Source {
     Drive { target: Weak<Target>, moved_before: u64, schedule: OnceLock<Schedule> },
-    Network { moved_bytes: AtomicU64 },
+    Network(Arc<NetworkProgress>),
+}
+
+#[derive(Default)]
+struct NetworkProgress {
+    has_connected: AtomicBool,
+    moved_bytes: AtomicU64,
 }
 
 impl Probes {
@@ -61,7 +68,8 @@ impl Probes {
                 continue;
             }
             let run = match subject {
-                ProbeSubject::Neighbour(address) => Some(probe_neighbour(server, address)),
+                ProbeSubject::Neighbour(address) => Some(probe_neighbour(server, address, CONNECTIONS)),
+                ProbeSubject::Connection(address) => Some(probe_neighbour(server, address, 0)),
                 ProbeSubject::Drive(id) => server
                     .target(id)
                     .map(|target| by_drive.entry(id).or_insert_with(|| probe_drive(target)).clone()),
@@ -95,14 +103,15 @@ impl Run {
     fn so_far(&self) -> Probe {
         let took_us = self.began.elapsed().as_micros() as u64;
         let (moved_bytes, starved_us) = match &self.source {
-            Source::Network { moved_bytes } => (moved_bytes.load(Relaxed), 0),
+            Source::Network(progress) => (progress.moved_bytes.load(Relaxed), 0),
             Source::Drive { target, moved_before, schedule } => (
                 target.upgrade().map_or(0, |target| target.drive.moved_bytes() - moved_before),
                 // A thread that has yet to run has done nothing but wait for a processor.
                 schedule.get().map_or(took_us, |schedule| schedule.waited_us().unwrap_or(0)),
             ),
         };
-        Probe { number: 0, is_finished: false, took_us, starved_us, moved_bytes }
+        let has_connected = matches!(&self.source, Source::Network(it) if it.has_connected.load(Relaxed));
+        Probe { number: 0, is_finished: false, has_connected, took_us, starved_us, moved_bytes }
     }
 }
 
@@ -138,26 +147,49 @@ fn probe_drive(target: Arc<Target>) -> Arc<Run> {
 }
 
 /// It ends after [`PROBE_PATIENCE`] at the latest, with what it has moved by then.
-fn probe_neighbour(server: &Server, address: SocketAddr) -> Arc<Run> {
-    // A pool of its own, so that every probe starts from new connections, whatever else the two servers are doing.
-    let lanes = LanePool::new(&server.endpoint);
-    Run::start(Source::Network { moved_bytes: 0.into() }, move |run| {
-        let Source::Network { moved_bytes } = &run.source else { return false };
-        let connect = || lanes.get(address, run.began + PROBE_PATIENCE).map_err(io::Error::from);
+fn probe_neighbour(server: &Server, address: SocketAddr, connections: usize) -> Arc<Run> {
+    let (endpoint, progress) = (server.endpoint.clone(), Arc::new(NetworkProgress::default()));
+    Run::start(Source::Network(progress.clone()), move |run| {
+        // A pool of its own, so that every probe starts from new connections, whatever else the two servers are doing.
+        let (lanes, deadline) = (LanePool::new(&endpoint), run.began + PROBE_PATIENCE);
         std::thread::scope(|scope| {
-            for _ in 0..CONNECTIONS {
-                scope.spawn(|| connect().and_then(|mut lane| exchange(&mut lane, moved_bytes)));
+            for _ in 0..connections {
+                scope.spawn(|| {
+                    open(&lanes, address, deadline).map(|lane| exchange(lane, &progress.moved_bytes))
+                });
             }
+            knock(&endpoint, address, &progress, deadline);
         });
         true
     })
 }
 
+fn open(lanes: &LanePool, address: SocketAddr, deadline: Instant) -> Option<Lane> {
+    while Instant::now() < deadline {
+        match lanes.get(address, deadline) {
+            Ok(lane) => return Some(lane),
+            Err(_) => std::thread::sleep(CONNECT_INTERVAL),
+        }
+    }
+    None
+}
+
+/// Begins to connect again and again, until one attempt has succeeded. A full link drops every packet for most of a
+/// second at a time, but only a cut drops forty attempts that are spread over two seconds.
+fn knock(endpoint: &Endpoint, address: SocketAddr, progress: &NetworkProgress, deadline: Instant) {
+    let (succeeded, success) = sync_channel(1);
+    while Instant::now() < deadline {
+        let (endpoint, succeeded) = (endpoint.clone(), succeeded.clone());
+        runtime().spawn(async move { endpoint.reaches(address).await && succeeded.try_send(()).is_ok() });
+        if success.recv_timeout(CONNECT_INTERVAL).is_ok() {
+            return progress.has_connected.store(true, Relaxed);
+        }
+    }
+}
+
 /// Receives first, since only the receiver knows how much of a transfer has arrived.
-fn exchange(lane: &mut Lane, moved_bytes: &AtomicU64) -> io::Result<()> {
+fn exchange(mut lane: Lane, moved_bytes: &AtomicU64) -> io::Result<()> {
     let mut buffer = Buffer::new(EXCHANGE_BYTES);
-    // The neighbour's answer to the handshake shows that the path is not cut, even if no data follows in time.
-    moved_bytes.fetch_max(1, Relaxed);
     lane.send(&Request::Probe)?;
     let mut received = 0;
     while received < EXCHANGE_BYTES {

@@ -116,6 +116,8 @@ pub enum ProbeSubject {
     Drive(TargetId),
     /// Half of them go to the storage server at this address, and half come from it.
     Neighbour(SocketAddr),
+    /// None move. The probe only finds out whether the storage server at this address accepts a connection.
+    Connection(SocketAddr),
 }
 
 /// How far a probe has come. The manager orders probes to compare a drive or a link with its peers.
@@ -124,6 +126,8 @@ pub struct Probe {
     /// As the manager ordered it.
     pub number: u64,
     pub is_finished: bool,
+    /// Of a network probe: one of its many attempts to connect has succeeded.
+    pub has_connected: bool,
     pub took_us: u64,
     /// How long its thread has waited for a processor.
     pub starved_us: u64,

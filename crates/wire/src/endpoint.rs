@@ -72,6 +72,11 @@ impl Endpoint {
         Self { encrypt_bulk, ..self }
     }
 
+    /// Whether one attempt to connect succeeds. The peer's kernel answers it, however busy the process is.
+    pub async fn reaches(&self, address: SocketAddr) -> bool {
+        self.connect(address).await.is_ok()
+    }
+
     pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         crate::fork::mark(socket.as_fd());

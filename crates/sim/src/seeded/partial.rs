@@ -140,7 +140,7 @@ impl Server {
                 let bay = self.bays.iter().find(|bay| bay.id() == id && !bay.is_hung && !bay.has_failed);
                 (bay.map(|bay: &Bay| PROBE_US * u64::from(bay.slowness())), u64::MAX)
             }
-            ProbeSubject::Neighbour(address) => {
+            ProbeSubject::Neighbour(address) | ProbeSubject::Connection(address) => {
                 let ends = [self.node(), Node::server_at(address)];
                 let slowness =
                     if ends.iter().any(|&end| world.has_bad_link(end)) { BAD_LINK_SLOWNESS } else { 1 };
@@ -154,6 +154,8 @@ impl Server {
         let spent_us = whole_us.map_or(step_us, |us| step_us.min((us * left).div_ceil(all)));
         probe.moved_bytes += whole_us.map_or(0, |us| left.min((all * spent_us).div_ceil(us)));
         probe.took_us += spent_us;
-        probe.is_finished = probe.moved_bytes == all || probe.took_us >= limit_us;
+        probe.has_connected |= whole_us.is_some();
+        let is_enough = probe.has_connected && matches!(subject, ProbeSubject::Connection(_));
+        probe.is_finished = is_enough || probe.moved_bytes == all || probe.took_us >= limit_us;
     }
 }

@@ -3,7 +3,7 @@
 //! A replica complains when its successor has answered nothing for over a second. The complaint counts only while both
 //! ends are sending heartbeats: a neighbour that is dead or paused is a matter for its lease. It puts the path between
 //! them under suspicion. If both servers reach the manager quickly, nothing else explains the silence, and the verdict
-//! follows in a fraction of a second. A full link also makes silences, so there a trial usually decides first.
+//! follows in a fraction of a second. A full link also makes silences, so there only a trial decides.
 //!
 //! The end that leaves is the one at odds with more servers, so a server that is deaf to all, or accuses all, removes
 //! only itself.
@@ -11,17 +11,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catena_types::heartbeat::{Heartbeat, Note, QUICK_HEARTBEAT};
+use catena_types::heartbeat::{Heartbeat, Note, PROBE_PATIENCE, QUICK_HEARTBEAT};
 use catena_types::{Moment, TargetId};
 
 use super::{Part, Verdict};
 use crate::planner::Planner;
 use crate::planner::record::{Seat, ServerId};
 
-/// A first message to a neighbour and its answer take two handshakes, which a link that drops packets may
-/// make begin again several times.
+/// A complaint must last this many times as long as the slower end's heartbeats are late.
 const EXCESSES_FORGIVEN: u32 = 100;
-const MOST_FORGIVEN: Duration = Duration::from_secs(15);
 /// For so long after a path is readmitted, its connections may still be waiting to retransmit.
 const RECENTLY_CUT: Duration = Duration::from_secs(64);
 
@@ -72,7 +70,9 @@ impl Planner {
             // One who is already at odds with another gets no benefit of the doubt.
             let is_at_odds = self.suspects.blames(accuser) || self.suspects.blames(accused);
             let benefit = if is_at_odds { Duration::ZERO } else { lease / 7 };
-            let is_proven = lasted >= benefit + self.allowance(accuser).max(self.allowance(accused));
+            let is_proven = lasted >= benefit + self.allowance(accuser).max(self.allowance(accused))
+                && !self.is_congested(accuser)
+                && !self.is_congested(accused);
             let mut suspect = std::mem::take(self.suspects.suspect(path, now));
             suspect.culprit.get_or_insert(complaint.suspect);
             if is_proven && suspect.verdict.is_none() {
@@ -86,7 +86,12 @@ impl Planner {
 
     fn allowance(&self, server: ServerId) -> Duration {
         let excess = self.fleet.servers[&server].delay.saturating_sub(QUICK_HEARTBEAT);
-        (excess * EXCESSES_FORGIVEN).min(MOST_FORGIVEN)
+        excess * EXCESSES_FORGIVEN
+    }
+
+    /// Its heartbeats are so late that silence proves nothing.
+    pub(super) fn is_congested(&self, server: ServerId) -> bool {
+        self.allowance(server) > PROBE_PATIENCE
     }
 
     /// For how long the complaint was repeated while both ends sent heartbeats without a gap.

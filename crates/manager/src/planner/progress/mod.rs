@@ -211,6 +211,7 @@ impl Planner {
             Outcome::Undecided if !self.is_in_service(part) => pause = Duration::ZERO,
             Outcome::Undecided => pause = pause.max((self.now - suspect.since) / 10),
             Outcome::Good => suspect.good_trials += 1,
+            Outcome::Excused => suspect.good_trials += u32::from(suspect.verdict.is_none()),
             Outcome::Bad(failure) => {
                 self.take_failure(part, suspect, failure);
                 suspect.failed_trials += u32::from(is_over);
@@ -229,8 +230,12 @@ impl Planner {
             (suspect.finding, suspect.has_stalled, suspect.good_trials) =
                 (failure.finding, failure.is_stalled, 0);
         }
-        // A server that was frozen or cut off for a moment fails one trial. A second shows that the fault lasts.
-        let is_repeated = !matches!(part, Part::Link(_)) || suspect.failed_trials > 0;
+        // Bad luck, or a server that was frozen for a moment, can fail one network trial. A second shows that it lasts.
+        let is_repeated = match part {
+            Part::Drive(_) => true,
+            Part::Path(..) if failure.is_unreachable => true,
+            Part::Link(_) | Part::Path(..) => suspect.failed_trials > 0,
+        };
         if suspect.finding.is_none() || !is_repeated || self.now - suspect.since < VERDICT_AFTER {
             return;
         }

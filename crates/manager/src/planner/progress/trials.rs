@@ -6,6 +6,9 @@
 //! | Link of X | P and Q each exchange a chunk with X | P and Q exchange chunks with each other |
 //! | Path from A to B | A exchanges a chunk with B | A and B each exchange one with P |
 //!
+//! A full link can drop half of all packets, more than many a bad cable, and differs from one only in carrying data at
+//! its full rate. So a busy link is excused, and a path between congested servers is only asked to let a connection through.
+//!
 //! Probes need no clients, so they also show when a part that gets no traffic has recovered. A link is probed by its
 //! neighbours, because its own reports may not get through. Every doubt favours the suspect: its fastest probe counts,
 //! against the second fastest of the controls, and one that is unfinished is assumed to be about to end.
@@ -41,6 +44,8 @@ const MOST_PROBES_FOR_A_SERVER: usize = 8;
 #[derive(Clone, Debug)]
 pub(super) struct Trial {
     began: Moment,
+    /// If not, its probes only connect.
+    moves_data: bool,
     /// Each probe by the server that makes it, and its number.
     own: Vec<(ServerId, u64)>,
     controls: Vec<(ServerId, u64)>,
@@ -51,6 +56,8 @@ pub(super) struct Trial {
 pub(super) enum Outcome {
     Undecided,
     Good,
+    /// It has not shown the part to be faulty, nor to be sound.
+    Excused,
     Bad(Failure),
 }
 
@@ -58,6 +65,7 @@ pub(super) struct Failure {
     /// Nothing while the probes are too young to be quoted.
     pub finding: Option<String>,
     pub is_stalled: bool,
+    pub is_unreachable: bool,
     /// False if the part is only a little slow, or has an excuse.
     pub may_exclude: bool,
 }
@@ -66,7 +74,12 @@ impl Failure {
     fn of(probe: Probe, usual_pace: u64, may_exclude: bool) -> Self {
         let is_overdue = Duration::from_micros(probe.took_us) >= PROBE_PATIENCE;
         let finding = (probe.is_finished || is_overdue).then(|| describe(probe, usual_pace));
-        Self { finding, is_stalled: is_overdue && probe.moved_bytes < PROBE_BYTES.into(), may_exclude }
+        Self {
+            finding,
+            is_stalled: is_overdue && probe.moved_bytes < PROBE_BYTES.into(),
+            is_unreachable: false,
+            may_exclude,
+        }
     }
 }
 
@@ -100,14 +113,22 @@ impl Planner {
         if !self.is_in_service(part) {
             return None;
         }
+        let moves_data =
+            !matches!(part, Part::Path(low, high) if self.is_congested(low) || self.is_congested(high));
         let (own, controls, ends) = match part {
             Part::Drive(id) => self.drive_probes(id),
             Part::Link(id) => self.link_probes(id),
-            Part::Path(low, high) => self.path_probes(low, high)?,
+            Part::Path(low, high) => self.path_probes(low, high, moves_data)?,
         };
         let moved_before =
             ends.into_iter().map(|id| (id, self.fleet.servers[&id].link.moved_bytes)).collect();
-        Some(Trial { began: self.now, own: self.order(own), controls: self.order(controls), moved_before })
+        Some(Trial {
+            began: self.now,
+            moves_data,
+            own: self.order(own),
+            controls: self.order(controls),
+            moved_before,
+        })
     }
 
     pub(super) fn end_trial(&mut self, trial: Option<Trial>) {
@@ -146,15 +167,22 @@ impl Planner {
         (own, controls, partners.into_iter().chain([id]).collect())
     }
 
-    fn path_probes(&self, low: ServerId, high: ServerId) -> Option<(Orders, Orders, Vec<ServerId>)> {
+    fn path_probes(
+        &self,
+        low: ServerId,
+        high: ServerId,
+        moves_data: bool,
+    ) -> Option<(Orders, Orders, Vec<ServerId>)> {
+        let probe = |from, to: ServerId| match moves_data {
+            true => self.exchange(from, to),
+            false => (from, ProbeSubject::Connection(self.fleet.servers[&to].record.address)),
+        };
         let partners = self.partners(&[low, high], 1);
         let controls =
-            partners.iter().flat_map(|&partner| [low, high].map(|end| self.exchange(end, partner)));
-        let (own, controls) = (vec![self.exchange(low, high)], controls.collect());
-        [low, high]
-            .iter()
-            .all(|end| self.can_probe(&self.fleet.servers[end]))
-            .then(|| (own, controls, partners.into_iter().chain([low, high]).collect()))
+            partners.iter().flat_map(|&partner| [low, high].map(|end| probe(end, partner))).collect();
+        let are_free = [low, high].iter().all(|end| self.can_probe(&self.fleet.servers[end]));
+        are_free
+            .then(|| (vec![probe(low, high)], controls, partners.into_iter().chain([low, high]).collect()))
     }
 
     fn exchange(&self, from: ServerId, with: ServerId) -> (ServerId, ProbeSubject) {
@@ -195,37 +223,59 @@ impl Planner {
 
     /// What the trial shows so far, and whether it is over.
     pub(super) fn assess(&self, part: Part, trial: &Trial) -> (Outcome, bool) {
-        let is_old = self.now - trial.began >= LONGEST_TRIAL;
         let (Some(own), Some(controls)) = (self.results(&trial.own), self.results(&trial.controls)) else {
             return (Outcome::Undecided, true);
         };
+        let is_finished = |probes: &[Probe]| probes.iter().all(|probe| probe.is_finished);
+        let outcome = if !self.can_be_judged(part, trial) {
+            Outcome::Undecided
+        } else if matches!(part, Part::Drive(_)) {
+            self.compare_speeds(part, trial, &own, &controls)
+        } else if !own.iter().any(|probe| probe.has_connected) && is_finished(&own) {
+            judge_unreachable(&own, &controls)
+        } else if trial.moves_data {
+            self.compare_speeds(part, trial, &own, &controls)
+        } else if is_finished(&own) {
+            Outcome::Good
+        } else {
+            Outcome::Undecided
+        };
+        let is_over = match outcome {
+            Outcome::Good | Outcome::Excused => true,
+            Outcome::Bad(_) => is_finished(&own),
+            Outcome::Undecided => {
+                is_finished(&own) && is_finished(&controls)
+                    || !self.is_in_service(part)
+                    || self.now - trial.began >= LONGEST_TRIAL
+            }
+        };
+        (outcome, is_over)
+    }
+
+    fn compare_speeds(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Outcome {
         let best =
             own.iter().map(|&probe| excuse_starvation(probe)).min_by_key(|&it| Work::at_best(it).pace());
-        let Some(best) = best.filter(|_| self.can_be_judged(part, trial)) else {
-            return (
-                Outcome::Undecided,
-                is_old || !self.is_in_service(part) || own.iter().all(|probe| probe.is_finished),
-            );
+        let Some(best) = best else { return Outcome::Excused };
+        let is_drive = matches!(part, Part::Drive(_));
+        let harmless_us = if is_drive { HARMLESS_DRIVE_PROBE_US } else { HARMLESS_NETWORK_PROBE_US };
+        if best.took_us < harmless_us || controls.is_empty() {
+            return if best.is_finished && best.moved_bytes > 0 { Outcome::Good } else { Outcome::Undecided };
+        }
+        let usual_pace = usual_pace(controls, least_control_bytes(part));
+        let slowness = |usual_pace| Work::at_best(best).pace() / usual_pace;
+        let Some(usual_pace) = usual_pace.filter(|&usual| slowness(usual) >= AVOIDED_SLOWNESS) else {
+            let has_had_time = |control: &Probe| control.is_finished || control.took_us >= best.took_us;
+            return match best.is_finished && controls.iter().all(has_had_time) {
+                false => Outcome::Undecided,
+                true if usual_pace.is_some() || best.moved_bytes >= PROBE_BYTES.into() => Outcome::Good,
+                true => Outcome::Excused,
+            };
         };
-        let harmless_us =
-            if matches!(part, Part::Drive(_)) { HARMLESS_DRIVE_PROBE_US } else { HARMLESS_NETWORK_PROBE_US };
-        let has_moved = best.is_finished && best.moved_bytes > 0;
-        if has_moved && (best.took_us < harmless_us || controls.is_empty()) {
-            return (Outcome::Good, true);
+        let is_busy = self.is_busy(part, trial, usual_pace);
+        if is_busy && !is_drive && best.is_finished {
+            return Outcome::Excused;
         }
-        let usual_pace = usual_pace(&controls);
-        let slowness = usual_pace.map_or(0, |usual| Work::at_best(best).pace() / usual);
-        if let Some(usual_pace) =
-            usual_pace.filter(|_| slowness >= AVOIDED_SLOWNESS && best.took_us >= harmless_us)
-        {
-            let may_exclude = slowness >= EXCLUDED_SLOWNESS && !self.is_busy(part, trial, best, usual_pace);
-            let is_over = own.iter().all(|probe| probe.is_finished);
-            return (Outcome::Bad(Failure::of(best, usual_pace, may_exclude)), is_over);
-        }
-        let is_complete = best.is_finished && controls.iter().all(|probe| probe.is_finished);
-        let is_matched =
-            has_moved && (is_complete || controls.iter().all(|probe| probe.took_us >= best.took_us));
-        (if is_matched { Outcome::Good } else { Outcome::Undecided }, is_matched || is_complete || is_old)
+        Outcome::Bad(Failure::of(best, usual_pace, slowness(usual_pace) >= EXCLUDED_SLOWNESS && !is_busy))
     }
 
     /// Nothing, if a probe will never be reported, because its server has restarted or fallen silent.
@@ -253,7 +303,7 @@ impl Planner {
 
     /// Whether other traffic explains a slow probe. Such a part is not at fault, and its load would only follow its
     /// chains elsewhere.
-    fn is_busy(&self, part: Part, trial: &Trial, probe: Probe, usual_pace: u64) -> bool {
+    fn is_busy(&self, part: Part, trial: &Trial, usual_pace: u64) -> bool {
         let ends = match part {
             Part::Drive(id) => return self.is_swamped_by_reads(&self.fleet.targets[&id], usual_pace),
             Part::Link(id) => [id, id],
@@ -267,7 +317,7 @@ impl Planner {
         let (own, partners): (Vec<_>, Vec<_>) =
             trial.moved_before.iter().partition(|(id, _)| ends.contains(id));
         let full_pace = partners.iter().map(link_pace).max().map_or(usual_pace, |pace| pace.min(usual_pace));
-        probe.moved_bytes > 0 && own.iter().any(|end| link_pace(end) / full_pace < EXCLUDED_SLOWNESS)
+        own.iter().any(|end| link_pace(end) / full_pace < EXCLUDED_SLOWNESS)
     }
 
     /// A drive's probe counts all that the drive moves meanwhile, except the reads that may have come from memory.
@@ -285,12 +335,34 @@ fn excuse_starvation(probe: Probe) -> Probe {
     }
 }
 
-/// The pace that two of the controls have reached, or the only one. Nothing, if they have moved no data.
-fn usual_pace(controls: &[Probe]) -> Option<u64> {
+/// No attempt to connect has succeeded. That counts if those of the controls have.
+fn judge_unreachable(own: &[Probe], controls: &[Probe]) -> Outcome {
+    if own.is_empty() {
+        return Outcome::Excused;
+    }
+    if !controls.iter().all(|probe| probe.has_connected) {
+        return Outcome::Undecided;
+    }
+    let finding = Some(format!("no connection could be made for {PROBE_PATIENCE:?}"));
+    Outcome::Bad(Failure { finding, is_stalled: true, is_unreachable: true, may_exclude: true })
+}
+
+/// On full links a probe moves little, and how little is luck, so controls like that are no measure of anything. A path
+/// has only one probe of its own, and needs the better evidence.
+fn least_control_bytes(part: Part) -> u64 {
+    match part {
+        Part::Drive(_) => 1,
+        Part::Link(_) => u64::from(PROBE_BYTES) / 8,
+        Part::Path(..) => PROBE_BYTES.into(),
+    }
+}
+
+/// The pace that two of the controls have reached, or the only one. Nothing, if they have moved too little.
+fn usual_pace(controls: &[Probe], least_bytes: u64) -> Option<u64> {
     if Bug::TrialWithoutControls.is_on() {
         return Some(Work { us: HARMLESS_DRIVE_PROBE_US, bytes: PROBE_BYTES.into() }.pace());
     }
-    let moving = controls.iter().filter(|probe| probe.moved_bytes > 0);
+    let moving = controls.iter().filter(|probe| probe.moved_bytes >= least_bytes);
     let mut paces: Vec<u64> = moving.map(|&probe| Work::done_by(probe).pace()).collect();
     paces.sort_unstable();
     paces.get(usize::from(controls.len() > 1)).copied()

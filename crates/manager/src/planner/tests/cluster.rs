@@ -515,12 +515,14 @@ impl Cluster {
                 probe.moved_bytes += beat_bytes(node.speed_of(id));
                 probe.starved_us = if node.is_starved { probe.took_us * 3 / 5 } else { 0 };
             }
-            ProbeSubject::Neighbour(address) => {
+            ProbeSubject::Neighbour(address) | ProbeSubject::Connection(address) => {
                 let other = usize::from(address.port() - 7000);
                 if self.nodes[other].state == State::Running && !self.is_cut(index, other) {
+                    probe.has_connected = true;
                     probe.moved_bytes += beat_bytes(node.link_mibps.min(self.nodes[other].link_mibps));
                 }
-                probe.is_finished = Duration::from_micros(probe.took_us) >= PROBE_PATIENCE;
+                probe.is_finished = Duration::from_micros(probe.took_us) >= PROBE_PATIENCE
+                    || probe.has_connected && matches!(subject, ProbeSubject::Connection(_));
             }
         }
         Probe { is_finished: probe.is_finished || probe.moved_bytes >= PROBE_BYTES.into(), ..probe }

@@ -184,10 +184,12 @@ fn on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_s
         let mut cluster = Cluster::of(6);
         let before = versions(&cluster);
         cluster.nodes[slow].heartbeat.delay = ms(250);
+        // Clients' traffic leaves nothing for a probe.
+        (cluster.nodes[slow].link_mibps, cluster.nodes[slow].traffic_mibps) = (0, 100);
         let chain =
             cluster.chains().into_iter().find(|chain| cluster.members(chain.id)[..2] == [1, 2]).unwrap();
         cluster.note(1, chain.id, Note::Silent(chain.members[1].target));
-        cluster.run(seconds(10));
+        cluster.run(seconds(30));
         assert_eq!(versions(&cluster), before);
         cluster.cuts = vec![(1, 2)];
         cluster.until(seconds(3), |cluster| cluster.all_take_writes());
