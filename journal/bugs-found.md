@@ -110,3 +110,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Removing a drive's directory: the server did not start, and without that drive in its list the next one counted as its replacement | A drive's number was its place in the list | The number is on the drive, and the server starts without the drive | `a_drive_that_dies_in_use_or_is_missing_at_the_start_returns_without_a_restart` |
 | Review: a hidden `RWF_APPEND` replaced the leading zeros of a record that another host had appended | An ambiguous write took all zeros for unwritten space | [Only a gap counts as unwritten](ambiguous-writes.md#what-we-missed-at-first) | `zeros_that_another_host_wrote_are_not_replaced` |
 | Review: **two hosts that filled alternate rows of one memmap lost half of the values**, with no error | The kernel writes back whole pages | [Only the changed bytes are written](mapped-stores.md), or the sync fails | `hosts_fill_interleaved_records_of_one_mapped_file`, `a_store_keeps_another_hosts_write_to_its_page`, `two_nodes_of_one_file_keep_each_others_stores`, `stores_that_cannot_be_merged_fail_every_sync_and_overwrite_nothing` |
+| A mount test on a busy machine: a hidden `ftruncate` after `open(O_TRUNC)` gave `EINTR` for no good reason | The kernel reports a close late, so the size from before the `open` still counted as possible | A size from before a truncating `open` is possible only for other descriptors | `ordinary_writers_meet_no_refusal` |

@@ -110,6 +110,9 @@ fn ordinary_writers_meet_no_refusal() {
         for _ in 0..2 {
             rustix::fs::ftruncate(File::create(here.with_extension("new")).unwrap(), 5000).unwrap();
         }
+        // The kernel reports a close late, so the earlier descriptor can seem to be open still.
+        let _earlier = open(&here.with_extension("new"));
+        rustix::fs::ftruncate(File::create(here.with_extension("new")).unwrap(), 5000).unwrap();
     });
 }
 

@@ -82,7 +82,7 @@ impl Adapter {
         };
         if has(set::HANDLE) {
             self.files.note_use(node, Handle(request.handle));
-            changes = self.check_truncate(node, header, changes)?;
+            changes = self.check_truncate(node, header, Handle(request.handle), changes)?;
         }
         if has(set::KILL_SUIDGID) && !has(set::MODE) {
             let old = self.client.getattr(inode).errno()?;

@@ -161,8 +161,8 @@ impl Files {
         is_alone
     }
 
-    pub fn may_have_had_size(&self, node: u64, size: u64) -> bool {
-        self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been(size))
+    pub fn may_have_had_size(&self, node: u64, handle: Handle, size: u64) -> bool {
+        self.table.lock().get(&node).is_none_or(|file| file.sizes.may_have_been_for(handle, size))
     }
 
     pub fn is_passed(&self, node: u64, offset: u64) -> bool {

@@ -40,6 +40,9 @@ pub struct Sizes {
     /// Handles that were opened with `O_TRUNC` and not used since. The kernel zeroes its size just before such an `open`
     /// returns, which can be after other changes of the size. Each comes with how often it can still do so.
     opening: Vec<(Handle, u8)>,
+    /// The last handle that was opened with `O_TRUNC`, and the highest size since then. Older handles may still use
+    /// earlier sizes, but that one cannot.
+    emptied: Option<(Handle, u64)>,
     /// The kernel may have forgotten some writes in that way, so the end of any later one is a possible size.
     may_lag: bool,
     /// Sizes that are being raised by force, which can take effect even after a later truncate.
@@ -67,6 +70,17 @@ impl Sizes {
             || self.kept.get(self.first_ending_after(size)).is_some_and(|it| it.start <= size)
     }
 
+    /// As [`Self::may_have_been`], for a request that came through `handle`.
+    pub fn may_have_been_for(&self, handle: Handle, size: u64) -> bool {
+        self.may_have_been(size)
+            && self.emptied.is_none_or(|(emptier, highest)| emptier != handle || size <= highest)
+    }
+
+    /// The kernel's size may become `size`.
+    fn reach(&mut self, size: u64) {
+        self.emptied = self.emptied.map(|(emptier, highest)| (emptier, highest.max(size)));
+    }
+
     /// Whether a write that ends at `end` grew the file as the kernel knew it, which keeps its caller waiting.
     pub fn is_extended_by(&self, end: u64) -> bool {
         end > self.highest
@@ -83,6 +97,7 @@ impl Sizes {
     }
 
     pub fn begin_raise(&mut self, size: u64) {
+        self.reach(size);
         self.raising.push(size);
     }
 
@@ -112,6 +127,7 @@ impl Sizes {
 
     /// Call before the kernel is told of `size` by an answer that takes no lock. The size was fetched after `asked`.
     pub fn hear(&mut self, size: u64, asked: Instant) {
+        self.reach(size);
         let is_outrun = self.extended.is_some_and(|(time, end)| asked <= time && size < end);
         if size == self.latest || is_outrun {
             return;
@@ -128,6 +144,7 @@ impl Sizes {
 
     /// For an answer whose size the kernel adopts while it holds the file's lock.
     pub fn replace(&mut self, size: u64) {
+        self.reach(size);
         (self.latest, self.lowest, self.highest) = (size, size, self.highest.max(size));
         (self.extended, self.unexplained) = (None, None);
         self.allow_for_zeroing();
@@ -143,6 +160,7 @@ impl Sizes {
 
     pub fn note_truncating_open(&mut self, handle: Handle) {
         self.opening.push((handle, ZEROINGS_IN_OPEN));
+        self.emptied = Some((handle, self.raising.iter().copied().max().unwrap_or(0)));
     }
 
     /// A request through `handle` shows that its `open` has returned.
@@ -152,6 +170,7 @@ impl Sizes {
 
     /// Call before a write is answered. The kernel's size is at least `least` without it.
     pub fn note_write(&mut self, write: Range<u64>, least: u64, unexplained: Option<Unexplained>) {
+        self.reach(write.end);
         let is_extension = self.is_extended_by(write.end);
         if !write.is_empty() && (is_extension || write.start != self.latest) {
             self.rule_out(write.start);
@@ -177,6 +196,7 @@ impl Sizes {
 
     /// Call before a write is refused.
     pub fn note_refusal(&mut self, write: Unexplained, end: u64) {
+        self.reach(end);
         if !self.may_have_been(write.offset) && end > write.raised_to {
             // If an earlier part of the call succeeds, the kernel counts this part in its size too.
             self.keep(end);
@@ -277,6 +297,16 @@ mod tests {
         sizes.note_truncating_open(Handle(1));
         sizes.replace(2);
         assert!(sizes.may_have_been(0) && !sizes.is_passed(0));
+    }
+
+    #[test]
+    fn a_size_from_before_a_truncating_open_is_possible_only_for_other_handles() {
+        let mut sizes = Sizes::only(5000);
+        sizes.hear(0, Instant::now());
+        sizes.note_truncating_open(Handle(2));
+        assert_eq!([1, 2].map(|handle| sizes.may_have_been_for(Handle(handle), 5000)), [true, false]);
+        sizes.hear(5000, Instant::now());
+        assert!(sizes.may_have_been_for(Handle(2), 5000));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! other request has come before it. So `ftruncate` to a size that the kernel may have cached is refused, unless it
 //! changes nothing or the caller is seen to be in `ftruncate`. A real caller tries again, and the kernel does not.
 
-use catena_client::{AttributeChanges, InodeId, NewTime};
+use catena_client::{AttributeChanges, Handle, InodeId, NewTime};
 use rustix::io::Result;
 
 use super::{AMBIGUOUS, Adapter, ToErrno};
@@ -18,9 +18,10 @@ impl Adapter {
         &self,
         node: u64,
         header: InHeader,
+        handle: Handle,
         changes: AttributeChanges,
     ) -> Result<AttributeChanges> {
-        let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, size)) else {
+        let Some(size) = changes.size.filter(|&size| self.files.may_have_had_size(node, handle, size)) else {
             return Ok(changes);
         };
         if is_in_ftruncate(header) {
