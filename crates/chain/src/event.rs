@@ -1,7 +1,8 @@
 //! The boundary between a replica and whatever drives it.
 
 use catena_types::{
-    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, Refusal, Version, Write,
+    Chain, ChainVersion, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
+    Write,
 };
 
 use crate::{Envelope, Scope};
@@ -18,6 +19,12 @@ pub trait Index {
 
     /// Committed versions in the order of their chunks, tombstones included.
     fn list(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Version)>;
+
+    /// Digests of the first ranges of that listing that end above `after`. They only save work, so an index may offer
+    /// few or none.
+    fn digests(&mut self, _after: Option<ChunkId>, _limit: usize) -> Vec<RangeDigest> {
+        Vec::new()
+    }
 
     /// Sets room aside for the [`Action::Stage`] that follows in the same step.
     fn reserve(&mut self, chunk: ChunkId, patch: Patch) -> bool;

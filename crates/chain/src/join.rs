@@ -6,6 +6,10 @@
 //! the second the joiner is in the write path, so whatever changes behind its cursor reaches it live,
 //! and when that pass ends the joiner holds everything.
 //!
+//! Each page comes with digests of the ranges that follow it. Where the joiner's own digest is the same, listing the
+//! range would have shown no difference, so the cursor skips it. A pass after a short outage thus reads little more
+//! than the pages that changed.
+//!
 //! Of a chunk that was only overwritten in places, just those places are sent. In the background the joiner
 //! fetches from whichever member owes it least, so a repair draws on all the drives that survive.
 //!
@@ -18,7 +22,7 @@ use std::time::Duration;
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
-use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, Version};
+use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, RangeDigest, Version};
 
 use crate::replica::Step;
 use crate::{Action, Message, Replica, Scope, Stage};
@@ -36,6 +40,8 @@ pub(crate) struct Join {
     /// Everything up to here has been compared.
     cursor: Option<ChunkId>,
     compared_all: bool,
+    /// Most of the last page differed, so digests would be wasted on the next.
+    is_far_behind: bool,
     caught_up: bool,
     /// It has kept a version that is newer than its source's.
     is_ahead: bool,
@@ -147,6 +153,7 @@ impl Replica {
         nonce: u64,
         theirs: Vec<(ChunkId, Version)>,
         is_last: bool,
+        their_digests: &[RangeDigest],
     ) {
         let Some(join) = &mut self.round.join else { return };
         if join.listing.take_if(|asked| asked.nonce == nonce).is_none() {
@@ -159,8 +166,10 @@ impl Replica {
         let end = their_end.into_iter().chain(our_end).map(|(chunk, _)| *chunk).min();
         let (theirs, ours) = (BTreeSet::from_iter(theirs), BTreeSet::from_iter(ours));
         let differing = theirs.symmetric_difference(&ours).map(|(chunk, _)| *chunk);
-        join.wanted.extend(differing.filter(|chunk| end.is_none_or(|end| *chunk <= end)));
-        join.cursor = end;
+        let differing = BTreeSet::from_iter(differing.filter(|chunk| end.is_none_or(|end| *chunk <= end)));
+        join.is_far_behind = 2 * differing.len() > self.limits.page_chunks;
+        join.wanted.extend(differing);
+        join.cursor = end.map(|end| skip_equal_ranges(step, end, their_digests));
         join.compared_all = end.is_none();
     }
 
@@ -287,7 +296,11 @@ impl Replica {
         let (tail, now) = (self.chain.tail(), step.now);
         if let Some(asked) = join.listing.as_mut().filter(|asked| now >= asked.retry_at) {
             asked.retry_at = now + LIST_RETRY;
-            self.send(step, tail, Message::List { nonce: asked.nonce, after: join.cursor });
+            self.send(
+                step,
+                tail,
+                Message::List { nonce: asked.nonce, after: join.cursor, with_digests: !join.is_far_behind },
+            );
         }
         for (&chunk, fetching) in join.fetching.iter_mut().filter(|(_, it)| now >= it.asked.retry_at) {
             fetching.asked.retry_at = now + FETCH_RETRY;
@@ -301,4 +314,18 @@ impl Replica {
             self.send(step, fetching.next_source(self.sources()), fetch);
         }
     }
+}
+
+/// Moves the cursor past the ranges that both sides hold alike, up to the first that differs.
+fn skip_equal_ranges(step: &mut Step, mut cursor: ChunkId, theirs: &[RangeDigest]) -> ChunkId {
+    if theirs.is_empty() {
+        return cursor;
+    }
+    for (ours, theirs) in step.index.digests(Some(cursor), theirs.len()).iter().zip(theirs) {
+        if ours != theirs || ours.after > Some(cursor) {
+            break;
+        }
+        cursor = ours.last;
+    }
+    cursor
 }

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use catena_types::{ChainId, ChainVersion, ChunkId, ChunkState, Patch, Payload, TargetId, Version};
+use catena_types::{
+    ChainId, ChainVersion, ChunkId, ChunkState, Patch, Payload, RangeDigest, TargetId, Version,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,11 +117,14 @@ pub enum Message {
     List {
         nonce: u64,
         after: Option<ChunkId>,
+        with_digests: bool,
     },
     Page {
         nonce: u64,
         chunks: Vec<(ChunkId, Version)>,
         is_last: bool,
+        /// Of the ranges that follow the page.
+        digests: Vec<RangeDigest>,
     },
     /// `have` is the joiner's committed version, and `orphan` a staged one whose fate it does not know.
     /// `urgent` if a live write is waiting for the copy.

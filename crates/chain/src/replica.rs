@@ -231,8 +231,8 @@ impl Replica {
                 self.take_query(step, asker, nonce, chunks);
             }
             Message::Answer { nonce, committed } if from_tail => self.take_answer(step, nonce, committed),
-            Message::List { nonce, after } if is_tail && let Some(joiner) = joiner => {
-                self.take_list(step, joiner, nonce, after);
+            Message::List { nonce, after, with_digests } if is_tail && let Some(joiner) = joiner => {
+                self.take_list(step, joiner, nonce, after, with_digests);
             }
             Message::Fetch { nonce, chunk, have, orphan, urgent }
                 if let Some(joiner) =
@@ -240,8 +240,8 @@ impl Replica {
             {
                 self.take_fetch(step, joiner, Fetch { nonce, chunk, have, orphan, urgent });
             }
-            Message::Page { nonce, chunks, is_last } if from_tail => {
-                self.take_page(step, nonce, chunks, is_last)
+            Message::Page { nonce, chunks, is_last, digests } if from_tail => {
+                self.take_page(step, nonce, chunks, is_last, &digests)
             }
             Message::Confirm { nonce, chunk } if member.is_some() => self.take_confirm(step, nonce, chunk),
             Message::Behind { nonce, chunk } if member.is_some() => self.take_behind(nonce, chunk),

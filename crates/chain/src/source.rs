@@ -23,7 +23,14 @@ impl Replica {
         if self.chain.live_joiner().is_some() { &members[members.len().saturating_sub(1)..] } else { members }
     }
 
-    pub(crate) fn take_list(&mut self, step: &mut Step, joiner: Member, nonce: u64, after: Option<ChunkId>) {
+    pub(crate) fn take_list(
+        &mut self,
+        step: &mut Step,
+        joiner: Member,
+        nonce: u64,
+        after: Option<ChunkId>,
+        with_digests: bool,
+    ) {
         // A write from an earlier chain version may have been committed, and read, without the joiner.
         // The joiner must not finish its last pass until it has those.
         let uncertain = self.pending.values().any(|pending| pending.state.version.chain < self.chain.version);
@@ -34,7 +41,9 @@ impl Replica {
         }
         let chunks = step.index.list(after, self.limits.page_chunks);
         let is_last = chunks.len() < self.limits.page_chunks;
-        self.send(step, joiner, Message::Page { nonce, chunks, is_last });
+        let end = chunks.last().filter(|_| with_digests && !is_last).map(|(chunk, _)| *chunk);
+        let digests = end.map_or_else(Vec::new, |end| step.index.digests(Some(end), self.limits.page_chunks));
+        self.send(step, joiner, Message::Page { nonce, chunks, is_last, digests });
     }
 
     pub(crate) fn take_fetch(&mut self, step: &mut Step, joiner: Member, fetch: Fetch) {

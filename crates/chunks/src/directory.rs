@@ -30,7 +30,8 @@ pub const FORMAT: u64 = 2;
 const LINEAGE_FILE: &str = "lineage";
 pub const CHAINS_FILE: &str = "chains";
 pub const LABEL_FILE: &str = "label";
-const NOTE_FILES: [&str; 2] = [CHAINS_FILE, LABEL_FILE];
+pub const SCRUB_FILE: &str = "scrub";
+const NOTE_FILES: [&str; 3] = [CHAINS_FILE, LABEL_FILE, SCRUB_FILE];
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
 
 /// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use catena_types::heartbeat::{Holding, Lineage};
 use catena_types::{
-    Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, TargetId, Version,
+    Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, RangeDigest, TargetId, Version,
 };
 
 use crate::carried;
@@ -325,6 +325,16 @@ impl Drive {
             };
         }
         Ok(states.into_iter().take(limit).collect())
+    }
+
+    /// Digests of the first `limit` ranges of committed chunks that end above `after`. There may be fewer than the chunks
+    /// would give, but those that are returned are exact.
+    pub fn digests(&self, chain: ChainId, after: Option<ChunkId>, limit: usize) -> Result<Vec<RangeDigest>> {
+        self.engine.health()?;
+        // All of the chain's, since the first range may begin before `after`.
+        let overrides = self.engine.catalog.lock().overrides(chain, None, usize::MAX);
+        let unfiled = overrides.into_iter().map(|(chunk, record)| (chunk, record.map(|it| it.state.version)));
+        self.engine.vital(self.engine.index.digests(chain, after, limit, &Vec::from_iter(unfiled)))
     }
 
     /// Holds `version` for reading, if it is the committed one or the durably staged one.

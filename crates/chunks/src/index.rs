@@ -4,16 +4,20 @@
 //! crash neither walks the tree nor has a choice of commits to fall back on.
 
 mod backend;
+mod digests;
 
 use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use catena_types::{ChainId, ChunkId, ChunkState, InodeId};
-use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
+use catena_types::{ChainId, ChunkId, ChunkState, InodeId, RangeDigest, Version};
+use redb::{
+    Database, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::digests::Digests;
 use crate::disk::DiskFile;
 use crate::log::Position;
 use crate::record::{Change, Entry, Holdings, Key, Record, encode};
@@ -46,7 +50,11 @@ pub struct Index {
 
 impl Index {
     pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
-        Self::attach(file, 0)?.transact(Summary { log_pages, ..Summary::default() }, &[])
+        let summary = Summary { log_pages, ..Summary::default() };
+        Self::attach(file, 0)?.transact(summary, |transaction, summary, digests| {
+            apply(transaction, &mut summary.holdings, digests, &[])?;
+            digests.build_some()
+        })
     }
 
     pub fn open(file: DiskFile, cache_bytes: usize) -> Result<Self> {
@@ -85,6 +93,35 @@ impl Index {
         let table = self.tree.begin_read()?.open_table(SUMMARY)?;
         let summary = table.get(())?.map(|row| decode(&[row.value(), &[0]].concat()));
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
+    }
+
+    /// The first `limit` ranges that end above `after`. `unfiled` are the chain's versions that override the index's.
+    pub fn digests(
+        &self,
+        chain: ChainId,
+        after: Option<ChunkId>,
+        limit: usize,
+        unfiled: &[(ChunkId, Option<Version>)],
+    ) -> Result<Vec<RangeDigest>> {
+        let transaction = self.tree.begin_read()?;
+        digests::read(&transaction, filed_position(&transaction)?, (chain, after), limit, unfiled)
+    }
+
+    pub fn has_all_digests(&self) -> Result<bool> {
+        let transaction = self.tree.begin_read()?;
+        digests::is_complete(&transaction, filed_position(&transaction)?)
+    }
+
+    /// Must not run beside a checkpoint.
+    pub fn build_some_digests(&self) -> Result<()> {
+        self.transact(self.summary()?, |_, _, digests| digests.build_some())
+    }
+
+    #[cfg(test)]
+    pub fn forget_digests(&self) {
+        let transaction = self.tree.begin_write().unwrap();
+        digests::forget(&transaction);
+        transaction.commit().unwrap();
     }
 
     /// A chunk's committed [`Record`], or just the [`ChunkState`] that it starts with.
@@ -129,20 +166,40 @@ impl Index {
 
     /// Durably applies the log's changes from the last checkpoint up to `end`.
     pub fn file(&self, changes: &[(Key, Change)], end: Position) -> Result<()> {
-        self.transact(Summary { filed: end, ..self.summary()? }, changes)
+        self.transact(self.summary()?, |transaction, summary, digests| {
+            summary.filed = end;
+            apply(transaction, &mut summary.holdings, digests, changes)
+        })
     }
 
-    fn transact(&self, mut summary: Summary, changes: &[(Key, Change)]) -> Result<()> {
+    fn transact(
+        &self,
+        mut summary: Summary,
+        change: impl FnOnce(&WriteTransaction, &mut Summary, &mut Digests<'_>) -> Result<()>,
+    ) -> Result<()> {
         let mut transaction = self.tree.begin_write()?;
         transaction.set_quick_repair(true);
-        apply(&transaction, &mut summary.holdings, changes)?;
+        let mut digests = Digests::open(&transaction, summary.filed)?;
+        change(&transaction, &mut summary, &mut digests)?;
+        digests.close(summary.filed)?;
         transaction.open_table(SUMMARY)?.insert((), &encode(&summary)[..])?;
         Ok(transaction.commit()?)
     }
 }
 
+/// Decodes only the start of the summary.
+fn filed_position(transaction: &ReadTransaction) -> Result<Position> {
+    let summary = transaction.open_table(SUMMARY)?.get(())?.map(|row| decode(row.value()));
+    summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
+}
+
 /// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk.
-fn apply(transaction: &WriteTransaction, holdings: &mut Holdings, changes: &[(Key, Change)]) -> Result<()> {
+fn apply(
+    transaction: &WriteTransaction,
+    holdings: &mut Holdings,
+    digests: &mut Digests<'_>,
+    changes: &[(Key, Change)],
+) -> Result<()> {
     let (mut committed, mut staged) = (transaction.open_table(COMMITTED)?, transaction.open_table(STAGED)?);
     let mut outcomes = std::collections::BTreeMap::<Key, (Entry, Entry)>::new();
     for &(key, ref change) in changes {
@@ -165,6 +222,9 @@ fn apply(transaction: &WriteTransaction, holdings: &mut Holdings, changes: &[(Ke
     // What one chunk freed another may have taken, so all freeing comes first.
     for (&key, (before, after)) in &outcomes {
         put(&mut committed, key, &before.committed, &after.committed)?;
+        let versions =
+            [before, after].map(|entry| entry.committed.as_ref().map(|record| record.state.version));
+        digests.note(&committed, key, versions)?;
         put(&mut staged, key, &before.staged, &after.staged)?;
         before.runs_beyond(after).into_iter().try_for_each(|run| mark_free(&mut used, run))?;
     }

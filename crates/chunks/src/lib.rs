@@ -6,7 +6,8 @@
 //! data-N     chunks' bytes, in runs of 4 KiB units
 //! log        a ring of the latest changes, one batch for each group commit
 //! log-mirror a second copy of the log, read only where the log has a bad sector
-//! index      a B-tree of all older changes: records, used space and totals
+//! index      a B-tree of all older changes: records, used space, totals, and digests of ranges of records
+//! scrub      how far the scrubber has come
 //! ```
 //!
 //! A write puts its bytes in free space, syncs them, and only then logs the record that names them. The
@@ -55,7 +56,7 @@ pub use faults::FAULT_FILE;
 pub use hot::KEPT_BYTES;
 pub use pinned::{Pinned, Plan, Span};
 pub use queue::{Busy, Class, Permit, Queue};
-pub use scrub::Scrubbed;
+pub use scrub::{ScrubPlace, Scrubbed};
 pub use throttle::THROTTLE_FILE;
 
 /// What `fuzz/` needs to tamper with a drive.

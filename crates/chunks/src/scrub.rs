@@ -4,11 +4,12 @@
 //! dispensable. A bad sector of the index is rewritten if the page cache still has it, or if one bit is to blame.
 //! A sector is bad if it fails its checksum or cannot be read.
 
-use catena_types::Buffer;
+use catena_types::{Buffer, ChainId, ChunkId};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
-use crate::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE};
+use crate::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE, SCRUB_FILE};
 use crate::disk::{DiskFile, PAGE_BYTES};
 use crate::engine::Engine;
 use crate::sector::{self, SECTOR_BYTES};
@@ -17,18 +18,48 @@ use crate::{Drive, Error, Result};
 const STEP_BYTES: usize = 1 << 20;
 const ALIGNMENT: u64 = PAGE_BYTES as u64;
 
+/// Where a scrub of the whole drive goes on. It takes the index, the log, and then each chain in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScrubPlace {
+    /// At this offset of the index.
+    Records(u64),
+    /// Above this chunk.
+    Chunks(ChainId, ChunkId),
+}
+
+impl ScrubPlace {
+    pub const START: Self = Self::Records(0);
+}
+
 /// What one step of [`Drive::scrub_records`] did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Scrubbed {
     pub bytes: u32,
+    /// How much of the index is done.
+    pub index_offset: u64,
     pub mended_sectors: u32,
     /// Sectors of the index that are beyond repair. The drive carries on until it needs one, if it ever does.
     pub lost_sectors: u32,
 }
 
 impl Drive {
-    /// Goes through the log and the index, and calls `after_step` after each MiB until that returns false.
-    pub fn scrub_records(&self, mut after_step: impl FnMut(Scrubbed) -> bool) -> Result<()> {
+    /// What was last given to [`Self::record_scrub_place`], or the start.
+    pub fn scrub_place(&self) -> ScrubPlace {
+        self.engine.directory.note(SCRUB_FILE).unwrap_or(ScrubPlace::START)
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_scrub_place(&self, place: ScrubPlace) -> std::io::Result<()> {
+        self.engine.directory.record_note(SCRUB_FILE, &place)
+    }
+
+    /// Goes through the index from `index_offset`, and then the log. Calls `after_step` after each MiB until that
+    /// returns false.
+    pub fn scrub_records(
+        &self,
+        mut index_offset: u64,
+        mut after_step: impl FnMut(Scrubbed) -> bool,
+    ) -> Result<()> {
         let engine = &*self.engine;
         engine.health()?;
         // Mending the log takes a checkpoint, which needs a sound index.
@@ -37,12 +68,13 @@ impl Drive {
         {
             let cached = engine.vital(engine.directory.open(name))?;
             let file = Records { engine, name, direct: engine.vital(cached.uncached())?, cached };
-            let mut offset = 0;
+            let mut offset = if name == INDEX_FILE { index_offset } else { 0 };
             while let Some(start) = engine.vital(file.next_data(offset))? {
-                if !after_step(engine.vital(file.scrub(start))?) {
+                offset = start + STEP_BYTES as u64;
+                index_offset = if name == INDEX_FILE { offset } else { index_offset };
+                if !after_step(Scrubbed { index_offset, ..engine.vital(file.scrub(start))? }) {
                     return Ok(());
                 }
-                offset = start + STEP_BYTES as u64;
             }
         }
         Ok(())

@@ -105,8 +105,13 @@ impl Drop for Upkeep {
 }
 
 fn keep_log(engine: &Engine) -> Result<()> {
+    let mut has_all_digests = engine.index.has_all_digests()?;
     while engine.log_alarm.wait(MIRROR_LAG / 2) {
         engine.log.sync_mirror()?;
+        if !has_all_digests && engine.index_has_room(Priority::Write) {
+            engine.between_checkpoints(|| engine.index.build_some_digests())?;
+            has_all_digests = engine.index.has_all_digests()?;
+        }
         let is_wanted = engine.is_checkpoint_wanted.swap(false, Ordering::Relaxed);
         engine.checkpoint_beyond(if is_wanted { 0 } else { engine.checkpoint_pages() })?;
         let ticket = engine.catalog.lock().submitted;

@@ -12,7 +12,7 @@ use catena_chain::{Action, Envelope, Event, Index, Message, Replica, Scope, Tick
 use catena_chunks::{Error, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
-    Chain, ChainId, ChainVersion, ChunkId, ChunkState, Moment, Patch, Payload, Refusal, Version,
+    Chain, ChainId, ChainVersion, ChunkId, ChunkState, Moment, Patch, Payload, RangeDigest, Refusal, Version,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -348,6 +348,10 @@ impl Index for DriveIndex<'_> {
     fn list(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Version)> {
         let states = self.target.check(self.target.drive.list(self.chain, after, limit)).unwrap_or_default();
         states.into_iter().map(|(chunk, state)| (chunk, state.version)).collect()
+    }
+
+    fn digests(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<RangeDigest> {
+        self.target.check(self.target.drive.digests(self.chain, after, limit)).unwrap_or_default()
     }
 
     fn reserve(&mut self, chunk: ChunkId, patch: Patch) -> bool {

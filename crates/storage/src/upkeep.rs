@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use catena_chunks::{Error, Scrubbed};
+use catena_chunks::{Error, ScrubPlace, Scrubbed};
 use catena_types::{ChainId, ChunkId, ChunkState, Version};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 
 use crate::slot::Slot;
 use crate::target::{Target, names};
@@ -31,6 +30,7 @@ const BUSY_REST_FACTOR: u32 = 50;
 /// How soon a drive that has run out of other work is noticed.
 const REST_STEP: Duration = Duration::from_millis(250);
 const PAGE_CHUNKS: usize = 256;
+const BOOKMARK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Tombstones(Mutex<VecDeque<(Instant, ChainId, ChunkId, Version)>>);
@@ -50,41 +50,81 @@ impl Tombstones {
     }
 }
 
+/// Keeps the scrubber's place on the drive. A scrub takes days, so one that began anew at each restart might never end.
+struct Bookmark<'a> {
+    target: &'a Target,
+    saved: ScrubPlace,
+    saved_at: Instant,
+}
+
+impl Bookmark<'_> {
+    fn advance(&mut self, place: ScrubPlace) {
+        if self.saved_at.elapsed() >= BOOKMARK_INTERVAL {
+            self.save(place);
+        }
+    }
+
+    fn save(&mut self, place: ScrubPlace) {
+        self.saved_at = Instant::now();
+        // That the index is beyond repair is known only in memory, so a restart must find those sectors again.
+        if place != self.saved && !self.target.is_worn.load(Relaxed) {
+            match self.target.drive.record_scrub_place(place) {
+                Ok(()) => self.saved = place,
+                Err(error) => tracing::debug!(%error, "cannot record the scrubber's place"),
+            }
+        }
+    }
+}
+
 /// Returns when the target has failed.
 pub fn run(target: &Target) {
-    let mut pause = FIRST_SCRUB_AFTER;
+    let (mut pause, mut place) = (FIRST_SCRUB_AFTER, target.drive.scrub_place());
+    let mut bookmark = Bookmark { target, saved: place, saved_at: Instant::now() };
     while rest(target, pause).is_some() {
         let began = Instant::now();
-        scrub_records(target);
-        let mut slots = target.slots();
-        // So that a server that is restarted often does not scrub the same few chains each time.
-        slots.shuffle(&mut rand::rng());
-        for slot in slots {
-            scrub_chain(&slot);
+        bookmark.saved_at = began;
+        scrub_drive(&mut bookmark, place);
+        if !target.has_failed() {
+            place = ScrubPlace::START;
+            bookmark.save(place);
         }
         pause = (began.elapsed() * 10).clamp(SHORTEST_REST, LONGEST_REST);
     }
 }
 
-fn scrub_records(target: &Target) {
-    let (mut began, mut is_beyond_repair) = (Instant::now(), false);
-    target.check(target.drive.scrub_records(|Scrubbed { bytes, mended_sectors, lost_sectors }| {
+fn scrub_drive(bookmark: &mut Bookmark<'_>, from: ScrubPlace) {
+    let (first_chain, after) = match from {
+        ScrubPlace::Records(index_offset) => {
+            scrub_records(bookmark, index_offset);
+            (ChainId(0), None)
+        }
+        ScrubPlace::Chunks(chain, chunk) => (chain, Some(chunk)),
+    };
+    let mut slots = bookmark.target.slots();
+    slots.sort_by_key(|slot| slot.id);
+    for slot in slots.iter().filter(|slot| slot.id >= first_chain) {
+        scrub_chain(bookmark, slot, after.filter(|_| slot.id == first_chain));
+    }
+}
+
+fn scrub_records(bookmark: &mut Bookmark<'_>, from: u64) {
+    let (target, mut began) = (bookmark.target, Instant::now());
+    target.check(target.drive.scrub_records(from, |Scrubbed { bytes, index_offset, mended_sectors, lost_sectors }| {
         if mended_sectors + lost_sectors > 0 {
             tracing::warn!(target = %target.id, mended_sectors, lost_sectors, "found damage in the index or the log");
             target.meter.count(|counters| counters.repaired_chunks += u64::from(mended_sectors));
         }
-        is_beyond_repair |= lost_sectors > 0;
+        target.is_worn.fetch_or(lost_sectors > 0, Relaxed);
         let goes_on = pace(target, bytes, began, began.elapsed()).is_some();
+        bookmark.advance(ScrubPlace::Records(index_offset));
         began = Instant::now();
         goes_on
     }));
-    target.is_worn.fetch_or(is_beyond_repair, Relaxed);
 }
 
-fn scrub_chain(slot: &Slot) -> Option<()> {
+fn scrub_chain(bookmark: &mut Bookmark<'_>, slot: &Slot, mut after: Option<ChunkId>) -> Option<()> {
     let target = &slot.target;
-    let mut after = None;
-    while slot.chain().has_member(target.id) {
+    while slot.chain().has_member(target.id) && !target.has_failed() {
         let page = target.check(target.drive.list(slot.id, after, PAGE_CHUNKS))?;
         after = Some(page.last()?.0);
         for (chunk, state) in page {
@@ -92,6 +132,7 @@ fn scrub_chain(slot: &Slot) -> Option<()> {
             if state.length > 0 {
                 scrub_chunk(slot, chunk, &state)?;
             }
+            bookmark.advance(ScrubPlace::Chunks(slot.id, chunk));
         }
     }
     Some(())

@@ -3,6 +3,7 @@
 mod buffer;
 mod chain;
 mod chunk;
+mod digest;
 mod era;
 pub mod heartbeat;
 mod id;
@@ -14,6 +15,7 @@ mod time;
 pub use buffer::Buffer;
 pub use chain::{Chain, JoinStage, Joiner, Member};
 pub use chunk::{ChunkState, Operation, Overwrite, Patch, Refusal, Version, Write, Writer};
+pub use digest::RangeDigest;
 pub use era::Era;
 pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};
 pub use layout::{FILE_BYTES_MAX, Layout, Place, Run, Stripe};

@@ -149,3 +149,23 @@ fn an_empty_mount_point_on_the_system_disk_is_not_formatted() {
     assert!(String::from_utf8_lossy(&command.output().unwrap().stderr).contains("is on the system disk"));
     assert_eq!(fs::read_dir(empty.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn the_scrubber_goes_on_where_it_was_after_a_restart() {
+    let cluster = Cluster::up();
+    let client = cluster.client();
+    (0..40).for_each(|name| store(&client, &name.to_string(), &pattern(name, MIB)));
+    let scrubbed_mib = || cluster.drives(0)[0].counters.scrubbed_bytes as usize / MIB;
+    cluster.slow(server(0), 0, Some(4)).unwrap();
+    eventually("it has noted a place", || cluster.directory().drive(server(0), 0).join("scrub").exists());
+    cluster.kill(server(0)).unwrap();
+    cluster.slow(server(0), 0, None).unwrap();
+    cluster.start_all(&[0]);
+    cluster.whole();
+
+    let place = || fs::read(cluster.directory().drive(server(0), 0).join("scrub")).unwrap();
+    let before = place();
+    eventually("it has gone on", || place() != before);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!((1..40).contains(&scrubbed_mib()), "it scrubbed {} MiB of 40 after the restart", scrubbed_mib());
+}

@@ -194,6 +194,25 @@ fn a_returning_member_copies_only_what_it_missed() {
 }
 
 #[test]
+fn a_returning_member_lists_only_the_ranges_that_differ() {
+    let mut rig = chain_holding("the same");
+    let record = rig.drives[0].committed[&CHUNK].clone();
+    for drive in &mut rig.drives[..3] {
+        drive.committed.extend((1..25_600).map(|index| (chunk(2 * index), record.clone())));
+    }
+    rig.restart(0);
+    rig.publish(&[1, 2], None, &[]);
+    rig.put((1, 2), chunk(10_000), "overwritten");
+    rig.put((1, 3), chunk(20_001), "new");
+    rig.drives[1..3].iter_mut().for_each(|drive| drop(drive.committed.remove(&chunk(30_000))));
+    rig.publish(&[1, 2], Some((0, Live)), &[]);
+    rig.run();
+    assert_eq!(rig.notes(0), [Note::CaughtUp]);
+    assert!(rig.drives[0].committed == rig.drives[2].committed);
+    assert!(rig.drives[2].pages_listed < 20, "{} pages of 100 were listed", rig.drives[2].pages_listed);
+}
+
+#[test]
 fn a_joiner_serves_nothing_and_gets_the_whole_chunk_under_a_partial_write() {
     let mut rig = chain_holding("whole");
     rig.hold = |envelope| matches!(envelope.message, Message::Page { .. });

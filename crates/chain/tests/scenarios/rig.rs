@@ -31,6 +31,7 @@ pub struct Drive {
     pub is_full: bool,
     pub is_stalled: bool,
     pub copies_received: usize,
+    pub pages_listed: usize,
     work: VecDeque<Action>,
 }
 
@@ -40,8 +41,15 @@ impl Index for Drive {
     }
 
     fn list(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Version)> {
+        self.pages_listed += 1;
         let later = self.committed.iter().filter(|(chunk, _)| Some(**chunk) > after);
         later.map(|(chunk, (state, _))| (*chunk, state.version)).take(limit).collect()
+    }
+
+    fn digests(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<RangeDigest> {
+        let listing = self.committed.iter().map(|(chunk, (state, _))| (*chunk, state.version));
+        let ranges = RangeDigest::of_listing(listing, RangeDigest::is_boundary);
+        ranges.into_iter().filter(|range| Some(range.last) > after).take(limit).collect()
     }
 
     fn reserve(&mut self, _: ChunkId, patch: Patch) -> bool {

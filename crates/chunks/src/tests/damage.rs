@@ -198,7 +198,7 @@ fn scrub_records(drive: &Drive) -> (u32, u32) {
         (mended, lost) = (mended + step.mended_sectors, lost + step.lost_sectors);
         true
     };
-    drive.scrub_records(count).unwrap();
+    drive.scrub_records(0, count).unwrap();
     (mended, lost)
 }
 

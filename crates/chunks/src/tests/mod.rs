@@ -3,6 +3,7 @@
 mod behaviour;
 mod crashes;
 mod damage;
+mod digests;
 mod model;
 mod power;
 mod scale;

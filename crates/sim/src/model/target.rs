@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use catena_chain::{Action, Envelope, Event, Index, Limits, Replica, Scope, Ticket};
-use catena_types::{ChainId, ChunkId, ChunkState, Member, Moment, Patch, Payload, Refusal, Version};
+use catena_types::{
+    ChainId, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
+};
 
 use super::drive::Work;
 use super::{Content, Copy, Drive, Ledger, Place};
@@ -143,6 +145,12 @@ impl Index for View<'_> {
     fn list(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Version)> {
         let rest = self.drive.all_committed(self.chain).filter(|(chunk, _)| Some(*chunk) > after);
         rest.map(|(chunk, copy)| (chunk, copy.state.version)).take(limit).collect()
+    }
+
+    /// The simulated chains are tiny, so two chunks in three end a range.
+    fn digests(&mut self, after: Option<ChunkId>, limit: usize) -> Vec<RangeDigest> {
+        let ranges = RangeDigest::of_listing(self.list(None, usize::MAX), |chunk| chunk.index % 3 != 2);
+        ranges.into_iter().filter(|range| Some(range.last) > after).take(limit).collect()
     }
 
     fn reserve(&mut self, _: ChunkId, patch: Patch) -> bool {
