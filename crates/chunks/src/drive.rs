@@ -79,12 +79,19 @@ pub struct Reservation {
     patch: Patch,
     bytes: u64,
     is_home: bool,
+    class: Class,
 }
 
 impl Reservation {
     /// Says whether this drive is the one that the chunk's readers will ask first.
     pub fn at_home(mut self, is_home: bool) -> Self {
         self.is_home = is_home;
+        self
+    }
+
+    /// Sets the class in which the write waits for the device. By default that follows from its size.
+    pub fn in_class(mut self, class: Class) -> Self {
+        self.class = class;
         self
     }
 
@@ -356,15 +363,22 @@ impl Drive {
         self.engine.admit_to_index((chain, chunk), patch)?;
         let bytes = most_bytes(patch);
         self.engine.promise(bytes)?;
-        Ok(Reservation { engine: self.engine.clone(), key: (chain, chunk), patch, bytes, is_home: false })
+        Ok(Reservation {
+            engine: self.engine.clone(),
+            key: (chain, chunk),
+            patch,
+            bytes,
+            is_home: false,
+            class: Class::of_write(patch.length),
+        })
     }
 
     /// Durably stages the patch on top of the committed version, in place of any that is staged already.
     /// `state.length` must be the length that the patch gives.
     pub fn stage(&self, reservation: Reservation, state: ChunkState, payload: &Payload) -> Result<()> {
-        let class = Class::of_write(reservation.patch.length);
         // A delete or a fence only adds a record to the log's next batch.
-        let _permit = (reservation.bytes > 0).then(|| self.queue().enter(class, reservation.bytes));
+        let _permit =
+            (reservation.bytes > 0).then(|| self.queue().enter(reservation.class, reservation.bytes));
         if state.deleted {
             self.engine.data.welcome.lock().note_deleted(reservation.key.1.inode);
         }

@@ -25,6 +25,8 @@ use crate::write::{Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites, SEND
 use crate::{Error, ROOT, Result, arrival, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
+/// A write first takes enough for the chunks that it touches, and gives back what it does not use.
+const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
 const READ_AHEAD_MIB: usize = 64;
 const WAIT_SECONDS: u32 = 30;
 /// As on a hard NFS mount, an outage of any length is a stall and not an error.
@@ -45,7 +47,7 @@ pub struct Config {
     /// Encrypt the contents of files in transit, as everything else always is
     #[arg(long)]
     pub encrypt_bulk: bool,
-    /// Memory for writes that have not yet reached the servers (at least 32; 32 more while a chain is down)
+    /// Memory for writes that have not yet reached the servers (at least 32; up to 16 more for small writes, and 32 while a chain is down)
     #[arg(long, value_name = "MIB", default_value_t = WRITE_BEHIND_MIB)]
     pub write_behind_mib: usize,
     /// Memory for reading ahead of sequential readers (0 turns that off)
@@ -118,6 +120,8 @@ pub(crate) struct Core {
     pub rosters: Mutex<Rosters>,
     pub handles: Handles,
     pub write_budget: Arc<Budget>,
+    /// For small writes that find the write budget taken by a checkpoint.
+    pub small_write_budget: Arc<Budget>,
     /// The part of the write budget that is on its way to the chains.
     pub sending_bytes: AtomicUsize,
     pub append_budget: Arc<Budget>,
@@ -127,6 +131,8 @@ pub(crate) struct Core {
     pub overwrites: Mutex<Overwrites>,
     // Jobs may wait for those of a pool above their own, never below.
     pub senders: Arc<Pool>,
+    /// Kept apart, so that a small write does not wait for a thread behind a checkpoint's chunks.
+    pub small_senders: Arc<Pool>,
     pub prefetchers: Arc<Pool>,
     pub recalls: Arc<Pool>,
     pub chores: Arc<Pool>,
@@ -179,7 +185,9 @@ impl Client {
 
     pub fn condition(&self) -> Condition {
         let has_leases = self.core.sessions().iter().all(|session| session.is_valid());
-        Condition { has_leases, write_behind_bytes: self.core.write_budget.used_bytes() }
+        let write_behind_bytes =
+            self.core.write_budget.used_bytes() + self.core.small_write_budget.used_bytes();
+        Condition { has_leases, write_behind_bytes }
     }
 
     pub fn credentials(&self) -> Credentials {
@@ -220,11 +228,13 @@ impl Core {
             write_budget: Budget::new(
                 config.write_behind_mib.saturating_mul(1 << 20).max(LEAST_BUDGET_BYTES),
             ),
+            small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
             append_budget: Budget::new(KEPT_BYTES_MAX),
             read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
             hedging: Mutex::default(),
             senders: Pool::new("sender", SENDERS),
+            small_senders: Pool::new("sender", SENDERS),
             overwrites: Mutex::default(),
             prefetchers: Pool::new("prefetcher", 32),
             recalls: Pool::new("recall", RECALL_THREADS),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use catena_chunk_client::{ChunkClient, Error, Patience};
@@ -14,6 +14,9 @@ use crate::volume::{Job, JobError, Work};
 
 /// Longer than a chain's failover. After it, the volume gets a chance to decide differently.
 const JOB_PATIENCE: Duration = Duration::from_secs(5);
+/// For a write to a chain that is only slow, as it is on a full link. Giving up would cost a fence and a trim, during
+/// which no append is accepted, and then the same bytes would join the same queues again.
+const SLOW_CHAIN_PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_STALL: Duration = Duration::from_millis(100);
 const STRIPE_CHAINS: usize = 32;
 const THREADS_PER_JOB: usize = 32;
@@ -100,12 +103,8 @@ impl Worker<'_> {
         let write = |(index, payload): &(u64, Payload)| {
             let place = bound.place(*index).or(created.place(*index)).expect("each piece has been placed");
             let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
-            self.patch(
-                *index,
-                place,
-                Operation::Patch { patch, create: bound.place(*index).is_none() },
-                payload,
-            )
+            let create = bound.place(*index).is_none();
+            self.patch(*index, place, Operation::Patch { patch, create }, payload)
         };
         let results = in_parallel(&Vec::from_iter(pieces), THREADS_PER_JOB, write);
         results.into_iter().collect::<Result<(), _>>().map_err(|error| self.judge(&error))?;
@@ -148,7 +147,18 @@ impl Worker<'_> {
 
     fn patch(&self, index: u64, place: Place, operation: Operation, payload: &Payload) -> Result<(), Error> {
         let chunk = place.chunk(self.job.inode, index);
-        self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, self.patience()).map(drop)
+        let (began, may_move) = (Instant::now(), matches!(operation, Operation::Patch { create: true, .. }));
+        let gives_up = || {
+            (self.cancelled)() || began.elapsed() >= JOB_PATIENCE && self.is_hopeless(place.chain, may_move)
+        };
+        let patience = Patience::within(SLOW_CHAIN_PATIENCE).unless(&gives_up);
+        self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, patience).map(drop)
+    }
+
+    /// Whether the chain takes no writes, or a chunk that `may_move` would be better off on another.
+    fn is_hopeless(&self, chain: ChainId, may_move: bool) -> bool {
+        self.chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
+            || may_move && (self.chunks.has_gone_silent(chain) || self.chunks.is_avoided(chain))
     }
 
     fn patience(&self) -> Patience<'_> {
@@ -156,7 +166,7 @@ impl Worker<'_> {
     }
 
     fn judge(&self, error: &Error) -> JobError {
-        if *error != Error::Cancelled {
+        if !(self.cancelled)() {
             tracing::warn!(inode = %self.job.inode, %error, "cannot write to a file's chains");
         }
         match error {

@@ -4,6 +4,9 @@
 //! could fill theirs as heads and then each wait for room at the other. So each hop down a chain has a
 //! budget of its own, and a write only ever waits for a later one.
 //!
+//! Small writes and meta's batches of appends each have a little memory of their own beside the common part, because
+//! on a full link a checkpoint's chunks can hold the common part for a minute.
+//!
 //! A client decides how fast its bytes arrive, and a slow link looks like a client that trickles them on purpose. So
 //! no rate is required. Instead, the writes that are still arriving may hold a third of a budget for one set of
 //! limited credentials, and three quarters for all such sets. Unlimited credentials are trusted with every volume.
@@ -19,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::congestion::Congestion;
+use crate::parcel::Origin;
 
 /// Head, middle, tail, then whoever comes after.
 pub const HOPS: usize = 8;
@@ -55,13 +59,22 @@ impl Pool {
     }
 
     fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
+        self.take_common_or((bytes <= LEAST_CHARGE_BYTES).then_some(&self.express), bytes, congestion)
+    }
+
+    /// Takes from the common part or from `other`, whichever has room first.
+    fn take_common_or(
+        &self,
+        other: Option<&Arc<Semaphore>>,
+        bytes: u32,
+        congestion: &Congestion,
+    ) -> Option<Charge> {
         let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
         let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
-            let is_small = bytes == LEAST_CHARGE_BYTES;
             runtime().block_on(async {
                 tokio::select! {
                     biased;
-                    permit = self.express.clone().acquire_many_owned(bytes), if is_small => permit.ok(),
+                    Some(permit) = async { other?.clone().acquire_many_owned(bytes).await.ok() } => Some(permit),
                     permit = self.common.clone().acquire_many_owned(bytes) => permit.ok(),
                     () = tokio::time::sleep(congestion.stretch(LONGEST_WAIT)) => None,
                 }
@@ -80,6 +93,8 @@ impl Pool {
 pub struct Budget {
     bytes: usize,
     memory: Pool,
+    /// For appends that find the common part taken. It has room for the largest.
+    appends: Arc<Semaphore>,
     /// Bounds the unreceived writes of all limited credentials together.
     all_limited: Pool,
     /// Bounds the unreceived writes of each.
@@ -94,6 +109,7 @@ impl Budget {
         Self {
             bytes,
             memory: Pool::new(bytes, EXPRESS_WRITES),
+            appends: Semaphore::new(CHUNK_BYTES as usize).into(),
             all_limited: Pool::new(bytes.saturating_sub(left_over), EXPRESS_WRITES * 3 / 4),
             each_limited: Mutex::default(),
         }
@@ -113,8 +129,11 @@ impl Budget {
     }
 
     /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
-    pub fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
-        self.memory.take(bytes, congestion)
+    pub fn take(&self, bytes: u32, origin: Origin, congestion: &Congestion) -> Option<Charge> {
+        match origin {
+            Origin::Client => self.memory.take(bytes, congestion),
+            Origin::Meta => self.memory.take_common_or(Some(&self.appends), bytes, congestion),
+        }
     }
 
     /// Like [`Self::take`], for a client's write. Drop the [`Arrival`] once all its bytes have been received.
@@ -124,7 +143,7 @@ impl Budget {
             shares.push(self.share_of(sender.id).take(bytes, congestion)?);
             shares.push(self.all_limited.take(bytes, congestion)?);
         }
-        Some((self.take(bytes, congestion)?, Arrival { _shares: shares }))
+        Some((self.take(bytes, Origin::of(sender), congestion)?, Arrival { _shares: shares }))
     }
 
     fn share_of(&self, sender: CredentialsId) -> Pool {
@@ -183,9 +202,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_small_write_does_not_wait_for_large_ones() {
+    fn neither_a_small_write_nor_a_batch_of_appends_waits_for_large_writes() {
         let budget = Budget::new(CHUNK_BYTES as usize);
-        let _large = budget.take(CHUNK_BYTES, &Congestion::default()).unwrap();
-        assert!(budget.take(4096, &Congestion::default()).is_some());
+        let take = |bytes, origin| budget.take(bytes, origin, &Congestion::default()).unwrap();
+        let _large = take(CHUNK_BYTES, Origin::Client);
+        let _both = (take(4096, Origin::Client), take(CHUNK_BYTES, Origin::Meta));
     }
 }

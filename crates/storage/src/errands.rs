@@ -10,11 +10,12 @@
 
 use std::sync::Arc;
 
-use catena_chunks::Reservation;
+use catena_chunks::{Class, Reservation};
 use catena_types::Patch;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::forward::{Forward, Transit};
+use crate::parcel::Origin;
 use crate::slot::{DiskWork, Slot};
 use crate::target::Target;
 
@@ -27,6 +28,8 @@ pub const THREADS_FOR_EACH_DRIVE: usize = 16;
 pub struct Errands {
     /// Set aside for the write beforehand.
     pub room: Option<Reservation>,
+    /// Of the write that the step takes in. One that is held back and sent in a later step counts as a client's.
+    pub origin: Origin,
     /// Without it, no job is kept.
     turn: Option<OwnedSemaphorePermit>,
     forward: Option<Forward>,
@@ -34,9 +37,9 @@ pub struct Errands {
 }
 
 impl Errands {
-    pub fn for_write(target: &Target, patch: Patch, room: Option<Reservation>) -> Self {
+    pub fn for_write(target: &Target, patch: Patch, origin: Origin, room: Option<Reservation>) -> Self {
         let turn = (patch.length <= MOST_BYTES).then(|| target.errand_turns.clone().try_acquire_owned().ok());
-        Self { room, turn: turn.flatten(), ..Self::default() }
+        Self { room, origin, turn: turn.flatten(), ..Self::default() }
     }
 
     pub fn forward(&mut self, forward: Forward) {
@@ -46,10 +49,10 @@ impl Errands {
         }
     }
 
-    pub fn stage(&mut self, slot: &Arc<Slot>, work: impl DiskWork) {
+    pub fn stage(&mut self, slot: &Arc<Slot>, class: Class, work: impl DiskWork) {
         match self.stage {
             None if self.turn.is_some() => self.stage = Some(Box::new(work)),
-            _ => slot.on_disk(work),
+            _ => slot.on_disk(class, work),
         }
     }
 

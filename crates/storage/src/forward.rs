@@ -14,7 +14,7 @@ use catena_types::{ChainId, ChainVersion, Payload, TargetId, Version};
 use catena_wire::Lane;
 use catena_wire::storage::Request;
 
-use crate::parcel::{Parcel, Receipt};
+use crate::parcel::{Origin, Parcel, Receipt};
 use crate::peers::Peers;
 use crate::slot::Slot;
 
@@ -36,12 +36,18 @@ impl Forward {
         slot: &Arc<Slot>,
         to: SocketAddr,
         hop: u8,
+        origin: Origin,
         envelope: Envelope,
         payload: Payload,
     ) -> Option<Self> {
         let Message::Stage(stage) = &envelope.message else { return None };
         let under_way = UnderWay::new(slot, &envelope, stage.state.version, false)?;
-        Some(Self { under_way, to, parcel: Parcel::new(envelope, hop, false, &payload), payload })
+        Some(Self {
+            under_way,
+            to,
+            parcel: Parcel { origin, ..Parcel::new(envelope, hop, false, &payload) },
+            payload,
+        })
     }
 
     /// Sends a joiner's copy from this thread.

@@ -1,8 +1,30 @@
 //! What storage servers send each other on lanes. `wire` takes its fingerprint of messages from this file too.
 
 use catena_chain::Envelope;
+use catena_chunks::Class;
 use catena_types::Payload;
+use catena_wire::{Peer, Role};
 use serde::{Deserialize, Serialize};
+
+/// Who began a write. It travels down the chain, so that every member puts the write in the same class.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    #[default]
+    Client,
+    /// Meta writes the appends to shared files in batches. Every appender waits for a batch, whatever its size.
+    Meta,
+}
+
+impl Origin {
+    /// A client's write that another member relays counts as meta's, since both come with a server's credentials.
+    pub fn of(sender: &Peer) -> Self {
+        if sender.role == Role::Server { Self::Meta } else { Self::Client }
+    }
+
+    pub fn class(self, bytes: u32) -> Class {
+        if self == Self::Meta { Class::SmallWrite } else { Class::of_write(bytes) }
+    }
+}
 
 /// Follows `Request::Peer` on a lane, and is followed by the bytes.
 #[derive(Serialize, Deserialize)]
@@ -10,6 +32,7 @@ pub struct Parcel {
     pub envelope: Envelope,
     pub hop: u8,
     pub is_background: bool,
+    pub origin: Origin,
     pub offset: u32,
     pub length: u32,
     pub checksums: Vec<u32>,
@@ -18,7 +41,15 @@ pub struct Parcel {
 impl Parcel {
     pub fn new(envelope: Envelope, hop: u8, is_background: bool, payload: &Payload) -> Self {
         let (offset, length) = (payload.offset(), payload.bytes().len() as u32);
-        Self { envelope, hop, is_background, offset, length, checksums: payload.checksums().to_vec() }
+        Self {
+            envelope,
+            hop,
+            is_background,
+            origin: Origin::Client,
+            offset,
+            length,
+            checksums: payload.checksums().to_vec(),
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Event, Message, Scope};
-use catena_chunks::{Class, Error, Pinned};
+use catena_chunks::{Error, Pinned};
 use catena_types::{CHUNK_BYTES, ChainVersion, ChunkId, Payload, Version};
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
 use parking_lot::Mutex;
@@ -242,17 +242,18 @@ fn read_end_to_end(pinned: &Pinned, ranges: &[Range<u32>]) -> Result<Payload, Er
 impl Server {
     /// Any error closes the lane, and the sender's next probe finds the parcel missing.
     pub fn receive_parcel(&self, lane: &mut Lane) -> io::Result<()> {
-        let Parcel { envelope, hop, is_background, offset, length, checksums } = lane.receive()?;
+        let Parcel { envelope, hop, is_background, origin, offset, length, checksums } = lane.receive()?;
         let slot = self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
         let slot = slot.ok_or(io::ErrorKind::NotFound)?;
-        let share = slot.target.shares.for_write(hop, Class::of_write(length));
+        let share = slot.target.shares.for_write(hop, origin.class(length));
         let _admitted = self.admission.admit(share).ok_or(io::ErrorKind::ResourceBusy)?;
-        let charge = slot.target.budget(hop).take(length, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
+        let charge =
+            slot.target.budget(hop).take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
         let payload = budget::receive(lane, (offset, length), &checksums, charge, &self.congestion)?
             .map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
         let mut errands = match &envelope.message {
-            Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch),
+            Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch, origin),
             _ => Errands::default(),
         };
         slot.step_with(&mut errands, Event::Peer { envelope, payload });

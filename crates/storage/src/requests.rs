@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use catena_chain::Event;
-use catena_chunks::{Class, Pinned, Plan, Span};
+use catena_chunks::{Pinned, Plan, Span};
 use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
@@ -19,6 +19,7 @@ use crate::admission::Admitted;
 use crate::budget;
 use crate::congestion::Congestion;
 use crate::errands::Errands;
+use crate::parcel::Origin;
 use crate::server::Server;
 use crate::slot::{Answer, Slot};
 use crate::target::Target;
@@ -150,11 +151,11 @@ impl Server {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
         }
         let _timer = self.metrics.writes.time();
-        let slot = self.route(route);
+        let (slot, origin) = (self.route(route), Origin::of(&lane.peer()));
         let admitted = slot.as_ref().ok_or(Refusal::Unavailable).and_then(|slot| {
             let head = slot.chain().head().filter(|head| head.target != route.target);
             let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
-            let share = slot.target.shares.for_write(hop, Class::of_write(length));
+            let share = slot.target.shares.for_write(hop, origin.class(length));
             let thread = self.admission.admit(share).ok_or(Refusal::Busy)?;
             slot.may_serve(route.version)?;
             let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
@@ -175,7 +176,7 @@ impl Server {
             return relay(lane, &slot, head, route, write, payload);
         }
         slot.target.meter.count_ordered(write.chunk.inode, length.into());
-        let mut errands = slot.prepare(write.chunk, patch);
+        let mut errands = slot.prepare(write.chunk, patch, origin);
         let answers = slot.ask(&mut errands, |ticket| Event::Write {
             ticket,
             chain_version: route.version,

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use catena_chain::{Action, Envelope, Event, Index, Message, Replica, Scope, Ticket};
-use catena_chunks::{Error, Pinned, Reservation};
+use catena_chunks::{Class, Error, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
     Chain, ChainId, ChainVersion, ChunkId, ChunkState, Moment, Patch, Payload, RangeDigest, Refusal, Version,
@@ -19,6 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::budget::Budget;
 use crate::errands::Errands;
 use crate::forward::Forward;
+use crate::parcel::Origin;
 use crate::target::{Target, names};
 
 pub enum Answer {
@@ -132,11 +133,11 @@ impl Slot {
 
     /// Sets room aside for a write before the lock is taken. Growing a file can wait for the disk's journal,
     /// and under the lock that would hold up the chain's reads and the target's mail.
-    pub fn prepare(&self, chunk: ChunkId, patch: Patch) -> Errands {
+    pub fn prepare(&self, chunk: ChunkId, patch: Patch, origin: Origin) -> Errands {
         let Target { meter, drive, .. } = &*self.target;
         // A stalled drive may hold every write up here, and must show as stalled all the same.
         let room = meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok();
-        Errands::for_write(&self.target, patch, room)
+        Errands::for_write(&self.target, patch, origin, room)
     }
 
     /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
@@ -247,21 +248,29 @@ impl Slot {
             }
             Action::Send { to, envelope, payload } => {
                 let hop = chain.write_path().take_while(|member| *member != to).count();
-                errands.forward(Forward::new(self, to.address, hop as u8, envelope, payload)?);
+                errands.forward(Forward::new(
+                    self,
+                    to.address,
+                    hop as u8,
+                    errands.origin,
+                    envelope,
+                    payload,
+                )?);
             }
             Action::SendCopy { to, envelope, chunk, version, urgent } => {
                 self.send_copy(to.address, envelope, chunk, version, self.pin(chunk, version)?, urgent);
             }
             Action::Stage { chunk, state, patch, payload } => {
-                let reservation = reserved.remove(0);
+                let class = errands.origin.class(patch.length);
+                let reservation = reserved.remove(0).in_class(class);
                 let stage = move |slot: &Self| slot.stage(reservation, chunk, state, patch, &payload);
-                errands.stage(self, stage);
+                errands.stage(self, class, stage);
             }
-            Action::Abort { chunk, version } => self.on_disk(move |slot: &Self| {
+            Action::Abort { chunk, version } => self.on_disk(Class::SmallWrite, move |slot: &Self| {
                 slot.target.drive.abort(slot.id, chunk, version).map(|()| Event::Aborted { chunk })
             }),
             Action::Install { chunk, state, scope, payload } => {
-                self.on_disk(move |slot: &Self| slot.install(chunk, state, &scope, &payload))
+                self.on_disk(Class::Repair, move |slot: &Self| slot.install(chunk, state, &scope, &payload))
             }
         }
         None
@@ -271,9 +280,9 @@ impl Slot {
         self.target.check(self.target.drive.pin(self.id, chunk, version))?
     }
 
-    pub fn on_disk(self: &Arc<Self>, work: impl DiskWork) {
+    pub fn on_disk(self: &Arc<Self>, class: Class, work: impl DiskWork) {
         let slot = self.clone();
-        self.target.disk_workers.run(move || slot.work(work));
+        self.target.disk_workers[class as usize].run(move || slot.work(work));
     }
 
     pub fn work(self: &Arc<Self>, work: impl DiskWork) {

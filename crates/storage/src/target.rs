@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Event, TICK};
-use catena_chunks::{Drive, Error};
+use catena_chunks::{Class, Drive, Error};
 use catena_types::heartbeat::{Grant, TargetReport};
 use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -54,8 +54,8 @@ pub struct Target {
     pub witness: Witness,
     /// Its index has sectors beyond repair. While it works from its caches it is better than nothing.
     pub is_worn: AtomicBool,
-    /// For whatever a client is waiting on.
-    pub disk_workers: Workers,
+    /// One pool for each class, so that writes which wait in the drive's queue cannot keep another class out of it.
+    pub disk_workers: [Workers; Class::ALL.len()],
     /// One for each lane's thread that may be staging a write itself.
     pub errand_turns: Arc<Semaphore>,
     /// For copies and discards.
@@ -84,7 +84,7 @@ impl Target {
             shares: Shares::default(),
             hot_turn: ().into(),
             tombstones: Tombstones::default(),
-            disk_workers: Workers::new("disk", DISK_THREADS),
+            disk_workers: Class::ALL.map(|_| Workers::new("disk", DISK_THREADS)),
             errand_turns: Semaphore::new(errands::THREADS_FOR_EACH_DRIVE).into(),
             background_workers: Workers::new("background", COPY_THREADS),
             budgets: Budget::for_each_hop(write_memory_bytes).into(),

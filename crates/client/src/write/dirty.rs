@@ -33,6 +33,10 @@ impl Dirty {
         dirty
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.window.len()
+    }
+
     fn covering(range: Range<u32>, least_bytes: u32, credit: &mut Credit) -> Self {
         let mut size = least_bytes;
         while range.start / size != (range.end - 1) / size {

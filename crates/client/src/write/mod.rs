@@ -327,11 +327,24 @@ impl Core {
             interrupt::wait(&file.inode.changed, state)?;
             return Ok(None);
         }
-        let credit = enough.or_else(|| self.write_budget.try_take(needed));
+        let credit = enough.or_else(|| self.write_budget.try_take(needed)).or_else(|| {
+            is_small_write(state, range).then(|| self.small_write_budget.try_take(needed)).flatten()
+        });
         if credit.is_none() {
             let take = || self.write_budget.take(needed, || self.make_room());
             *reserved = Some(Guard::unlocked(state, take)?);
         }
         Ok(credit)
     }
+}
+
+/// Whether the file will still have little buffered after this write. A checkpoint that is written in small pieces
+/// soon has more.
+fn is_small_write(state: &State, range: &Range<u64>) -> bool {
+    let slots = state.owner.iter().flat_map(|owner| owner.outbox.slots.values());
+    let buffered = slots.map(|slot| {
+        slot.dirty.as_ref().map_or(0, |it| it.memory_bytes())
+            + slot.sending.as_ref().map_or(0, |it| it.memory_bytes())
+    });
+    buffered.sum::<usize>() + (range.end - range.start) as usize <= send::SMALL_WRITE_BYTES
 }

@@ -24,6 +24,8 @@ use crate::{Error, Result};
 /// between the runs and send one.
 const PATCHES_MAX: usize = 3;
 pub(crate) const SENDERS: usize = 32;
+/// Writes up to this size have their own memory and threads, as they do on the storage servers.
+pub(super) const SMALL_WRITE_BYTES: usize = 128 << 10;
 
 pub(crate) type Overwrites = Stalls<Send>;
 
@@ -90,6 +92,7 @@ impl Core {
         let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
         drop(overwrites);
         self.senders.resize(SENDERS + stuck);
+        self.small_senders.resize(SENDERS + stuck);
         self.write_budget.allow_overdraft(if stuck > 0 { LEAST_BUDGET_BYTES } else { 0 });
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
     }
@@ -102,7 +105,8 @@ impl Core {
 
     fn queue(self: &Arc<Self>, send: Send) {
         let (core, writers_processor) = (self.clone(), Processor::current());
-        self.senders.run(move || {
+        let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES;
+        if is_small { &self.small_senders } else { &self.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // The writer has its next call to make there.
             bulk.iter().for_each(|_| writers_processor.vacate());
