@@ -47,6 +47,9 @@ pub struct Config {
     /// Encrypt the contents of files in transit, as everything else always is
     #[arg(long)]
     pub encrypt_bulk: bool,
+    /// The TCP congestion control algorithm, such as dctcp [default: the machine's, but cubic in place of bbr]
+    #[arg(long, value_name = "NAME")]
+    pub congestion_control: Option<catena_wire::CongestionControl>,
     /// Memory for writes that have not yet reached the servers (at least 32; up to 16 more for small writes, and 32 while a chain is down)
     #[arg(long, value_name = "MIB", default_value_t = WRITE_BEHIND_MIB)]
     pub write_behind_mib: usize,
@@ -65,6 +68,7 @@ impl Config {
             managers,
             source_ip: None,
             encrypt_bulk: false,
+            congestion_control: None,
             write_behind_mib: WRITE_BEHIND_MIB,
             read_ahead_mib: READ_AHEAD_MIB,
             wait_seconds: WAIT_SECONDS,
@@ -216,7 +220,8 @@ impl Core {
     fn new(credentials: Credentials, config: &Config) -> Self {
         let endpoint = Endpoint::new(credentials)
             .with_source_ip(config.source_ip)
-            .with_encrypt_bulk(config.encrypt_bulk);
+            .with_encrypt_bulk(config.encrypt_bulk)
+            .with_congestion_control(config.congestion_control.clone());
         Self {
             chunks: ChunkClient::new(&endpoint, &config.managers),
             endpoint,

@@ -88,6 +88,9 @@ pub struct Config {
     /// Encrypt chunks on the network too; everything else always is
     #[arg(long)]
     pub encrypt_bulk: bool,
+    /// The TCP congestion control algorithm, such as dctcp [default: the machine's, but cubic in place of bbr]
+    #[arg(long, value_name = "NAME")]
+    pub congestion_control: Option<catena_wire::CongestionControl>,
     /// Obey the files `fault` and `throttle` in each drive's directory, which make it fail or slow down; for tests only
     #[arg(long)]
     pub inject_faults: bool,
@@ -127,7 +130,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     );
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?)
         .with_source_ip(config.source_ip.or(Some(listen.ip())))
-        .with_encrypt_bulk(config.encrypt_bulk);
+        .with_encrypt_bulk(config.encrypt_bulk)
+        .with_congestion_control(config.congestion_control.clone());
     let listener = Listener::bind(&endpoint, listen)?;
     let server = Arc::new(Server::open(Config { listen: listener.address(), ..config }, endpoint)?);
     let (measured, credentials) = (server.clone(), server.endpoint.credentials.clone());

@@ -11,6 +11,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::congestion_control::{self, CongestionControl};
 use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
@@ -54,6 +55,8 @@ pub struct Endpoint {
     pub source_ip: Option<IpAddr>,
     /// Keeps TLS on lanes after their handshake. It is enough for either end to ask.
     pub encrypt_bulk: bool,
+    /// For the bytes that this end sends. Without it, the machine's own applies, unless that is BBR.
+    pub congestion_control: Option<CongestionControl>,
 }
 
 impl Endpoint {
@@ -61,7 +64,7 @@ impl Endpoint {
     pub fn new(credentials: Credentials) -> Self {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        Self { credentials, source_ip: None, encrypt_bulk: false }
+        Self { credentials, source_ip: None, encrypt_bulk: false, congestion_control: None }
     }
 
     pub fn with_source_ip(self, source_ip: Option<IpAddr>) -> Self {
@@ -77,10 +80,25 @@ impl Endpoint {
         self.connect(address).await.is_ok()
     }
 
+    pub fn with_congestion_control(self, congestion_control: Option<CongestionControl>) -> Self {
+        Self { congestion_control, ..self }
+    }
+
+    /// Accepted sockets inherit all of this from the listening one.
+    pub(crate) fn tune(&self, socket: SockRef<'_>) -> io::Result<()> {
+        socket.set_tcp_nodelay(true)?;
+        congestion_control::apply(&socket, self.congestion_control.as_ref())?;
+        // TCP sends again after 1.7 s and then after 3.3, which would make a cut too short for an eviction the worse one.
+        try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
+        // Only to free what a vanished machine left open. Anything urgent has a timeout of its own.
+        let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+        socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(10)).with_retries(3))
+    }
+
     pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         crate::fork::mark(socket.as_fd());
-        tune(SockRef::from(&socket))?;
+        self.tune(SockRef::from(&socket))?;
         if let Some(ip) = self.source_ip.filter(|ip| !ip.is_unspecified()) {
             defer_choice_of_port(&socket);
             socket.bind(SocketAddr::new(ip, 0))?;
@@ -107,16 +125,4 @@ fn try_set(socket: &impl AsRawFd, level: libc::c_int, option: libc::c_int, value
     let length = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the option takes an integer, which outlives the call.
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), length) };
-}
-
-/// Accepted sockets inherit all of this from the listening one.
-pub(crate) fn tune(socket: SockRef<'_>) -> io::Result<()> {
-    socket.set_tcp_nodelay(true)?;
-    // BBR paces bursts, which costs a third of the read rate. CUBIC may need privileges; Reno never does.
-    let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
-    // TCP sends again after 1.7 s and then after 3.3, which would make a cut too short for an eviction the worse one.
-    try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
-    // Only to free what a vanished machine left open. Anything urgent has a timeout of its own.
-    let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
-    socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(10)).with_retries(3))
 }

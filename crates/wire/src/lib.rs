@@ -9,6 +9,7 @@
 //!
 //! The two never share a socket, so a commit or a heartbeat cannot wait behind a chunk.
 
+mod congestion_control;
 mod control;
 mod credentials;
 mod endpoint;
@@ -26,6 +27,7 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 
+pub use congestion_control::CongestionControl;
 pub use control::{
     CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, Contacts, Elected, Handler, LARGE_FRAME_BUDGET_BYTES,
     LARGE_FRAME_BYTES, Leader, LinkQuality, MAX_CALLS, REPORT_INTERVAL, Race, Receipt, Service,

@@ -16,7 +16,6 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Dispatcher;
-use crate::endpoint::tune;
 use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, Offer, Purpose};
 use crate::lane::LaneServer;
 use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
@@ -49,7 +48,7 @@ impl Listener {
         if role != Role::Server {
             return Err(io::Error::other(format!("a server needs server credentials, not the {role}'s")));
         }
-        let socket = listen(address).map_err(|error| {
+        let socket = listen(endpoint, address).map_err(|error| {
             let advice = match error.kind() {
                 io::ErrorKind::AddrInUse => "stop the process that listens there, or choose another port",
                 _ => "give one of this machine's own addresses, with a port above 1023",
@@ -92,10 +91,10 @@ impl Drop for Server {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+fn listen(endpoint: &Endpoint, address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
-    tune(SockRef::from(&socket))?;
+    endpoint.tune(SockRef::from(&socket))?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())

@@ -26,7 +26,8 @@ pub const ADMIN: &str = "admin";
 /// It says only where the cluster is: nothing that an operator's command does may come from a file.
 const ADMIN_KEYS: [&str; 2] = ["managers", "credentials"];
 /// Flags that mean the same to every command that has them, and so may stand above all sections.
-const SHARED_KEYS: [&str; 5] = ["managers", "credentials", "store", "source-ip", "encrypt-bulk"];
+const SHARED_KEYS: [&str; 6] =
+    ["managers", "credentials", "store", "source-ip", "encrypt-bulk", "congestion-control"];
 
 #[derive(Default)]
 pub struct Settings {
