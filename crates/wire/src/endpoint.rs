@@ -16,10 +16,16 @@ use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A lost SYN would cost all of that timeout, so a connection that is this late is tried on another socket too.
+const CONNECT_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(250)];
 /// The highest priority in this host's queue for its link that needs no privileges.
 const AHEAD_OF_BULK: u32 = 6;
 /// The longest wait between retransmissions. Linux has it from 6.15, and allows no less than a second.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The shortest such wait, also from Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// Just above the 40 ms for which a peer may delay its acknowledgement. The kernel's own is 200 ms.
+const LEAST_RETRANSMISSION_WAIT_US: libc::c_int = 50_000;
 
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
@@ -90,12 +96,29 @@ impl Endpoint {
         congestion_control::apply(&socket, self.congestion_control.as_ref())?;
         // TCP sends again after 1.7 s and then after 3.3, which would make a cut too short for an eviction the worse one.
         try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
+        // Nothing follows a request's last segment, so only a timer can find that it was lost.
+        try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_WAIT_US);
         // Only to free what a vanished machine left open. Anything urgent has a timeout of its own.
         let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(10)).with_retries(3))
     }
 
+    /// The first attempt to end decides, and the others are closed.
     pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let again = async |delay| {
+            tokio::time::sleep(delay).await;
+            self.connect_once(address).await
+        };
+        tokio::select! {
+            biased;
+            outcome = self.connect_once(address) => outcome,
+            outcome = again(CONNECT_AGAIN_AFTER[0]) => outcome,
+            outcome = again(CONNECT_AGAIN_AFTER[1]) => outcome,
+            () = tokio::time::sleep(CONNECT_TIMEOUT) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    async fn connect_once(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         crate::fork::mark(socket.as_fd());
         self.tune(SockRef::from(&socket))?;
@@ -103,7 +126,7 @@ impl Endpoint {
             defer_choice_of_port(&socket);
             socket.bind(SocketAddr::new(ip, 0))?;
         }
-        tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+        socket.connect(address).await
     }
 }
 
