@@ -1,6 +1,9 @@
-//! A drive that stalls while its server stays up.
+//! Drives that stall while their servers stay up.
 
-use catena_client::ROOT;
+use std::thread::sleep;
+use std::time::Duration;
+
+use catena_client::{Aim, Client, Config, Meaning, ROOT, Shortcuts};
 use catena_lab::{Kind, Options};
 use catena_wire::manager::TargetState;
 
@@ -40,4 +43,43 @@ fn a_stalled_drive_is_written_around_demoted_named_and_let_back() {
     assert_same(&load(&cluster.client(), "new"), &new);
     let inode = client.lookup(ROOT, b"new").unwrap().inode;
     eventually("one copy of each chunk is left", || chains.chunks_of(inode).len() == 12);
+}
+
+#[test]
+fn appends_and_small_writes_return_while_a_checkpoint_is_stuck_on_slow_chains() {
+    let cluster = Cluster::up();
+    let host = Client::connect(Config { write_behind_mib: 32, ..cluster.config() }).unwrap();
+    let logs = [&host, &cluster.client()].map(|client| File::open(client, "log"));
+    let append = |number: u8| {
+        let file = &logs[usize::from(number % 2)];
+        let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
+        file.client.write_for_kernel(file.handle, aim, &[number], Shortcuts::default()).unwrap();
+    };
+    // Taking turns makes the file shared.
+    (0..10).for_each(append);
+    assert_eq!(logs[0].size(), 10);
+    let [checkpoint, small] = ["checkpoint", "small"].map(|name| File::open(&host, name));
+    let servers = cluster.plan().nodes(Kind::Storage);
+    let set_rate = |mibps| servers.iter().for_each(|&server| cluster.slow(server, 0, mibps).unwrap());
+    set_rate(Some(0));
+    sleep(Duration::from_millis(300));
+
+    let bytes = pattern(3, 12 * CHUNK);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            (0..12).for_each(|index| checkpoint.write(index * CHUNK, &bytes[index * CHUNK..][..CHUNK]))
+        });
+        append(10);
+        // Longer than meta waits for a chain that takes no writes.
+        sleep(Duration::from_secs(6));
+        let calls = [scope.spawn(|| append(11)), scope.spawn(|| small.write(0, b"small"))];
+        let _ = catena_lab::poll(Duration::from_secs(20), || Ok(calls.iter().all(|it| it.is_finished())));
+        let returned = calls.each_ref().map(|call| call.is_finished());
+        set_rate(None);
+        assert_eq!(returned, [true; 2]);
+    });
+    assert_eq!(logs[0].contents(), Vec::from_iter(0..12));
+    [checkpoint, small].into_iter().for_each(File::close);
+    assert_same(&load(&logs[1].client, "checkpoint"), &bytes);
+    assert_eq!(load(&logs[1].client, "small"), b"small");
 }
