@@ -14,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Payload};
@@ -42,7 +43,10 @@ const EXPRESS_BYTES: usize = EXPRESS_WRITES * LEAST_CHARGE_BYTES as usize;
 const LEAST_CLIENT_BUDGET_BYTES: usize = 3 * CHUNK_BYTES as usize + 2 * EXPRESS_BYTES;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A sender that freezes halfway must not keep others out of the budget.
-const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+const SILENCE_WHILE_OTHERS_WAIT: Duration = Duration::from_secs(1);
+/// On a lossy link TCP is often silent for over a second, and a write that is dropped starts again from its first byte.
+const LONGEST_SILENCE: Duration = Duration::from_secs(15);
+const WAITERS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Bytes that are handed out in the order in which they were asked for.
 #[derive(Clone)]
@@ -50,12 +54,13 @@ struct Pool {
     common: Arc<Semaphore>,
     /// For small writes that find the common part taken, so that an append does not queue behind a checkpoint.
     express: Arc<Semaphore>,
+    waiters: Arc<AtomicUsize>,
 }
 
 impl Pool {
     fn new(bytes: usize, express_writes: usize) -> Self {
         let express = Semaphore::new(express_writes * LEAST_CHARGE_BYTES as usize).into();
-        Self { common: Semaphore::new(bytes).into(), express }
+        Self { common: Semaphore::new(bytes).into(), express, waiters: Arc::default() }
     }
 
     fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
@@ -71,14 +76,17 @@ impl Pool {
     ) -> Option<Charge> {
         let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
         let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
-            runtime().block_on(async {
+            self.waiters.fetch_add(1, Relaxed);
+            let permit = runtime().block_on(async {
                 tokio::select! {
                     biased;
                     Some(permit) = async { other?.clone().acquire_many_owned(bytes).await.ok() } => Some(permit),
                     permit = self.common.clone().acquire_many_owned(bytes) => permit.ok(),
                     () = tokio::time::sleep(congestion.stretch(LONGEST_WAIT)) => None,
                 }
-            })
+            });
+            self.waiters.fetch_sub(1, Relaxed);
+            permit
         });
         Some(Charge { _permit: permit? })
     }
@@ -146,6 +154,11 @@ impl Budget {
         Some((self.take(bytes, Origin::of(sender), congestion)?, Arrival { _shares: shares }))
     }
 
+    fn has_waiters(&self) -> bool {
+        let shares = self.each_limited.lock();
+        shares.values().chain([&self.memory, &self.all_limited]).any(|pool| pool.waiters.load(Relaxed) > 0)
+    }
+
     fn share_of(&self, sender: CredentialsId) -> Pool {
         let mut shares = self.each_limited.lock();
         shares.retain(|&id, share| id == sender || share.is_in_use());
@@ -181,19 +194,29 @@ impl<C> AsMut<[u8]> for Charged<C> {
     }
 }
 
-/// Receives a payload that holds its `charges` until the last reference to it is dropped.
+/// Receives a payload that holds its `charges` until the last reference to it is dropped. A silent sender is soon
+/// given up if another write is waiting for one of the `budgets` that the charges came from.
 pub fn receive(
     lane: &mut Lane,
     (offset, length): (u32, u32),
     checksums: &[u32],
-    charges: impl Send + 'static,
+    (charges, budgets): (impl Send + 'static, &[&Budget]),
     congestion: &Congestion,
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
     let buffer = Charged { buffer: Buffer::new(length as usize), _charges: charges };
     Payload::receive(offset, buffer, checksums, |into| {
-        lane.set_deadline(Instant::now() + congestion.stretch(LONGEST_SILENCE));
-        lane.receive_some(into)
+        let began = Instant::now();
+        let may_wait = || began.elapsed() < LONGEST_SILENCE && !budgets.iter().any(|it| it.has_waiters());
+        lane.set_deadline(began + congestion.stretch(SILENCE_WHILE_OTHERS_WAIT));
+        loop {
+            match lane.receive_some(into) {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut && may_wait() => {
+                    lane.set_deadline(Instant::now() + WAITERS_CHECK_INTERVAL)
+                }
+                outcome => return outcome,
+            }
+        }
     })
 }
 

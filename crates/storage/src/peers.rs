@@ -247,10 +247,11 @@ impl Server {
         let slot = slot.ok_or(io::ErrorKind::NotFound)?;
         let share = slot.target.shares.for_write(hop, origin.class(length));
         let _admitted = self.admission.admit(share).ok_or(io::ErrorKind::ResourceBusy)?;
-        let charge =
-            slot.target.budget(hop).take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
-        let payload = budget::receive(lane, (offset, length), &checksums, charge, &self.congestion)?
-            .map_err(io::Error::other)?;
+        let budget = slot.target.budget(hop);
+        let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
+        let payload =
+            budget::receive(lane, (offset, length), &checksums, (charge, &[budget]), &self.congestion)?
+                .map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
         let mut errands = match &envelope.message {
             Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch, origin),

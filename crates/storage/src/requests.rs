@@ -160,14 +160,15 @@ impl Server {
             slot.may_serve(route.version)?;
             let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
             let charges = take(&slot.budget).and_then(|own| Some((own, take(slot.target.budget(hop))?)));
-            Ok((slot.clone(), thread, head, charges.ok_or(Refusal::Unavailable)?))
+            Ok((slot.clone(), thread, hop, head, charges.ok_or(Refusal::Unavailable)?))
         });
-        let (slot, _thread, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) = match admitted {
-            Ok(admitted) => admitted,
-            Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
-        };
-        let received =
-            budget::receive(lane, (offset, length), checksums, (of_chain, of_hop), &self.congestion)?;
+        let (slot, _thread, hop, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) =
+            match admitted {
+                Ok(admitted) => admitted,
+                Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
+            };
+        let memory = ((of_chain, of_hop), &[&slot.budget, slot.target.budget(hop)][..]);
+        let received = budget::receive(lane, (offset, length), checksums, memory, &self.congestion)?;
         drop((chain_arrival, hop_arrival));
         // The credentials may have been revoked while the write waited for memory.
         lane.check_credentials()?;

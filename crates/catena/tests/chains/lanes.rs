@@ -1,12 +1,15 @@
-//! A lane between two members breaks while both stay up, so that no new chain comes to the rescue.
+//! A lane breaks or falls silent while both ends stay up, so that no new chain comes to the rescue.
 
 use std::os::fd::OwnedFd;
+use std::time::Duration;
 
+use catena_types::{Patch, Payload};
 use catena_wire::Role;
+use catena_wire::storage::{Request, Response};
 use rustix::net::connect_unspec;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use crate::cluster::{Cluster, chunk, eventually, write_head};
+use crate::cluster::{Cluster, chunk, eventually, first_write, route, write_head};
 
 const BYTES: [u8; 16 << 10] = [7; 16 << 10];
 
@@ -43,4 +46,20 @@ fn a_small_write_that_is_lost_on_its_way_from_the_head_is_sent_again() {
         // On a starved machine the pause can outlast the lease, and then the chain may turn the write away.
         assert!(write.join().unwrap().is_ok() || cluster.chain().version > chain.version, "the head gave up");
     });
+}
+
+#[test]
+fn a_write_whose_sender_pauses_is_kept_while_nobody_waits_for_its_memory() {
+    let cluster = Cluster::up();
+    cluster.store(chunk(0), &BYTES);
+    let chain = cluster.chain();
+    let (route, mut lane) = (route(&chain, chain.members[0]), cluster.lane(Role::Client, chain.members[0]));
+    let write = first_write(chunk(1), Patch::replace(BYTES.len() as u32));
+    let checksums = Payload::seal(0, BYTES.to_vec().into()).checksums().to_vec();
+    lane.queue(&Request::Write { route, write, checksums }).unwrap();
+    lane.send_bytes(&BYTES[..100]).unwrap();
+    // As after a few losses in a row.
+    assert!(!lane.readable_within(Duration::from_secs(2)), "the server closed the lane");
+    lane.send_bytes(&BYTES[100..]).unwrap();
+    lane.receive::<Response>().unwrap();
 }
