@@ -108,6 +108,8 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [The last check](last-check.md) | An independent check of the final code: two wrong answers, both fixed, and a stall of 3.13 s |
 | [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |
 | [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
+| [Appends behind a checkpoint](appends-on-full-links.md) | Why no batch of appends finished on saturated links, and their share of every queue |
+| [Large writes that stall on a healthy network](lost-segments.md) | Three timers that turned a lost packet into a stall |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
 | [An `EIO` under starvation](eio-under-starvation.md) | Every path by which one failover test can fail, and the one fault that reproduces its error |
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |

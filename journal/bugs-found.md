@@ -111,3 +111,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a hidden `RWF_APPEND` replaced the leading zeros of a record that another host had appended | An ambiguous write took all zeros for unwritten space | [Only a gap counts as unwritten](ambiguous-writes.md#what-we-missed-at-first) | `zeros_that_another_host_wrote_are_not_replaced` |
 | Review: **two hosts that filled alternate rows of one memmap lost half of the values**, with no error | The kernel writes back whole pages | [Only the changed bytes are written](mapped-stores.md), or the sync fails | `hosts_fill_interleaved_records_of_one_mapped_file`, `a_store_keeps_another_hosts_write_to_its_page`, `two_nodes_of_one_file_keep_each_others_stores`, `stores_that_cannot_be_merged_fail_every_sync_and_overwrite_nothing` |
 | A mount test on a busy machine: a hidden `ftruncate` after `open(O_TRUNC)` gave `EINTR` for no good reason | The kernel reports a close late, so the size from before the `open` still counted as possible | A size from before a truncating `open` is possible only for other descriptors | `ordinary_writers_meet_no_refusal` |
+| Full links: no batch of appends finished during a checkpoint | Batches queued behind its chunks, and meta gave each up after 5 s | [They have their own share, and meta waits for a slow chain](appends-on-full-links.md) | `appends_and_small_writes_return_while_a_checkpoint_is_stuck_on_slow_chains` |
+| A host on a slow, lossy link never finished a large write | TCP backed off for over a second, the server dropped the write, and the client began it again | [A silent sender is dropped only if another write needs its memory](lost-segments.md) | `a_write_whose_sender_pauses_is_kept_while_nobody_waits_for_its_memory` |

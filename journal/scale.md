@@ -121,7 +121,7 @@ published after 122 s. Over 191 s the job made 1.63 GiB/s, with accelerators 79%
 In [the rates](../docs/kill-at-scale.csv), the fall comes with the checkpoint, whose copies share the servers' links, and the kill hardly shows. The later spikes are whole samples finishing in step. Hosts sent 31 GiB for a checkpoint of 23.
 
 **Not solved: appends.** Each host appended to one log every ten seconds. Half took under 0.2 s, but the slowest waited 182 s, and 146 s in a rehearsal with 400 hosts. Without a checkpoint the slowest took 2.6 s at 240, and 11 s on the links that drop more.
-We suspect that meta's batches, once they are over 128 KiB, queue for memory behind the checkpoint's chunks, each of which waits most of a minute on such links. We did not confirm it.
+We suspect that meta's batches, once they are over 128 KiB, queue for memory behind the checkpoint's chunks, each of which waits most of a minute on such links. [We have since confirmed and changed that](appends-on-full-links.md).
 
 **An earlier attempt gave `EIO`**, though no server died during it. The 215 mounts on each machine filled its uplink. They dropped their connections to meta as silent, could not make new ones, and were taken for dead after ten seconds. `d27e5bd` keeps
 such a connection until another gets through. Another attempt ended before it measured anything, because the benchmark had more shards open than its 20,000 descriptors allowed.
