@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use catena_types::{ClientId, Moment};
-use catena_wire::manager::{self, Manager};
-use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, Unwritten, VolumeId};
+use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, Unwritten};
 use catena_wire::{Leader, runtime};
 
+use super::discovery::Discovery;
 use super::{Joined, Link, Session};
 use crate::client::Core;
 
@@ -20,7 +20,6 @@ const JOIN_LIMIT: Duration = Duration::from_secs(5);
 const PAGE_BYTES_MAX: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
-const DISCOVERY_LIMIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Keeper {
     core: Arc<Core>,
@@ -29,6 +28,7 @@ pub(crate) struct Keeper {
     servers: Leader<Meta>,
     /// The same servers, by the connections that calls take.
     callers: Leader<Meta>,
+    discovery: Arc<Discovery>,
     discovered: Moment,
     client: ClientId,
     received: Serial,
@@ -44,7 +44,17 @@ impl Keeper {
     pub fn new(core: Arc<Core>, session: Arc<Session>) -> Self {
         let [servers, callers] = [(); 2].map(|()| Leader::new(&core.endpoint, &[]));
         let client = ClientId(rand::random());
-        Self { core, session, servers, callers, discovered: Moment::ZERO, client, received: Serial(0) }
+        let discovery = Discovery::new(session.volume, [servers.clone(), callers.clone()]).into();
+        Self {
+            core,
+            session,
+            servers,
+            callers,
+            discovery,
+            discovered: Moment::ZERO,
+            client,
+            received: Serial(0),
+        }
     }
 
     pub fn run(mut self) {
@@ -94,11 +104,8 @@ impl Keeper {
             return;
         }
         self.discovered = Moment::now();
-        let search = find_servers(
-            self.core.chunks.manager().clone(),
-            self.session.volume,
-            [self.servers.clone(), self.callers.clone()],
-        );
+        let (discovery, managers) = (self.discovery.clone(), self.core.chunks.manager().clone());
+        let search = async move { discovery.refresh(&managers).await };
         if self.servers.addresses().is_empty() {
             return runtime().block_on(search);
         }
@@ -221,20 +228,4 @@ fn page_length(appends: &[Unwritten]) -> usize {
         bytes <= PAGE_BYTES_MAX
     };
     appends.iter().take(meta::PAGE_ITEMS_MAX).take_while(fits).count()
-}
-
-async fn find_servers(managers: Leader<Manager>, volume: VolumeId, servers: [Leader<Meta>; 2]) {
-    let answer =
-        managers.call(&manager::Request::Metas, DISCOVERY_LIMIT, Instant::now() + DISCOVERY_LIMIT).await;
-    let Ok(manager::Response::Metas(metas)) = answer else { return };
-    let of_volume = metas.iter().filter(|meta| meta.volume == u32::from(volume.0));
-    let addresses: Vec<_> = of_volume.clone().map(|meta| meta.address).collect();
-    // A manager that has only just taken over may not have heard from every server yet.
-    let known =
-        if of_volume.clone().any(|meta| meta.term.is_some()) { Vec::new() } else { servers[0].addresses() };
-    let addresses = [addresses, known].concat();
-    for servers in servers {
-        servers.set_addresses(&addresses);
-        servers.dial_all();
-    }
 }

@@ -4,6 +4,7 @@
 //! whichever server the keeper last heard from, under one sequence number until it is answered, so a
 //! failover is a stall and a retry takes effect once.
 
+mod discovery;
 mod keeper;
 
 use std::collections::BTreeSet;

@@ -100,6 +100,11 @@ impl<S: Service> Caller<S> {
         self.connection();
     }
 
+    pub(super) fn is_open(&self) -> bool {
+        let current = self.link.current.lock();
+        current.as_ref().is_some_and(|(connection, _)| matches!(*connection.status.borrow(), Status::Open))
+    }
+
     /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
     pub(super) async fn connected(&self) -> Result<(), Error> {
         self.retire_outdated();

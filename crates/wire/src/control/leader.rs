@@ -62,6 +62,11 @@ impl<S: Service> Leader<S> {
         self.candidates.lock().iter().map(Caller::address).collect()
     }
 
+    /// The servers to which a connection is open, and has not gone silent.
+    pub fn connected(&self) -> Vec<SocketAddr> {
+        self.candidates.lock().iter().filter(|caller| caller.is_open()).map(Caller::address).collect()
+    }
+
     /// Tries the servers in turn, each for at most `attempt`, until one gives a response that is not
     /// [`Service::is_not_leader`]. The request may be handled more than once. It gives up at `deadline`,
     /// or as soon as every server has failed permanently. Dropping the future abandons the call.
