@@ -59,6 +59,9 @@ pub struct Config {
     /// How long to wait for the cluster at the start. After that, calls wait out an outage of any length
     #[arg(long, value_name = "SECONDS", default_value_t = WAIT_SECONDS)]
     pub wait_seconds: u32,
+    /// Takes one of the sessions that meta keeps for mounts.
+    #[arg(skip)]
+    pub is_mount: bool,
 }
 
 impl Config {
@@ -72,6 +75,7 @@ impl Config {
             write_behind_mib: WRITE_BEHIND_MIB,
             read_ahead_mib: READ_AHEAD_MIB,
             wait_seconds: WAIT_SECONDS,
+            is_mount: false,
         }
     }
 }
@@ -115,6 +119,7 @@ impl Drop for Stopper {
 
 pub(crate) struct Core {
     pub endpoint: Endpoint,
+    pub is_mount: bool,
     pub chunks: ChunkClient,
     sessions: Mutex<HashMap<VolumeId, Arc<Session>>>,
     pub cache: Cache,
@@ -225,6 +230,7 @@ impl Core {
         Self {
             chunks: ChunkClient::new(&endpoint, &config.managers),
             endpoint,
+            is_mount: config.is_mount,
             sessions: Mutex::default(),
             cache: Cache::default(),
             watched: Mutex::default(),

@@ -72,7 +72,8 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let gift_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
     let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);
     Buffer::limit_pool(call_bytes.saturating_add(client_mib.saturating_mul(1 << 20)));
-    let client = Client::connect(config.client).context("cannot reach the cluster")?;
+    let client = Client::connect(catena_client::Config { is_mount: true, ..config.client })
+        .context("cannot reach the cluster")?;
     let calls = Arc::new(Calls::default());
     let identity = Identity { role: "mount", credentials: client.credentials(), etcd_certificate: None };
     let measured = (calls.clone(), client.clone());

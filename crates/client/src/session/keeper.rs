@@ -43,7 +43,7 @@ enum Step {
 impl Keeper {
     pub fn new(core: Arc<Core>, session: Arc<Session>) -> Self {
         let [servers, callers] = [(); 2].map(|()| Leader::new(&core.endpoint, &[]));
-        let client = ClientId(rand::random());
+        let client = new_identity(&core);
         let discovery = Discovery::new(session.volume, [servers.clone(), callers.clone()]).into();
         Self {
             core,
@@ -87,7 +87,7 @@ impl Keeper {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
                 self.core.expire(self.session.volume);
-                self.client = ClientId(rand::random());
+                self.client = new_identity(&self.core);
                 Step::Join(None)
             }
             _ => {
@@ -219,6 +219,10 @@ impl Keeper {
             is_news
         })
     }
+}
+
+fn new_identity(core: &Core) -> ClientId {
+    ClientId(rand::random::<u64>() & !meta::MOUNT_BIT | if core.is_mount { meta::MOUNT_BIT } else { 0 })
 }
 
 fn page_length(appends: &[Unwritten]) -> usize {

@@ -18,6 +18,7 @@ mod access;
 mod appends;
 mod attributes;
 mod calls;
+mod capacity;
 mod garbage;
 mod grants;
 mod holders;
@@ -47,6 +48,7 @@ pub use writing::indexes;
 
 use self::appends::Backlog;
 use self::calls::Waiter;
+use self::capacity::SessionCounts;
 use self::grants::Heat;
 use self::holders::Leases;
 use self::jobs::Running;
@@ -138,6 +140,7 @@ pub struct Volume {
     first_own_inode: InodeId,
 
     sessions: BTreeMap<ClientId, Session>,
+    session_counts: SessionCounts,
     /// Sessions that may hold an earlier leader's leases, and have not said which.
     unreclaimed: BTreeSet<ClientId>,
     /// What each session is told that it may hold.
@@ -194,6 +197,7 @@ impl Volume {
             lapses_from: now.moment,
             serial: term << TERM_SHIFT,
             sessions: BTreeMap::new(),
+            session_counts: SessionCounts::default(),
             unreclaimed: BTreeSet::new(),
             holds_max: u32::MAX,
             leases: Leases::default(),
@@ -256,7 +260,7 @@ impl Volume {
         self.now = now;
         self.aged = self.journal.passed();
         self.tick_sessions();
-        self.ration_holds();
+        self.ration_sessions_and_holds();
         self.heat.retain(|_, heat| heat.is_warm(now.moment));
         self.tick_backlogs();
         self.drift();

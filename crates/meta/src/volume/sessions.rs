@@ -14,7 +14,7 @@ use catena_wire::meta::{
     Claim, Error, Join, Joined, Mode, Notice, PAGE_ITEMS_MAX, POLL_WAIT, Poll, Reply, SESSION_LEASE, Serial,
 };
 
-use super::access::{GUEST_PATIENCE, is_guest};
+use super::access::GUEST_PATIENCE;
 use super::appends::LostAppend;
 use super::journal::Gate;
 use super::leases::Hold;
@@ -32,7 +32,6 @@ const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 const LONGEST_ISOLATION: Duration = Duration::from_secs(300);
 /// How long a client may need to notice that a partition has healed.
 const RECONNECTION: Duration = Duration::from_secs(3);
-const SESSIONS_MAX: usize = 100_000;
 /// A new leader must hear of every hold before it lets most changes through, so this bounds a failover.
 pub const HOLDS_MAX: usize = 300_000;
 const RATIONING_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,7 +41,7 @@ pub struct Session {
     pub floor: Serial,
     /// While the session has yet to join at `floor`: what it has claimed so far.
     joining: Option<BTreeSet<InodeId>>,
-    heard: Moment,
+    pub heard: Moment,
     poll: Option<(Ticket, Moment)>,
     /// Not yet acknowledged.
     notices: VecDeque<(Gate, Notice)>,
@@ -100,6 +99,7 @@ impl Volume {
             let joining = Some(BTreeSet::new());
             self.sessions
                 .insert(client, Session { floor, joining, heard: self.now.moment, ..Session::default() });
+            self.session_counts.add(client);
             match standing {
                 Standing::Active | Standing::Returning => _ = self.unreclaimed.insert(client),
                 Standing::Lapsed { mut orphans } => {
@@ -222,9 +222,10 @@ impl Volume {
         }
     }
 
-    /// Sets the most that one session should hold. A lapsed one cannot give any back, and nobody waits for it.
-    pub(super) fn ration_holds(&mut self) {
+    /// Also sets the most that one session should hold. A lapsed one cannot give any back, and nobody waits for it.
+    pub(super) fn ration_sessions_and_holds(&mut self) {
         if self.now.moment - self.rationed >= RATIONING_INTERVAL {
+            self.end_surplus_sessions();
             let live = self.sessions.iter().filter(|&(&client, _)| !self.is_lapsed(client));
             self.holds_max = ration(live.map(|(_, session)| session.held.len()).collect(), HOLDS_MAX);
             self.rationed = self.now.moment;
@@ -240,6 +241,7 @@ impl Volume {
         }
         self.change(Change::Session { client, standing: None });
         self.stop_awaiting(client);
+        self.session_counts.remove(client);
         let session = self.sessions.remove(&client).expect("it was just used");
         for ticket in session.tickets.into_values().chain(session.poll.map(|(ticket, _)| ticket)) {
             self.reply_when_durable(ticket, Err(Error::Expired));
@@ -247,10 +249,10 @@ impl Volume {
     }
 
     fn open_session(&mut self, client: ClientId) -> Result<(), Error> {
-        // Guests cannot take the last places.
-        if self.sessions.len() >= if is_guest(client) { SESSIONS_MAX / 2 } else { SESSIONS_MAX } {
+        if !self.session_counts.has_room_for(client) {
             return Err(Error::Busy);
         }
+        self.session_counts.add(client);
         let floor = self.next_serial();
         self.sessions.insert(client, Session { floor, ..Session::default() });
         self.set_standing(client, Standing::Active);

@@ -60,6 +60,8 @@ use crate::{CheckIn, Elected, Receipt, Service};
 pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 /// A poll with nothing to report is answered after this long.
 pub const POLL_WAIT: Duration = Duration::from_millis(400);
+/// Set in the identity of a mount. Meta counts mounts' sessions apart, so that other clients cannot crowd them out.
+pub const MOUNT_BIT: u64 = 1 << 62;
 /// The most that [`Operation::Append`] takes. A longer append needs [`Want::Own`].
 pub const APPEND_BYTES_MAX: usize = 1 << 20;
 /// The most that one [`Operation::Reserve`] covers.

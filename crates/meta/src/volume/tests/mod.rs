@@ -2,6 +2,7 @@
 
 mod access;
 mod appends;
+mod capacity;
 mod leases;
 mod namespace;
 mod proposals;
