@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
+from . import _proxy
 from ._file import READ_THREADS, File, as_buffer, natural
 from ._process import PerProcess, native
 
@@ -26,6 +27,7 @@ class Settings:
     write_behind_mib: int | None
     read_ahead_mib: int | None
     wait_seconds: int | None
+    read_proxy: bool | None
 
 
 class Client:
@@ -34,6 +36,9 @@ class Client:
     `managers` are `IP:PORT`, and default to $CATENA_MANAGERS. `credentials` is the path of `client.pem`, and
     defaults to $CATENA_CREDENTIALS. `wait_seconds` limits the first connection, so that a wrong address is
     an error; from then on an outage only makes calls wait. The rest are as for `catena mount`.
+
+    Until it first changes something, a process reads through the host's proxy if `read_proxy` is true. By
+    default, worker processes do, and all but the first of the host's other processes.
     """
 
     def __init__(
@@ -45,6 +50,7 @@ class Client:
         write_behind_mib: int | None = None,
         read_ahead_mib: int | None = None,
         wait_seconds: int | None = 30,
+        read_proxy: bool | None = None,
     ) -> None:
         managers = managers or os.environ.get("CATENA_MANAGERS")
         credentials = credentials or os.environ.get("CATENA_CREDENTIALS")
@@ -61,9 +67,11 @@ class Client:
             write_behind_mib,
             read_ahead_mib,
             wait_seconds,
+            read_proxy,
         )
         self._has_connected = False
         self._sessions: PerProcess[Session] = PerProcess()
+        self._reading_sessions: PerProcess[Session] = PerProcess()
 
     def read_into(
         self, ranges: Iterable[tuple[File | Path, int, Memory]], *, threads: int = READ_THREADS
@@ -86,14 +94,14 @@ class Client:
         return File(self, plain(path), mode, sync=sync)
 
     def stat(self, path: Path, *, follow_symlinks: bool = True) -> os.stat_result:
-        return self._session().stat(plain(path), follow_symlinks)
+        return self._reading_session().stat(plain(path), follow_symlinks)
 
     def listdir(self, path: Path) -> list[str]:
-        return self._session().names(plain(path))
+        return self._reading_session().names(plain(path))
 
     def scan(self, path: Path) -> dict[str, os.stat_result]:
         """Each name in a directory with its `stat`, fetched in parallel. Links are not followed."""
-        return dict(self._session().scan(plain(path)))
+        return dict(self._reading_session().scan(plain(path)))
 
     def mkdir(self, path: Path, mode: int = 0o777) -> None:
         self._session().mkdir(plain(path), mode)
@@ -112,7 +120,7 @@ class Client:
         self._session().symlink(os.fspath(target), plain(path))
 
     def readlink(self, path: Path) -> str:
-        return self._session().readlink(plain(path))
+        return self._reading_session().readlink(plain(path))
 
     def chmod(self, path: Path, mode: int) -> None:
         self._session().chmod(plain(path), mode & 0o7777)
@@ -133,8 +141,9 @@ class Client:
 
         Files that are open stop working. A later call by path connects again.
         """
-        if (session := self._sessions.take()) is not None:
-            session.close()
+        for session in {self._reading_sessions.take(), self._sessions.take()}:
+            if session is not None:
+                session.close()
 
     def __enter__(self) -> Self:
         return self
@@ -151,6 +160,15 @@ class Client:
 
     def _session(self) -> Session:
         return self._sessions.here().fill(self._connect)
+
+    def _reading_session(self) -> Session:
+        """Once the process has a client, that reads too, so that reading its own writes recalls no lease."""
+        return self._sessions.here().value or self._reading_sessions.here().fill(self._connect_to_read)
+
+    def _connect_to_read(self) -> Session:
+        session = _proxy.connect(self._settings, self._has_connected or self._settings.wait_seconds is None)
+        self._has_connected |= session is not None
+        return session or self._session()
 
     def _connect(self) -> Session:
         wait_seconds = None if self._has_connected else self._settings.wait_seconds

@@ -80,7 +80,9 @@ class File(io.BufferedIOBase):
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
-        handle = self._handles.here().fill(lambda: client._session().open(path, self._flags))
+        only_reads = self._flags & os.O_ACCMODE == os.O_RDONLY
+        session = client._reading_session() if only_reads else client._session()
+        handle = self._handles.here().fill(lambda: session.open(path, self._flags))
         self._inode = handle.inode
         self._position = handle.stat().st_size if self._flags & os.O_APPEND else 0
 
@@ -217,7 +219,7 @@ class File(io.BufferedIOBase):
 
     def _reopen(self) -> Handle:
         self._check_open()
-        return self._client._session().reopen(self.name, self._inode)
+        return self._client._reading_session().reopen(self.name, self._inode)
 
     def _reader(self) -> Handle:
         if not self.readable():

@@ -7,15 +7,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use catena_client::{AttributeChanges, InodeId, Result};
 use pyo3::prelude::*;
 
+use crate::backend::Backend;
 use crate::batch::Memory;
 use crate::call::call;
 use crate::paths::clear_privileges;
-use crate::process::LocalClient;
 use crate::status::Status;
 
 #[pyclass(frozen, module = "catena._native")]
 pub struct Handle {
-    client: Arc<LocalClient>,
+    backend: Arc<Backend>,
     handle: catena_client::Handle,
     inode: InodeId,
     pub path: OsString,
@@ -34,7 +34,7 @@ impl Handle {
         let memory = Memory::of(data)?;
         let bytes = memory.bytes();
         if !bytes.is_empty() {
-            self.change(python, || self.client.write(self.handle, offset, bytes))?;
+            self.change(python, || self.backend.client()?.write(self.handle, offset, bytes))?;
         }
         Ok(bytes.len())
     }
@@ -43,46 +43,49 @@ impl Handle {
     fn append(&self, python: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<(u64, usize)> {
         let memory = Memory::of(data)?;
         let bytes = memory.bytes();
-        Ok((self.change(python, || self.client.append(self.handle, bytes))?, bytes.len()))
+        Ok((self.change(python, || self.backend.client()?.append(self.handle, bytes))?, bytes.len()))
     }
 
     fn truncate(&self, python: Python<'_>, size: u64) -> PyResult<()> {
         let changes = AttributeChanges { size: Some(size), ..Default::default() };
-        self.change(python, || self.client.setattr(self.inode, Some(self.handle), changes).map(drop))
+        self.change(python, || {
+            self.backend.client()?.setattr(self.inode, Some(self.handle), changes).map(drop)
+        })
     }
 
     fn stat(&self, python: Python<'_>) -> PyResult<Status> {
-        call(python, &self.path, || self.client.getattr(self.inode)).map(Status)
+        call(python, &self.path, || self.backend.reader().getattr(self.inode)).map(Status)
     }
 
     fn sync(&self, python: Python<'_>) -> PyResult<()> {
-        call(python, &self.path, || self.client.fsync(self.handle))
+        // A process that reads through the proxy has written nothing.
+        call(python, &self.path, || self.backend.client().map_or(Ok(()), |client| client.fsync(self.handle)))
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
-        call(python, &self.path, || self.client.release(self.handle))
+        call(python, &self.path, || self.backend.reader().release(self.handle))
     }
 }
 
 impl Handle {
     pub fn new(
-        client: Arc<LocalClient>,
+        backend: Arc<Backend>,
         handle: catena_client::Handle,
         inode: InodeId,
         path: OsString,
         may_have_privileges: bool,
     ) -> Self {
-        Self { client, handle, inode, path, may_have_privileges: may_have_privileges.into() }
+        Self { backend, handle, inode, path, may_have_privileges: may_have_privileges.into() }
     }
 
     pub fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
-        self.client.read(self.handle, offset, into)
+        self.backend.reader().read(self.handle, offset, into)
     }
 
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
         call(python, &self.path, || {
             if self.may_have_privileges.load(Ordering::Relaxed) {
-                clear_privileges(&self.client, self.inode)?;
+                clear_privileges(self.backend.client()?, self.inode)?;
                 self.may_have_privileges.store(false, Ordering::Relaxed);
             }
             change()

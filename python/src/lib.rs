@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! session, handle, batch ─▶ call ─▶ paths ─▶ identity
-//!                                      └───▶ catena-client
+//!                                      └───▶ backend ─▶ catena-client
 //! ```
 //!
 //! Each call runs on the caller's thread, without the interpreter's lock. `paths` and `identity` do what the
 //! kernel does for a mount. `process` deals with fork, exit and SIGTERM.
 
+mod backend;
 mod batch;
 mod call;
 mod handle;
@@ -26,7 +27,7 @@ mod _native {
     #[pymodule_export]
     use crate::process::{is_inherited, leave};
     #[pymodule_export]
-    use crate::session::Session;
+    use crate::session::{Session, serve_proxy};
 
     #[pymodule_init]
     fn start(python: pyo3::Python<'_>) -> pyo3::PyResult<()> {

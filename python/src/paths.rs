@@ -9,6 +9,7 @@ use catena_client::{
 };
 use rustix::io::Errno;
 
+use crate::backend::Backend;
 use crate::identity::{Identity, READ, SEARCH, WRITE};
 
 /// As in Linux.
@@ -16,7 +17,7 @@ const MOST_LINKS: usize = 40;
 
 /// Makes one call, for one caller.
 pub struct Paths<'a> {
-    client: &'a Client,
+    backend: &'a Backend,
     identity: Identity,
 }
 
@@ -53,8 +54,8 @@ pub struct Opening {
 
 impl<'a> Paths<'a> {
     /// Starts again whenever something that it has looked up turns out to have been deleted since.
-    pub fn run<T>(client: &'a Client, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
-        let paths = Self { client, identity: Identity::current()? };
+    pub fn run<T>(backend: &'a Backend, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
+        let paths = Self { backend, identity: Identity::current()? };
         loop {
             match call(&paths) {
                 Err(error) if error.errno() == libc::ESTALE => {}
@@ -64,19 +65,14 @@ impl<'a> Paths<'a> {
     }
 
     pub fn stat(&self, path: &[u8], follow: bool) -> Result<Attributes> {
-        self.client.getattr(self.walk(path, follow)?.existing()?.inode)
+        self.backend.reader().getattr(self.walk(path, follow)?.existing()?.inode)
     }
 
     pub fn list(&self, path: &[u8]) -> Result<Vec<Vec<u8>>> {
         let directory = self.walk(path, true)?.existing()?;
         check_is_directory(&directory)?;
         self.identity.check(&directory, READ)?;
-        let (handle, mut names) = (self.client.opendir(directory.inode)?, Vec::new());
-        let listed = self.client.readdir(handle, 0, |entry| {
-            names.extend((!matches!(entry.name, b"." | b"..")).then(|| entry.name.to_vec()));
-            true
-        });
-        listed.and(self.client.release(handle)).map(|()| names)
+        self.backend.reader().list(directory.inode)
     }
 
     pub fn open(&self, path: &[u8], opening: Opening) -> Result<(Attributes, Handle)> {
@@ -93,14 +89,19 @@ impl<'a> Paths<'a> {
         }
         self.identity.check(&file, (READ * u16::from(read)) | (WRITE * u16::from(options.write)))?;
         if options.truncate && file.permissions_without_privileges().is_some() {
-            clear_privileges(self.client, file.inode)?;
+            clear_privileges(self.backend.client()?, file.inode)?;
         }
-        Ok((file, self.client.open(file.inode, options)?))
+        let handle = if options.write || options.truncate {
+            self.backend.client()?.open(file.inode, options)?
+        } else {
+            self.backend.reader().open_to_read(file.inode)?
+        };
+        Ok((file, handle))
     }
 
     fn create(&self, entry: &Entry, options: OpenOptions) -> Result<(Attributes, Handle)> {
         let (creator, only_new) = (self.creator(entry, 0o666)?, OpenOptions { exclusive: true, ..options });
-        match self.client.create(entry.directory.inode, &entry.name, creator, only_new) {
+        match self.backend.client()?.create(entry.directory.inode, &entry.name, creator, only_new) {
             // Another host was first, and its file has permissions of its own.
             Err(error) if error.errno() == libc::EEXIST && !options.exclusive => Err(Errno::STALE.into()),
             outcome => outcome,
@@ -110,27 +111,27 @@ impl<'a> Paths<'a> {
     pub fn mkdir(&self, path: &[u8], permissions: u16) -> Result<()> {
         let entry = self.walk(path, false)?;
         let creator = self.creator(&entry, permissions & 0o1777)?;
-        self.client.mkdir(entry.directory.inode, &entry.name, creator).map(drop)
+        self.backend.client()?.mkdir(entry.directory.inode, &entry.name, creator).map(drop)
     }
 
     pub fn symlink(&self, target: &[u8], path: &[u8]) -> Result<()> {
         let entry = self.walk(path, false)?;
         let creator = Creator { permissions: 0o777, ..self.creator(&entry, 0)? };
-        self.client.symlink(entry.directory.inode, &entry.name, target, creator).map(drop)
+        self.backend.client()?.symlink(entry.directory.inode, &entry.name, target, creator).map(drop)
     }
 
     pub fn readlink(&self, path: &[u8]) -> Result<Vec<u8>> {
-        self.client.readlink(self.walk(path, false)?.existing()?.inode)
+        self.backend.reader().readlink(self.walk(path, false)?.existing()?.inode)
     }
 
     pub fn unlink(&self, path: &[u8]) -> Result<()> {
         let entry = self.removable(path, Errno::ISDIR)?;
-        self.client.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, false)
+        self.backend.client()?.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, false)
     }
 
     pub fn rmdir(&self, path: &[u8]) -> Result<()> {
         let entry = self.removable(path, Errno::INVAL)?;
-        self.client.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, true)
+        self.backend.client()?.remove_as(self.identity.requester(), entry.directory.inode, &entry.name, true)
     }
 
     pub fn rename(&self, source: &[u8], target: &[u8], mode: RenameMode) -> Result<()> {
@@ -155,14 +156,19 @@ impl<'a> Paths<'a> {
             target.found.as_ref().map_or(Ok(()), check_is_directory)?;
             self.identity.check(&moved, WRITE)?;
         }
-        self.client.rename_as(self.identity.requester(), (from, &source.name), (to, &target.name), mode)
+        self.backend.client()?.rename_as(
+            self.identity.requester(),
+            (from, &source.name),
+            (to, &target.name),
+            mode,
+        )
     }
 
     /// A rename between hard links succeeds and does nothing. But two lookups also find one inode if another host has
     /// made this very move between them, and then the call must start again.
     fn check_links(&self, inode: &Attributes, entries: [&Entry; 2]) -> Result<()> {
         let names = entries.map(|entry| (entry.directory.inode, &entry.name[..]));
-        let are_links = names[0] == names[1] || self.client.has_names(inode.inode, &names)?;
+        let are_links = names[0] == names[1] || self.backend.client()?.has_names(inode.inode, &names)?;
         if are_links { Ok(()) } else { Err(Errno::STALE.into()) }
     }
 
@@ -170,7 +176,8 @@ impl<'a> Paths<'a> {
         let inode = self.walk(path, true)?.existing()?;
         self.identity.check_owns(&inode)?;
         let permissions = Some(self.identity.grantable(permissions & 0o7777, inode.gid));
-        self.client
+        self.backend
+            .client()?
             .setattr(inode.inode, None, AttributeChanges { permissions, ..Default::default() })
             .map(drop)
     }
@@ -179,7 +186,7 @@ impl<'a> Paths<'a> {
         let (inode, now) = (self.walk(path, true)?.existing()?, Some(NewTime::Now));
         self.identity.check_owns(&inode).or_else(|_| self.identity.check(&inode, WRITE))?;
         let changes = AttributeChanges { accessed: now, modified: now, ..Default::default() };
-        self.client.setattr(inode.inode, None, changes).map(drop)
+        self.backend.client()?.setattr(inode.inode, None, changes).map(drop)
     }
 
     fn creator(&self, entry: &Entry, permissions: u16) -> Result<Creator> {
@@ -204,7 +211,7 @@ impl<'a> Paths<'a> {
         if path.contains(&0) {
             return Err(Errno::INVAL.into());
         }
-        let mut ancestors = vec![self.client.getattr(ROOT)?];
+        let mut ancestors = vec![self.backend.reader().getattr(ROOT)?];
         let (mut ahead, mut links): (Vec<_>, _) = (names_backwards(path).collect(), 0);
         loop {
             let name = ahead.pop().unwrap_or_else(|| b".".into());
@@ -218,7 +225,7 @@ impl<'a> Paths<'a> {
                     if links > MOST_LINKS {
                         return Err(Errno::LOOP.into());
                     }
-                    let target = self.client.readlink(link.inode)?;
+                    let target = self.backend.reader().readlink(link.inode)?;
                     ancestors.truncate(if target.starts_with(b"/") { 1 } else { ancestors.len() - 1 });
                     ahead.extend(names_backwards(&target));
                 }
@@ -234,7 +241,7 @@ impl<'a> Paths<'a> {
         match name {
             b"." => {}
             b".." => ancestors.truncate((ancestors.len() - 1).max(1)),
-            _ => match self.client.lookup(ancestors[ancestors.len() - 1].inode, name) {
+            _ => match self.backend.reader().lookup(ancestors[ancestors.len() - 1].inode, name) {
                 Err(error) if error.errno() == libc::ENOENT => return Ok(None),
                 found => ancestors.push(found?),
             },

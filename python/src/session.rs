@@ -2,14 +2,17 @@
 
 use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::backend::Backend;
 use crate::batch::in_parallel;
 use crate::call::{call, detached, os_error};
 use crate::handle::Handle;
@@ -19,9 +22,11 @@ use crate::status::Status;
 
 /// Each `stat` of a name that is not cached is a round trip, and little else.
 const STAT_THREADS: usize = 16;
+/// Long enough for the next epoch's loaders to start.
+const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(FromPyObject)]
-struct Settings {
+pub struct Settings {
     managers: Vec<String>,
     credentials: PathBuf,
     encrypt_bulk: bool,
@@ -45,15 +50,36 @@ impl Settings {
     }
 }
 
+/// Makes this process the read proxy, on the listener that is its standard input, until nobody uses it.
+#[pyfunction]
+pub fn serve_proxy(python: Python<'_>, settings: Settings, wait_seconds: u32) -> PyResult<()> {
+    let config = Config { wait_seconds, ..settings.config()? };
+    let listener = std::io::stdin().as_fd().try_clone_to_owned()?;
+    python.detach(|| {
+        let client = Client::connect(config);
+        let _leaves_at_exit = client.clone().map(LocalClient::new);
+        let idle_limit = if client.is_ok() { PROXY_IDLE_LIMIT } else { Duration::from_millis(20) };
+        Ok(catena_client::serve_proxy(listener.into(), client, idle_limit)?)
+    })
+}
+
 #[pyclass(frozen, module = "catena._native")]
-pub struct Session(Arc<LocalClient>);
+pub struct Session(Arc<Backend>);
 
 #[pymethods]
 impl Session {
     #[new]
     fn connect(python: Python<'_>, settings: Settings, wait_seconds: Option<u32>) -> PyResult<Self> {
         let config = Config { wait_seconds: wait_seconds.unwrap_or(u32::MAX), ..settings.config()? };
-        call(python, OsStr::new(""), || Ok(Self(LocalClient::new(Client::connect(config)?).into())))
+        call(python, OsStr::new(""), || {
+            Ok(Self(Backend::Own(LocalClient::new(Client::connect(config)?)).into()))
+        })
+    }
+
+    /// A session that can only read. If no proxy listens at `socket`, `command` starts one.
+    #[staticmethod]
+    fn through_proxy(python: Python<'_>, socket: PathBuf, command: Vec<OsString>) -> PyResult<Self> {
+        call(python, OsStr::new(""), || Ok(Self(Backend::proxy(socket, command)?.into())))
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -74,7 +100,7 @@ impl Session {
 
     /// Opens for reading what an ancestor of this process had open, whatever has become of its name.
     fn reopen(&self, python: Python<'_>, path: OsString, inode: u64) -> PyResult<Handle> {
-        let handle = call(python, &path, || self.0.open(InodeId(inode), OpenOptions::default()))?;
+        let handle = call(python, &path, || self.0.reader().open_to_read(InodeId(inode)))?;
         Ok(Handle::new(self.0.clone(), handle, InodeId(inode), path, false))
     }
 

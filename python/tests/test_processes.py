@@ -174,6 +174,7 @@ STALLS = {
     "batch": "client.read_ranges([(reader, number, 9) for number in range(99)])",
     "write": "writer.write(bytes(400 << 20))",
     "fsync": "writer.write(b'x'); writer.fsync()",
+    "read through the proxy": "proxied.read()",
     "connect": "catena.Client('127.0.0.1:1', wait_seconds=None).stat('/')",
 }
 
@@ -182,6 +183,7 @@ def test_ctrl_c_ends_a_call_that_is_stalled_and_the_client_goes_on(lab, home, mo
     (mounted[0] / "f").write_bytes(b"contents")
     program = """
         reader, writer = client.open(path), client.open(f"{path}{os.getpid()}", "wb")
+        proxied = catena.Client(read_proxy=True).open(path)
         print("ready")
         try:
             input()
@@ -190,6 +192,7 @@ def test_ctrl_c_ends_a_call_that_is_stalled_and_the_client_goes_on(lab, home, mo
         except KeyboardInterrupt:
             print("interrupted")
         input()
+        assert proxied.pread(4, 4) == b"ents"
         print(reader.pread(99, 0).decode())
         writer.close()
     """

@@ -106,14 +106,45 @@ fn system_time(time: Timestamp) -> SystemTime {
 
 impl From<NewTime> for SetTime {
     fn from(time: NewTime) -> Self {
-        const SECOND: i128 = 1_000_000_000;
-        let NewTime::At(time) = time else { return Self::Now };
-        let nanoseconds = match time.duration_since(UNIX_EPOCH) {
-            Ok(after) => after.as_nanos() as i128,
-            Err(before) => -(before.duration().as_nanos() as i128),
-        };
-        let (seconds, nanoseconds) = (nanoseconds.div_euclid(SECOND), nanoseconds.rem_euclid(SECOND));
-        Self::To(Timestamp { seconds: seconds as i64, nanoseconds: nanoseconds as u32 })
+        match time {
+            NewTime::Now => Self::Now,
+            NewTime::At(time) => Self::To(timestamp(time)),
+        }
+    }
+}
+
+fn timestamp(time: SystemTime) -> Timestamp {
+    const SECOND: i128 = 1_000_000_000;
+    let nanoseconds = match time.duration_since(UNIX_EPOCH) {
+        Ok(after) => after.as_nanos() as i128,
+        Err(before) => -(before.duration().as_nanos() as i128),
+    };
+    let (seconds, nanoseconds) = (nanoseconds.div_euclid(SECOND), nanoseconds.rem_euclid(SECOND));
+    Timestamp { seconds: seconds as i64, nanoseconds: nanoseconds as u32 }
+}
+
+/// The fields that are not known get their cautious values: there may be extended attributes, and no zeros are a gap.
+impl From<Attributes> for meta::Attributes {
+    fn from(attributes: Attributes) -> Self {
+        let Attributes { kind, permissions, links, uid, gid, device, size, allocated_bytes, .. } = attributes;
+        let [accessed, modified, changed] =
+            [attributes.accessed, attributes.modified, attributes.changed].map(timestamp);
+        let has_xattrs = true;
+        Self {
+            kind,
+            permissions,
+            links,
+            uid,
+            gid,
+            device,
+            size,
+            allocated_bytes,
+            accessed,
+            modified,
+            changed,
+            has_xattrs,
+            gaps_end: 0,
+        }
     }
 }
 

@@ -25,7 +25,7 @@ enum Reason {
 }
 
 impl Error {
-    fn new(errno: Errno, reason: impl Into<Cow<'static, str>>) -> Self {
+    pub(crate) fn new(errno: Errno, reason: impl Into<Cow<'static, str>>) -> Self {
         Self { errno, reason: Reason::Text(reason.into()) }
     }
 

@@ -31,6 +31,7 @@ mod namespace;
 mod pages;
 mod piece;
 mod pool;
+mod proxy;
 mod read;
 mod read_ahead;
 mod roster;
@@ -48,6 +49,7 @@ pub use error::{Error, Result};
 pub use file::{Handle, OpenOptions};
 pub use interrupt::Interrupt;
 pub use locks::{Lock, LockFamily};
+pub use proxy::{ProxyClient, Reader, serve_proxy};
 pub use write::{Aim, Gift, Meaning, Shortcuts};
 
 /// How an owner binds new chunks to chains. These decide without I/O, and the simulator runs them too.

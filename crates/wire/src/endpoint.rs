@@ -120,7 +120,7 @@ impl Endpoint {
 
     async fn connect_once(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        crate::fork::mark(socket.as_fd());
+        crate::fork::close_at_fork(socket.as_fd());
         self.tune(SockRef::from(&socket))?;
         if let Some(ip) = self.source_ip.filter(|ip| !ip.is_unspecified()) {
             defer_choice_of_port(&socket);

@@ -12,7 +12,8 @@ const F_GETSIG: c_int = 11;
 /// The C library keeps this signal for itself, so no program asks for it.
 const MARK: c_int = 33;
 
-pub(crate) fn mark(socket: BorrowedFd<'_>) {
+/// Marks a socket, or any other descriptor, for [`close_inherited_sockets`].
+pub fn close_at_fork(socket: BorrowedFd<'_>) {
     // SAFETY: the descriptor is open, and the argument is a number.
     unsafe { libc::fcntl(socket.as_raw_fd(), F_SETSIG, MARK) };
 }

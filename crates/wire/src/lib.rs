@@ -39,7 +39,7 @@ pub use credentials::{
 };
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
-pub use fork::close_inherited_sockets;
+pub use fork::{close_at_fork, close_inherited_sockets};
 pub use handshake::{MESSAGES, PROTOCOL_VERSION};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_bytes_moved};
 pub use listener::{Listener, Server};

@@ -1,0 +1,228 @@
+//! A process's end of the proxy: a connection for each call in progress, and a new proxy whenever there is none.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use catena_types::InodeId;
+use catena_wire::close_at_fork;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use super::Reader;
+use super::message::{Channel, FileId, Reply, Request, WINDOW_BYTES};
+use crate::{Attributes, Error, Handle, ROOT, Result, interrupt};
+
+/// A call fails once this many new connections have broken before answering it.
+const BROKEN_CONNECTIONS_MAX: u32 = 5;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+type Starter = Box<dyn Fn(UnixListener) -> io::Result<()> + Send + Sync>;
+
+/// Reads through the host's [proxy](super). Any number of threads may share it. Dropping it closes its files.
+pub struct ProxyClient {
+    socket: PathBuf,
+    start: Starter,
+    /// `None` once it is closed. A connection keeps open the files that were opened through it, so all are kept.
+    idle: Mutex<Option<Vec<Connection>>>,
+    files: Mutex<HashMap<Handle, FileId>>,
+}
+
+struct Connection {
+    channel: Channel,
+    /// The last call was interrupted, and its reply must be discarded.
+    is_owed_reply: bool,
+}
+
+impl ProxyClient {
+    /// Connects to the proxy at `socket`. Whenever none listens there, `start` is called to have
+    /// [`serve_proxy`](super::serve_proxy) run on a listener. Fails with `ECONNREFUSED` if that cannot be done, and
+    /// otherwise as the proxy's own [`Client::connect`](crate::Client::connect) did.
+    pub fn connect(
+        socket: PathBuf,
+        start: impl Fn(UnixListener) -> io::Result<()> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let client =
+            Self { socket, start: Box::new(start), idle: Some(Vec::new()).into(), files: Mutex::default() };
+        client.call_once(&Request::Getattr(ROOT), &mut |_, _| Ok(()))?;
+        Ok(client)
+    }
+
+    /// Closes every file. Later calls fail.
+    pub fn close(&self) {
+        self.idle.lock().take();
+    }
+
+    /// A new proxy gives up on a cluster that it cannot reach. To a process that has been served, that is an outage.
+    fn call<T>(&self, request: &Request, mut take: impl FnMut(Reply, &Channel) -> Result<T>) -> Result<T> {
+        loop {
+            match self.call_once(request, &mut take) {
+                Err(error) if error.is_errno(Errno::TIMEDOUT) => {
+                    self.idle.lock().iter_mut().for_each(Vec::clear)
+                }
+                outcome => return outcome,
+            }
+            std::thread::sleep(interrupt::POLL_INTERVAL);
+        }
+    }
+
+    /// Gets one answer from a proxy. `take` makes the result of a reply that is not a failure.
+    fn call_once<T>(
+        &self,
+        request: &Request,
+        take: &mut impl FnMut(Reply, &Channel) -> Result<T>,
+    ) -> Result<T> {
+        let mut broken = 0;
+        loop {
+            let idle = self.take_idle()?;
+            broken += u32::from(idle.is_none());
+            let exchange = |mut connection: Connection| Ok((connection.exchange(request)?, connection));
+            match idle.map_or_else(|| self.dial(), Ok).and_then(exchange) {
+                Ok((reply, connection)) => {
+                    let outcome = match reply {
+                        None => Err(Errno::INTR.into()),
+                        Some(Reply::Failed { errno, reason }) => {
+                            Err(Error::new(Errno::from_raw_os_error(errno), reason))
+                        }
+                        Some(reply) => take(reply, &connection.channel),
+                    };
+                    if let Some(idle) = &mut *self.idle.lock() {
+                        idle.push(connection);
+                    }
+                    return outcome;
+                }
+                Err(error) if broken >= BROKEN_CONNECTIONS_MAX => {
+                    let reason =
+                        format!("cannot use this host's read proxy at {}: {error}", self.socket.display());
+                    return Err(Error::new(Errno::CONNREFUSED, reason));
+                }
+                Err(_) => std::thread::sleep(RETRY_PAUSE * broken),
+            }
+        }
+    }
+
+    fn take_idle(&self) -> Result<Option<Connection>> {
+        let mut idle = self.idle.lock();
+        let idle = idle.as_mut().ok_or_else(Error::stopped)?;
+        let is_ready = |it: &Connection| !it.is_owed_reply || it.channel.is_readable_within(Duration::ZERO);
+        Ok(idle.iter().rposition(is_ready).map(|position| idle.remove(position)))
+    }
+
+    fn dial(&self) -> io::Result<Connection> {
+        let stream = UnixStream::connect(&self.socket).or_else(|_| self.start_proxy())?;
+        close_at_fork(stream.as_fd());
+        Ok(Connection { channel: Channel::new(stream), is_owed_reply: false })
+    }
+
+    /// Of the processes that find no proxy, the first to get the lock starts one. The rest queue at its listener.
+    fn start_proxy(&self) -> io::Result<UnixStream> {
+        let lock = File::create(self.socket.with_extension("start"))?;
+        close_at_fork(lock.as_fd());
+        lock.lock()?;
+        match UnixStream::connect(&self.socket) {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => std::fs::remove_file(&self.socket)?,
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            outcome => return outcome,
+        }
+        let listener = UnixListener::bind(&self.socket)?;
+        close_at_fork(listener.as_fd());
+        let stream = UnixStream::connect(&self.socket)?;
+        (self.start)(listener).map(|()| stream)
+    }
+
+    fn file(&self, handle: Handle) -> Result<FileId> {
+        self.files.lock().get(&handle).copied().ok_or(Errno::BADF.into())
+    }
+
+    fn attributes(&self, request: &Request) -> Result<Attributes> {
+        self.call(request, |reply, _| match reply {
+            Reply::Attributes(inode, attributes) => Ok(Attributes::new(inode, &attributes)),
+            _ => Err(unexpected_reply()),
+        })
+    }
+}
+
+impl Connection {
+    /// `None` if the caller was interrupted.
+    fn exchange(&mut self, request: &Request) -> io::Result<Option<Reply>> {
+        if std::mem::replace(&mut self.is_owed_reply, true) {
+            self.channel.receive::<Reply>()?;
+        }
+        self.channel.send(request, None)?;
+        while !self.channel.is_readable_within(interrupt::POLL_INTERVAL) {
+            if interrupt::check().is_err() {
+                return Ok(None);
+            }
+        }
+        self.is_owed_reply = false;
+        self.channel.receive().map(Some)
+    }
+}
+
+impl Reader for ProxyClient {
+    fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        self.attributes(&Request::Lookup { parent, name: name.to_vec() })
+    }
+
+    fn getattr(&self, inode: InodeId) -> Result<Attributes> {
+        self.attributes(&Request::Getattr(inode))
+    }
+
+    fn readlink(&self, inode: InodeId) -> Result<Vec<u8>> {
+        self.call(&Request::Readlink(inode), |reply, _| match reply {
+            Reply::Bytes(target) => Ok(target.into()),
+            _ => Err(unexpected_reply()),
+        })
+    }
+
+    fn list(&self, directory: InodeId) -> Result<Vec<Vec<u8>>> {
+        self.call(&Request::List(directory), |reply, _| match reply {
+            Reply::Names(names) => Ok(names),
+            _ => Err(unexpected_reply()),
+        })
+    }
+
+    fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
+        let file = FileId { token: rand::random(), inode };
+        self.call(&Request::Open(file), |_, _| Ok(()))?;
+        self.files.lock().insert(Handle(file.token), file);
+        Ok(Handle(file.token))
+    }
+
+    /// Fails with `EINVAL` above 16 MiB.
+    fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
+        if into.len() > WINDOW_BYTES {
+            return Err(Errno::INVAL.into());
+        }
+        let request = Request::Read { file: self.file(handle)?, offset, length: into.len() as u32 };
+        self.call(&request, |reply, channel| copy_bytes(reply, channel, into).ok_or_else(unexpected_reply))
+    }
+
+    fn release(&self, handle: Handle) -> Result<()> {
+        let file = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
+        self.call(&Request::Release(file), |_, _| Ok(()))
+    }
+}
+
+fn copy_bytes(reply: Reply, channel: &Channel, into: &mut [u8]) -> Option<usize> {
+    match reply {
+        Reply::Bytes(bytes) => {
+            into.get_mut(..bytes.len())?.copy_from_slice(&bytes);
+            Some(bytes.len())
+        }
+        Reply::InWindow(length) => {
+            let copied =
+                rustix::io::pread(channel.descriptor()?, into.get_mut(..length as usize)?, 0).ok()?;
+            (copied == length as usize).then_some(copied)
+        }
+        _ => None,
+    }
+}
+
+fn unexpected_reply() -> Error {
+    Error::io("cannot take the reply of this host's read proxy; check the limit on open files")
+}

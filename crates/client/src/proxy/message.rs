@@ -1,0 +1,137 @@
+//! What a process and its proxy say to each other. Both run the same build.
+//!
+//! A connection carries one request at a time. A frame is the length of its body in four bytes, then the body.
+
+use std::io::{self, BufReader, IoSlice, IoSliceMut, Read};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catena_types::InodeId;
+use catena_wire::meta;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The longest read. Each connection has a *window* of shared memory of this size, through which the bytes pass.
+pub const WINDOW_BYTES: usize = 16 << 20;
+/// A read of up to this length is answered in the reply itself.
+pub const INLINE_BYTES_MAX: usize = 16 << 10;
+/// Enough for all but listings and inline reads, so that most frames take one system call.
+const BUFFER_BYTES: usize = 512;
+
+/// An open file. Its process draws `token` at random, so that a new proxy can open the file again under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    pub token: u64,
+    pub inode: InodeId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Lookup { parent: InodeId, name: Vec<u8> },
+    Getattr(InodeId),
+    Readlink(InodeId),
+    List(InodeId),
+    Open(FileId),
+    Read { file: FileId, offset: u64, length: u32 },
+    Release(FileId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Attributes(InodeId, meta::Attributes),
+    Names(Vec<Vec<u8>>),
+    Bytes(Bytes),
+    /// This many bytes are at the start of the window. The first such reply brings the window's descriptor.
+    InWindow(u32),
+    Failed {
+        errno: i32,
+        reason: String,
+    },
+}
+
+impl From<Error> for Reply {
+    fn from(error: Error) -> Self {
+        Self::Failed { errno: error.errno(), reason: error.to_string() }
+    }
+}
+
+/// Either end of a connection.
+pub struct Channel(BufReader<Socket>);
+
+struct Socket {
+    stream: UnixStream,
+    descriptor: Option<OwnedFd>,
+}
+
+impl Read for Socket {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, into) = (RecvAncillaryBuffer::new(&mut space), &mut [IoSliceMut::new(into)]);
+        let received = rustix::net::recvmsg(&self.stream, into, &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next() {
+            self.descriptor =
+                descriptors.next().inspect(|descriptor| catena_wire::close_at_fork(descriptor.as_fd()));
+        }
+        Ok(received.bytes)
+    }
+}
+
+impl Channel {
+    pub fn new(stream: UnixStream) -> Self {
+        Self(BufReader::with_capacity(BUFFER_BYTES, Socket { stream, descriptor: None }))
+    }
+
+    pub fn socket(&self) -> BorrowedFd<'_> {
+        self.0.get_ref().stream.as_fd()
+    }
+
+    /// The last descriptor that the other end has sent.
+    pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.0.get_ref().descriptor.as_ref().map(AsFd::as_fd)
+    }
+
+    pub fn send(&self, message: &impl Serialize, mut descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {
+        let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
+        let length = u32::try_from(frame.len() - 4).map_err(|_| Errno::MSGSIZE)?;
+        frame[..4].copy_from_slice(&length.to_le_bytes());
+        let mut rest = &frame[..];
+        while !rest.is_empty() {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let (descriptor, mut control) = (descriptor.take(), SendAncillaryBuffer::new(&mut space));
+            if descriptor.is_some() {
+                control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+            }
+            let bytes = [IoSlice::new(rest)];
+            let send = || rustix::net::sendmsg(self.socket(), &bytes, &mut control, SendFlags::NOSIGNAL);
+            rest = &rest[retry_on_intr(send)?..];
+        }
+        Ok(())
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length)?;
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        self.0.read_exact(&mut body)?;
+        postcard::from_bytes(&body).map_err(io::Error::other)
+    }
+
+    /// Whether a frame begins, or the connection ends, within `limit`.
+    pub fn is_readable_within(&self, limit: Duration) -> bool {
+        let limit = Timespec::try_from(limit).expect("the limits are short");
+        let mut wanted = [PollFd::from_borrowed_fd(self.socket(), PollFlags::IN)];
+        !self.0.buffer().is_empty() || poll(&mut wanted, Some(&limit)).is_ok_and(|ready| ready > 0)
+    }
+}

@@ -1,0 +1,67 @@
+//! The *read proxy*: one [`Client`] that reads for all the processes of a host.
+//!
+//! A client costs the cluster a session, a copy of the chain table, and connections to every server. With a client in
+//! each of a host's 64 loader processes, started again for every epoch, those costs would grow 64-fold. So loaders send
+//! their calls to the proxy over a Unix socket, and the cluster sees one client that stays.
+//!
+//! - Only calls that change nothing are served. Any of them may therefore be repeated through a new proxy.
+//! - A [`ProxyClient`] caches nothing and holds no lease. Each answer is the proxy's, made during the call, so pausing
+//!   or killing a loader can neither make an answer stale nor delay another host.
+//! - The proxy checks no permissions. Its socket must be in a directory that only its own user can enter.
+
+mod client;
+mod message;
+mod server;
+
+use catena_types::InodeId;
+pub use client::ProxyClient;
+pub use server::serve_proxy;
+
+use crate::{Attributes, Client, Handle, OpenOptions, Result};
+
+/// The calls that change nothing, as [`Client`] documents them. A [`ProxyClient`] has only these.
+pub trait Reader: Sync {
+    fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes>;
+    fn getattr(&self, inode: InodeId) -> Result<Attributes>;
+    fn readlink(&self, inode: InodeId) -> Result<Vec<u8>>;
+    /// Every name in a directory, without `.` and `..`.
+    fn list(&self, directory: InodeId) -> Result<Vec<Vec<u8>>>;
+    fn open_to_read(&self, inode: InodeId) -> Result<Handle>;
+    fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize>;
+    fn release(&self, handle: Handle) -> Result<()>;
+}
+
+impl Reader for Client {
+    fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        self.lookup(parent, name)
+    }
+
+    fn getattr(&self, inode: InodeId) -> Result<Attributes> {
+        self.getattr(inode)
+    }
+
+    fn readlink(&self, inode: InodeId) -> Result<Vec<u8>> {
+        self.readlink(inode)
+    }
+
+    fn list(&self, directory: InodeId) -> Result<Vec<Vec<u8>>> {
+        let (handle, mut names) = (self.opendir(directory)?, Vec::new());
+        let listed = self.readdir(handle, 0, |entry| {
+            names.extend((!matches!(entry.name, b"." | b"..")).then(|| entry.name.to_vec()));
+            true
+        });
+        listed.and(self.release(handle)).map(|()| names)
+    }
+
+    fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
+        self.open(inode, OpenOptions::default())
+    }
+
+    fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
+        self.read(handle, offset, into)
+    }
+
+    fn release(&self, handle: Handle) -> Result<()> {
+        self.release(handle)
+    }
+}

@@ -1,0 +1,192 @@
+//! The proxy itself. A connection has a thread only while its requests follow each other closely.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixListener;
+use std::ptr::NonNull;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_wire::runtime;
+use parking_lot::Mutex;
+use rustix::fs::MemfdFlags;
+use rustix::io::Errno;
+use rustix::mm::{MapFlags, ProtFlags};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::Reader;
+use super::message::{Channel, FileId, INLINE_BYTES_MAX, Reply, Request, WINDOW_BYTES};
+use crate::{Attributes, Client, Error, Handle, Result};
+
+/// How long a thread waits for a connection's next request.
+const LINGER: Duration = Duration::from_millis(2);
+/// Then the connection goes to the back of the queue for threads.
+const REQUESTS_IN_A_ROW_MAX: usize = 64;
+const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Serves the processes that connect to `listener`, until none has been connected for `idle_limit`. If the proxy has no
+/// `client`, it answers every request with the reason.
+pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_limit: Duration) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let proxy = Arc::new(Proxy { client, files: Mutex::default() });
+    runtime().block_on(async {
+        let (listener, mut connections) = (tokio::net::UnixListener::from_std(listener)?, JoinSet::new());
+        for number in 0.. {
+            tokio::select! {
+                biased;
+                accepted = listener.accept() => match accepted {
+                    Ok((stream, _)) => _ = connections.spawn(Connection::run(proxy.clone(), number, stream)),
+                    Err(_) => sleep(ACCEPT_RETRY_PAUSE).await,
+                },
+                Some(_) = connections.join_next() => {}
+                () = sleep(idle_limit), if connections.is_empty() => break,
+            }
+        }
+        Ok(())
+    })
+}
+
+struct Proxy {
+    client: Result<Client>,
+    /// Each with the number of the connection that opened it, and whose end closes it. Any connection may use it.
+    files: Mutex<HashMap<FileId, (Handle, u64)>>,
+}
+
+struct Connection {
+    proxy: Arc<Proxy>,
+    number: u64,
+    channel: Channel,
+    window: Option<Window>,
+}
+
+impl Connection {
+    async fn run(proxy: Arc<Proxy>, number: u64, stream: tokio::net::UnixStream) -> io::Result<()> {
+        let stream = stream.into_std()?;
+        stream.set_nonblocking(false)?;
+        let mut connection = Self { proxy, number, channel: Channel::new(stream), window: None };
+        loop {
+            connection.await_request().await?;
+            connection = spawn_blocking(|| connection.serve_requests()).await??;
+        }
+    }
+
+    /// The socket is registered only meanwhile. Otherwise each request would also wake the runtime.
+    async fn await_request(&self) -> io::Result<()> {
+        // SAFETY: `self` keeps the socket open for longer than it is registered.
+        let socket = unsafe { AsyncFd::register_with_interest(self.channel.socket(), Interest::READABLE)? };
+        socket.readable().await.map(drop)
+    }
+
+    fn serve_requests(mut self) -> io::Result<Self> {
+        for _ in 0..REQUESTS_IN_A_ROW_MAX {
+            let request = self.channel.receive()?;
+            let reply = self.answer(request).unwrap_or_else(Reply::from);
+            let descriptor = self.window.as_mut().and_then(|window| window.unsent.take());
+            self.channel.send(&reply, descriptor.as_ref().map(AsFd::as_fd))?;
+            if !self.channel.is_readable_within(LINGER) {
+                break;
+            }
+        }
+        Ok(self)
+    }
+
+    fn answer(&mut self, request: Request) -> Result<Reply> {
+        let client = &self.proxy.client.clone()?;
+        Ok(match request {
+            Request::Lookup { parent, name } => describe(client.lookup(parent, &name)?),
+            Request::Getattr(inode) => describe(client.getattr(inode)?),
+            Request::Readlink(inode) => Reply::Bytes(client.readlink(inode)?.into()),
+            Request::List(directory) => Reply::Names(client.list(directory)?),
+            Request::Open(file) => self.open(client, file).map(|_| Reply::Done)?,
+            Request::Read { file, offset, length } => {
+                let handle = self.open(client, file).map_err(Error::for_open_file)?;
+                self.read(client, handle, offset, length as usize)?
+            }
+            Request::Release(file) => {
+                let open = self.proxy.files.lock().remove(&file);
+                open.map_or(Ok(()), |(handle, _)| client.release(handle)).map(|()| Reply::Done)?
+            }
+        })
+    }
+
+    /// Opens the file unless it is open. A read finds it closed if an earlier proxy had opened it.
+    fn open(&self, client: &Client, file: FileId) -> Result<Handle> {
+        if let Some(&(handle, _)) = self.proxy.files.lock().get(&file) {
+            return Ok(handle);
+        }
+        let opened = client.open_to_read(file.inode)?;
+        let (handle, _) = *self.proxy.files.lock().entry(file).or_insert((opened, self.number));
+        if handle != opened {
+            client.release(opened)?;
+        }
+        Ok(handle)
+    }
+
+    fn read(&mut self, client: &Client, handle: Handle, offset: u64, length: usize) -> Result<Reply> {
+        if length <= INLINE_BYTES_MAX {
+            let mut bytes = vec![0; length];
+            let filled = client.read(handle, offset, &mut bytes)?;
+            bytes.truncate(filled);
+            return Ok(Reply::Bytes(bytes.into()));
+        }
+        let window = match &mut self.window {
+            Some(window) => window,
+            none => none.insert(Window::new()?),
+        };
+        let into = window.bytes().get_mut(..length).ok_or(Errno::INVAL)?;
+        Ok(Reply::InWindow(client.read(handle, offset, into)? as u32))
+    }
+}
+
+fn describe(attributes: Attributes) -> Reply {
+    Reply::Attributes(attributes.inode, attributes.into())
+}
+
+impl Drop for Connection {
+    /// A process ends its connections only all together, or by dying.
+    fn drop(&mut self) {
+        let Ok(client) = &self.proxy.client else { return };
+        let left_open = Vec::from_iter(self.proxy.files.lock().extract_if(|_, open| open.1 == self.number));
+        left_open.into_iter().for_each(|(_, (handle, _))| drop(client.release(handle)));
+    }
+}
+
+/// Shared memory that the proxy fills and the connection's process copies from. Only the pages in use take memory.
+struct Window {
+    start: NonNull<u8>,
+    /// Its descriptor, until that goes out with the next reply.
+    unsent: Option<OwnedFd>,
+}
+
+// SAFETY: the mapping belongs to the window, and to no thread.
+unsafe impl Send for Window {}
+// SAFETY: a shared reference gives no access to the mapping.
+unsafe impl Sync for Window {}
+
+impl Window {
+    fn new() -> Result<Self, Errno> {
+        let memory = rustix::fs::memfd_create("catena-window", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&memory, WINDOW_BYTES as u64)?;
+        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel chooses the address, so the mapping replaces nothing.
+        let start =
+            unsafe { rustix::mm::mmap(anywhere, WINDOW_BYTES, access, MapFlags::SHARED, &memory, 0)? };
+        Ok(Self { start: NonNull::new(start.cast()).ok_or(Errno::NOMEM)?, unsent: Some(memory) })
+    }
+
+    fn bytes(&mut self) -> &mut [u8] {
+        // SAFETY: the mapping is this long, and the other process only reads it, between requests.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), WINDOW_BYTES) }
+    }
+}
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping that `new` made, and nothing borrows it any more.
+        let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), WINDOW_BYTES) };
+    }
+}

@@ -1,0 +1,98 @@
+"""Finds or starts the host's read proxy: a background process whose one client reads for all the others.
+
+There is one for each user, cluster and build of the package. It ends once no process has used it for a while.
+"""
+
+from __future__ import annotations
+
+import errno
+import fcntl
+import hashlib
+import json
+import multiprocessing
+import os
+import stat
+import sys
+import tempfile
+from dataclasses import asdict
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from . import _native
+from ._process import native
+
+if TYPE_CHECKING:
+    from ._client import Settings
+
+# It forks first, so that the proxy is nobody's child, and keeps none of its starter's pipes open.
+_PROGRAM = """
+import json, os, sys, types
+if os.fork():
+    os._exit(0)
+os.setsid()
+os.closerange(3, 2**31 - 1)
+sys.path.insert(0, sys.argv[1])
+import _native
+os.chdir("/")
+settings = json.loads(sys.argv[2])
+_native.serve_proxy(types.SimpleNamespace(**settings), settings["wait_seconds"] or 30)
+"""
+
+# Closing any descriptor of a file would drop this process's lock on it, so they stay open.
+_lock_files: dict[Path, int] = {}
+
+
+def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
+    """A session that reads through the proxy, or None if this process should use a client of its own."""
+    if settings.read_proxy is False or not sys.executable or getattr(sys, "frozen", False):
+        return None
+    try:
+        socket = _socket_path(settings)
+        if settings.read_proxy is None and not _is_worker() and _is_first_on_host(socket.with_suffix(".first")):
+            return None
+    except OSError:
+        return None
+    library = os.path.dirname(_native.__file__)
+    command = [sys.executable, "-I", "-S", "-c", _PROGRAM, library, json.dumps(asdict(settings))]
+    while True:
+        try:
+            session: _native.Session = native().Session.through_proxy(str(socket), command)
+            return session
+        except ConnectionRefusedError:
+            return None
+        except TimeoutError:
+            if not waits_for_ever:
+                raise
+
+
+def _socket_path(settings: Settings) -> Path:
+    directory = Path(tempfile.gettempdir(), f"catena-{os.geteuid()}")
+    directory.mkdir(mode=0o700, exist_ok=True)
+    found = directory.lstat()
+    if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & 0o077:
+        raise OSError(errno.EPERM, "another user could reach a socket there", directory)
+    library = os.stat(_native.__file__)
+    identity = (
+        # The directory may be shared between hosts.
+        Path("/proc/sys/kernel/random/boot_id").read_bytes(),
+        Path(settings.credentials).read_bytes(),
+        (settings.credentials, settings.managers, settings.encrypt_bulk, settings.read_ahead_mib),
+        (library.st_size, library.st_mtime_ns),
+    )
+    return directory / hashlib.sha256(repr(identity).encode()).hexdigest()[:20]
+
+
+def _is_worker() -> bool:
+    """Workers are often killed, and a killed client would hold others up until its lease ran out."""
+    return _native.is_inherited() or multiprocessing.parent_process() is not None
+
+
+def _is_first_on_host(lock: Path) -> bool:
+    """The lock belongs to this process until it ends. A forked child does not inherit it."""
+    if lock not in _lock_files:
+        _lock_files.setdefault(lock, os.open(lock, os.O_RDWR | os.O_CREAT, 0o600))
+    try:
+        fcntl.lockf(_lock_files[lock], fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        return False
+    return True

@@ -1,0 +1,72 @@
+//! Where a session's calls go: to a client in this process, or to the host's read proxy.
+
+use std::ffi::OsString;
+use std::io;
+use std::mem::ManuallyDrop;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use catena_client::{Client, ProxyClient, Reader, Result};
+use rustix::io::Errno;
+
+use crate::process::{LocalClient, is_inherited};
+
+pub enum Backend {
+    Own(LocalClient),
+    /// A forked child has closed its descriptors already, and never drops it.
+    Proxy(ManuallyDrop<ProxyClient>),
+}
+
+impl Backend {
+    /// If no proxy listens at `socket`, this runs `command`, which must leave one running in the background.
+    pub fn proxy(socket: PathBuf, command: Vec<OsString>) -> Result<Self> {
+        let start = move |listener: UnixListener| {
+            let (program, arguments) = command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+            let mut command = Command::new(program);
+            command
+                .args(arguments)
+                .stdin(OwnedFd::from(listener))
+                .stdout(Stdio::null())
+                .stderr(Stdio::null());
+            // Waiting fails if the program reaps its children itself. A proxy that did not start refuses us anyway.
+            command.spawn().map(|mut child| drop(child.wait()))
+        };
+        Ok(Self::Proxy(ManuallyDrop::new(ProxyClient::connect(socket, start)?)))
+    }
+
+    pub fn reader(&self) -> &dyn Reader {
+        match self {
+            Self::Own(client) => &**client,
+            Self::Proxy(proxy) => &**proxy,
+        }
+    }
+
+    /// For changes, which the Python half never sends to a proxy.
+    pub fn client(&self) -> Result<&Client> {
+        match self {
+            Self::Own(client) => Ok(client),
+            Self::Proxy(_) => Err(Errno::ROFS.into()),
+        }
+    }
+
+    pub fn close(&self) -> Result<()> {
+        match self {
+            Self::Own(client) => client.close()?,
+            Self::Proxy(proxy) => proxy.close(),
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        if let Self::Proxy(proxy) = self
+            && !is_inherited()
+        {
+            // SAFETY: it is not used again.
+            unsafe { ManuallyDrop::drop(proxy) };
+        }
+    }
+}

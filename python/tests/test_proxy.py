@@ -1,0 +1,113 @@
+"""The read proxy, through which all but the first process of a host read."""
+
+import errno
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+import pytest
+from support import LEASE_SECONDS, MIB, Child, eventually, interpreter, noise
+
+import catena
+from catena import _proxy
+
+
+@pytest.fixture
+def proxied(lab):
+    with catena.Client(read_proxy=True) as client:
+        yield client
+
+
+def proxy_process(client):
+    with socket.socket(socket.AF_UNIX) as probe:
+        probe.connect(str(_proxy._socket_path(client._settings)))
+        # The listener's credentials are its starter's, so the proxy is found as the sender of a reply.
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        get_root_attributes = b"\2\0\0\0\1\1"
+        probe.sendall(get_root_attributes)
+        return struct.unpack("iii", probe.recvmsg(1, 64)[1][0][2])[0]
+
+
+def sessions(lab):
+    status = subprocess.run([lab.binary, "status", lab.directory, "--json"], stdout=subprocess.PIPE).stdout
+    return sum(meta["usage"]["sessions"] for meta in json.loads(status)["metas"] if meta["usage"])
+
+
+def test_loaders_open_no_sessions_and_killed_ones_delay_nobody(lab, client, home, mounted):
+    client.stat("/")
+    before = sessions(lab)
+    for epoch in range(2):
+        began = time.monotonic()
+        (mounted[0] / "f").write_text(f"epoch {epoch}")
+        assert time.monotonic() - began < LEASE_SECONDS, "a lease was waited out"
+        program = "file = client.open(path); print(file.read().decode()); input()"
+        loaders = [interpreter(program, f"{home}/f") for _ in range(6)]
+        assert [loader.stdout.readline() for loader in loaders] == [f"epoch {epoch}\n"] * 6
+        time.sleep(0.5)
+        assert sessions(lab) <= before + 1
+        for loader in loaders:
+            loader.kill()
+            loader.wait()
+
+
+def test_every_call_that_reads_gives_what_a_client_would(proxied, client, home, mounted):
+    data = noise(21 * MIB)
+    (mounted[0] / "f").write_bytes(data)
+    os.utime(mounted[0] / "f", (-1.5, -1.5))
+    (mounted[0] / "link").symlink_to("f")
+    ranges = [(5, 0), (5, 100), (3 * MIB, 2 * MIB), (1, 30 * MIB), (21 * MIB - 9, MIB), (22 * MIB, MIB)]
+    found = proxied.read_ranges([(f"{home}/link", *range_) for range_ in ranges])
+    assert found == [data[at : at + length] for at, length in ranges]
+    assert proxied.scan(home) == client.scan(home) and proxied.readlink(f"{home}/link") == "f"
+    assert proxied.stat(f"{home}/f").st_mtime == -1.5
+    pytest.raises(FileNotFoundError, proxied.open, f"{home}/absent")
+    with proxied.open(f"{home}/f") as file:
+        for number in range(3):
+            with open(mounted[1] / "f", "r+b") as writer:
+                writer.write(b"%d" % number)
+            assert file.pread(1, 0) == b"%d" % number
+        proxied.unlink(f"{home}/f")
+        time.sleep(1.5)
+        assert file.pread(MIB, MIB) == data[MIB : 2 * MIB]
+
+
+def test_open_files_outlive_the_proxy_or_give_eio(proxied, home, mounted):
+    for name in ["kept", "deleted"]:
+        (mounted[0] / name).write_bytes(noise(MIB))
+    with proxied.open(f"{home}/kept") as kept, proxied.open(f"{home}/deleted") as deleted:
+        assert kept.read() == noise(MIB)
+        os.kill(first := proxy_process(proxied), signal.SIGTERM)
+        (mounted[0] / "deleted").unlink()
+        (mounted[0] / "kept").rename(mounted[0] / "moved")
+        time.sleep(2)
+        assert kept.pread(MIB, 0) == noise(MIB) and proxy_process(proxied) != first
+        assert pytest.raises(OSError, deleted.read, 9).value.errno == errno.EIO
+
+
+def test_a_paused_proxy_gives_nothing_stale(proxied, home, mounted):
+    (mounted[0] / "f").write_bytes(b"old")
+    with proxied.open(f"{home}/f") as file:
+        assert file.read() == b"old"
+        os.kill(proxy := proxy_process(proxied), signal.SIGSTOP)
+        try:
+            (mounted[0] / "f").write_bytes(b"new")
+            reader = Child(lambda: file.pread(9, 0))
+        finally:
+            os.kill(proxy, signal.SIGCONT)
+        assert file.pread(9, 0) == reader.result() == b"new"
+
+
+def test_a_proxy_that_reaches_no_cluster_says_why_and_ends(lab):
+    client = catena.Client("127.0.0.1:1", wait_seconds=1, read_proxy=True)
+    pytest.raises(TimeoutError, client.stat, "/")
+
+    def is_gone():
+        with socket.socket(socket.AF_UNIX) as probe:
+            time.sleep(0.2)
+            return probe.connect_ex(str(_proxy._socket_path(client._settings))) == errno.ECONNREFUSED
+
+    eventually(is_gone)
