@@ -26,14 +26,16 @@ LIBC = ctypes.CDLL(None)
 
 
 def cpu_seconds(lab):
-    """Of this host, which is this process and the mount, and of the whole lab."""
+    """Of this host, which is this process, the mount and any read proxy, and of the whole lab."""
 
-    def used(node):
-        fields = Path(f"/proc/{int(node.read_text())}/stat").read_text().rpartition(")")[2].split()
+    def used(process):
+        fields = Path(f"/proc/{int(process)}/stat").read_text().rpartition(")")[2].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
-    nodes = {node.name: used(node) for node in (lab / "pid").iterdir()}
-    return numpy.array([nodes["mount-0"], sum(nodes.values())]) + time.process_time()
+    nodes = {node.name: used(node.read_text()) for node in (lab / "pid").iterdir()}
+    search = ["pgrep", "--full", f"serve_proxy.*{os.environ['CATENA_CREDENTIALS']}"]
+    proxies = sum(map(used, subprocess.run(search, stdout=subprocess.PIPE).stdout.split()))
+    return numpy.array([nodes["mount-0"], sum(nodes.values())]) + proxies + time.process_time()
 
 
 def is_same(one, other):
@@ -62,7 +64,8 @@ def time_batches(read, shards, options):
 
 
 def reads(directory, options):
-    client, shards = catena.Client(), [numpy.frombuffer(os.urandom(SHARD_BYTES), "u1") for _ in range(SHARDS)]
+    client = catena.Client(read_proxy=options.proxy)
+    shards = [numpy.frombuffer(os.urandom(SHARD_BYTES), "u1") for _ in range(SHARDS)]
     for number, shard in enumerate(shards):
         (directory / str(number)).write_bytes(shard)
     descriptors = [os.open(directory / str(number), os.O_RDONLY) for number in range(SHARDS)]
@@ -125,6 +128,7 @@ if __name__ == "__main__":
     parser.add_argument("lab", type=Path)
     parser.add_argument("what", choices=["reads", "save"])
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/catena")
+    parser.add_argument("--proxy", action="store_true", help="read through the proxy, as loaders do")
     parser.add_argument("--seconds", type=float, default=1.5, help="of reading, in each run")
     for name, default in {"batch": 32, "threads": 8, "least-kib": 1024, "most-kib": 8192}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
