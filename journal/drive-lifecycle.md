@@ -38,3 +38,9 @@ Chunks were already written only into allocated space. The log and the index wer
 
 The B-tree shrinks its file whenever the last half is free, and truncation gives up preallocated blocks. So the file is now truncated only when it holds more than twice its reserve.
 If a write fails for lack of space all the same, the drive fails and is reopened like any other.
+
+On a real ext4 file system of 1 GiB, with a loop that kept taking every free block, the drive deleted 3,000 files, restarted, served reads and took writes again once the space was freed.
+The previous release failed on its index, and was still out after the space was freed.
+
+At first we thought that was enough. Chaos then counted 1,170 `ENOSPC` errors on overwrites, while eleven other drives had room: the full drive stayed in its chains, and every member must take a write.
+Now the manager removes such a member if another drive can take its place, and a writer retries `ENOSPC` for up to 3 s unless the whole cluster is nearly full.

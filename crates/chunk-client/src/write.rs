@@ -25,6 +25,8 @@ const RETRIES_WHEN_CORRUPT: u32 = 30;
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 /// The manager needs longer than this to notice a slow drive, so there is no point in asking it sooner.
 const WATCHFUL_AFTER: Duration = Duration::from_millis(150);
+/// The manager takes a member whose file system is full out of its chains well within this time.
+const RETRY_WHEN_FULL_FOR: Duration = Duration::from_secs(3);
 const BUSY_PAUSE_FOR_A_CHUNK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -49,6 +51,7 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
         head_was_busy: false,
         next_relay: Instant::now(),
         corrupt_refusals: 0,
+        first_found_full: None,
     };
     let mut backoff = Backoff::default();
     loop {
@@ -83,6 +86,7 @@ struct Writing<'a> {
     head_was_busy: bool,
     next_relay: Instant,
     corrupt_refusals: u32,
+    first_found_full: Option<Instant>,
 }
 
 impl Writing<'_> {
@@ -197,14 +201,22 @@ impl Writing<'_> {
             Refusal::Forgotten { floor } => self.floor = floor,
             Refusal::Corrupt if self.corrupt_refusals < RETRIES_WHEN_CORRUPT => self.corrupt_refusals += 1,
             Refusal::Corrupt => return Err(Error::Corrupt { chain, chunk }),
-            refusal => {
-                if refusal == Refusal::NoSpace {
-                    self.shared.load.lock().found_full(chain, Instant::now());
+            Refusal::NoSpace => {
+                self.shared.load.lock().found_full(chain, Instant::now());
+                if !self.may_get_room() {
+                    return Err(Error::Refused { chain, refusal });
                 }
-                return Err(Error::Refused { chain, refusal });
             }
+            refusal => return Err(Error::Refused { chain, refusal }),
         }
         Ok(())
+    }
+
+    /// Whether the full member may yet be replaced. In a cluster that is nearly full, the error is not put off.
+    fn may_get_room(&mut self) -> bool {
+        let space = self.shared.table.view().space;
+        let since = self.first_found_full.get_or_insert_with(Instant::now);
+        space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < RETRY_WHEN_FULL_FOR
     }
 }
 

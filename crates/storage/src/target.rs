@@ -154,6 +154,7 @@ impl Target {
             chains: with_chains.then(|| self.witness.chains()),
             capacity_bytes,
             free_bytes,
+            is_host_full: self.drive.is_host_full(),
             failure: self.failure(),
             warning: self.warning(),
             counters: self.meter.counters(&self.drive),

@@ -169,3 +169,18 @@ fn the_scrubber_goes_on_where_it_was_after_a_restart() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     assert!((1..40).contains(&scrubbed_mib()), "it scrubbed {} MiB of 40 after the restart", scrubbed_mib());
 }
+
+#[test]
+fn overwrites_see_no_error_when_one_file_system_fills_and_others_have_room() {
+    let cluster = Cluster::of(4, 1);
+    let client = cluster.client();
+    let mut files = populate(&client, 1);
+    under_load(&client, &mut files, || {
+        cluster.inject(0, Some(DriveFault::Full));
+        eventually("it has left its chains", || cluster.drives(0)[0].chains == 0);
+        cluster.whole();
+        cluster.inject(0, None);
+        eventually("it is filled again", || cluster.drives(0)[0].chains > 0);
+    });
+    cluster.assert_holds(&files);
+}

@@ -111,6 +111,7 @@ pub(super) struct Report {
     pub mark: u64,
     pub free_bytes: u64,
     pub failure: Option<String>,
+    pub is_host_full: bool,
     pub warning: Option<String>,
     pub holdings: Option<BTreeMap<ChainId, Holding>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
@@ -127,6 +128,7 @@ impl Report {
         self.mark = self.mark.max(report.mark);
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
+        self.is_host_full = report.is_host_full;
         self.warning.clone_from(&report.warning);
         self.stuck_us = report.stuck_us;
         self.counters_at_measure.get_or_insert(report.counters);
@@ -147,7 +149,7 @@ impl Report {
 
 impl Target {
     pub fn is_nearly_full(&self) -> bool {
-        self.report.free_bytes < self.record.capacity_bytes / 50
+        self.report.is_host_full || self.report.free_bytes < self.record.capacity_bytes / 50
     }
 }
 

@@ -120,6 +120,7 @@ impl Planner {
             && (chain.witnesses.is_empty() && !chain.is_suspect
                 || chain.has_witness(target.record.id)
                 || self.has_waited_for_witnesses(chain))
+            && !self.is_full_and_replaceable(chain, target)
             && !chain.protects(target.record.id)
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
             && !chain.members.iter().any(is_cut)
@@ -170,6 +171,7 @@ impl Planner {
         let former = chain.former.iter().map(|target| &self.fleet.targets[target]);
         let awaited = former.filter(|target| {
             let is_hopeless = target.report.failure.is_some()
+                || target.report.is_host_full
                 || self.fleet.is_retired(target)
                 || self.is_due_for_replacement(target, &chain.members)
                 || self.shares_domain(target.record.id, &chain.members);

@@ -76,6 +76,14 @@ impl Planner {
                 );
                 self.watched.extend(&target.usage.chains);
             }
+            if report.is_host_full && !target.report.is_host_full {
+                tracing::warn!(
+                    server = heartbeat.server,
+                    slot = report.slot,
+                    "a drive's file system is full"
+                );
+                self.watched.extend(&target.usage.chains);
+            }
             target.report.absorb(report);
             let noted = report.notes.iter().filter(|note| !matches!(note.note, Note::Silent(_)));
             self.watched

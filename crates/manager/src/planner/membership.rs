@@ -14,6 +14,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{JoinStage, Moment, TargetId};
 
 use super::Planner;
+use super::fleet::Target;
 use super::progress::Verdict;
 use super::record::{ChainRecord, Intent, Seat};
 
@@ -137,6 +138,13 @@ impl Planner {
         while let Some(faulty) = self.faulty_among(chain, &staying) {
             staying.retain(|&seat| seat != faulty);
         }
+        let is_full = |seat: &Seat| self.is_full_and_replaceable(chain, &self.fleet.targets[&seat.target]);
+        let is_healthy = |seat: &Seat| {
+            !is_full(seat) && self.suspects.verdict_on(&self.fleet.targets[&seat.target]).is_none()
+        };
+        if staying.iter().any(is_healthy) {
+            staying.retain(|seat| !is_full(seat));
+        }
         if staying.len() > usize::from(self.settings.copies) {
             let surplus = self.surplus(chain, &staying);
             staying.retain(|seat| seat.target != surplus);
@@ -159,6 +167,15 @@ impl Planner {
                 && !Bug::StalledMemberKept.is_on()
         };
         (members.len() > least_copies.max(2) || blocks_the_rest()).then_some(worst)
+    }
+
+    /// A member whose file system is full fails every write to the chain. It leaves if another drive has room for the
+    /// chain, and otherwise stays to serve reads and deletes. It also stays while copies are compared after an outage.
+    pub(super) fn is_full_and_replaceable(&self, chain: &ChainRecord, target: &Target) -> bool {
+        target.report.is_host_full
+            && chain.witnesses.is_empty()
+            && !chain.is_suspect
+            && self.has_substitute(chain, target.record.id)
     }
 
     fn surplus(&self, chain: &ChainRecord, members: &[Seat]) -> TargetId {
