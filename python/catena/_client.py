@@ -26,6 +26,7 @@ class Settings:
     encrypt_bulk: bool
     write_behind_mib: int | None
     read_ahead_mib: int | None
+    cache_mib: int | None
     wait_seconds: int | None
     read_proxy: bool | None
 
@@ -35,7 +36,8 @@ class Client:
 
     `managers` are `IP:PORT`, and default to $CATENA_MANAGERS. `credentials` is the path of `client.pem`, and
     defaults to $CATENA_CREDENTIALS. `wait_seconds` limits the first connection, so that a wrong address is
-    an error; from then on an outage only makes calls wait. The rest are as for `catena mount`.
+    an error; from then on an outage only makes calls wait. `cache_mib` is 16 by default, and up to 1024
+    in the proxy. The rest are as for `catena mount`.
 
     Until it first changes something, a process reads through the host's proxy if `read_proxy` is true. By
     default, worker processes do, and all but the first of the host's other processes.
@@ -49,6 +51,7 @@ class Client:
         encrypt_bulk: bool = False,
         write_behind_mib: int | None = None,
         read_ahead_mib: int | None = None,
+        cache_mib: int | None = None,
         wait_seconds: int | None = 30,
         read_proxy: bool | None = None,
     ) -> None:
@@ -66,6 +69,7 @@ class Client:
             encrypt_bulk,
             write_behind_mib,
             read_ahead_mib,
+            cache_mib,
             wait_seconds,
             read_proxy,
         )

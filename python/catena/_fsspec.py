@@ -21,7 +21,7 @@ from ._client import Client, Path, plain
 from ._file import File
 
 _COPY_BYTES = 16 << 20
-_SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "wait_seconds")
+_SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds")
 _TYPES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 
 

@@ -76,7 +76,8 @@ def _socket_path(settings: Settings) -> Path:
         # The directory may be shared between hosts.
         Path("/proc/sys/kernel/random/boot_id").read_bytes(),
         Path(settings.credentials).read_bytes(),
-        (settings.credentials, settings.managers, settings.encrypt_bulk, settings.read_ahead_mib),
+        (settings.credentials, settings.managers, settings.encrypt_bulk),
+        (settings.read_ahead_mib, settings.cache_mib),
         (library.st_size, library.st_mtime_ns),
     )
     return directory / hashlib.sha256(repr(identity).encode()).hexdigest()[:20]

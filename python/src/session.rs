@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result};
+use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result, default_cache_mib};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -24,6 +24,9 @@ use crate::status::Status;
 const STAT_THREADS: usize = 16;
 /// Long enough for the next epoch's loaders to start.
 const PROXY_IDLE_LIMIT: Duration = Duration::from_secs(10);
+/// A host may run 64 processes that each have a client, but it has only one proxy.
+const PROCESS_CACHE_MIB: usize = 16;
+const PROXY_CACHE_MIB: usize = 1024;
 
 #[derive(FromPyObject)]
 pub struct Settings {
@@ -32,10 +35,11 @@ pub struct Settings {
     encrypt_bulk: bool,
     write_behind_mib: Option<usize>,
     read_ahead_mib: Option<usize>,
+    cache_mib: Option<usize>,
 }
 
 impl Settings {
-    fn config(self) -> PyResult<Config> {
+    fn config(self, default_cache_mib: usize) -> PyResult<Config> {
         let parse = |address: &String| {
             address.parse::<SocketAddr>().map_err(|_| {
                 PyValueError::new_err(format!("a manager's address is IP:PORT, which {address:?} is not"))
@@ -46,6 +50,7 @@ impl Settings {
         config.encrypt_bulk = self.encrypt_bulk;
         config.write_behind_mib = self.write_behind_mib.unwrap_or(config.write_behind_mib);
         config.read_ahead_mib = self.read_ahead_mib.unwrap_or(config.read_ahead_mib);
+        config.cache_mib = Some(self.cache_mib.unwrap_or(default_cache_mib));
         Ok(config)
     }
 }
@@ -53,7 +58,7 @@ impl Settings {
 /// Makes this process the read proxy, on the listener that is its standard input, until nobody uses it.
 #[pyfunction]
 pub fn serve_proxy(python: Python<'_>, settings: Settings, wait_seconds: u32) -> PyResult<()> {
-    let config = Config { wait_seconds, ..settings.config()? };
+    let config = Config { wait_seconds, ..settings.config(PROXY_CACHE_MIB.min(default_cache_mib()))? };
     let listener = std::io::stdin().as_fd().try_clone_to_owned()?;
     python.detach(|| {
         let client = Client::connect(config);
@@ -70,7 +75,8 @@ pub struct Session(Arc<Backend>);
 impl Session {
     #[new]
     fn connect(python: Python<'_>, settings: Settings, wait_seconds: Option<u32>) -> PyResult<Self> {
-        let config = Config { wait_seconds: wait_seconds.unwrap_or(u32::MAX), ..settings.config()? };
+        let config =
+            Config { wait_seconds: wait_seconds.unwrap_or(u32::MAX), ..settings.config(PROCESS_CACHE_MIB)? };
         call(python, OsStr::new(""), || {
             Ok(Self(Backend::Own(LocalClient::new(Client::connect(config)?)).into()))
         })

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::budget::Budget;
 use crate::cache::Cache;
+use crate::data_cache::{DataCache, default_cache_mib};
 use crate::file::Handles;
 use crate::inode::Inode;
 use crate::pool::Pool;
@@ -27,7 +28,7 @@ use crate::{Error, ROOT, Result, arrival, interrupt};
 const WRITE_BEHIND_MIB: usize = 192;
 /// A write first takes enough for the chunks that it touches, and gives back what it does not use.
 const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
-const READ_AHEAD_MIB: usize = 64;
+const READ_AHEAD_MIB: usize = 128;
 const WAIT_SECONDS: u32 = 30;
 /// As on a hard NFS mount, an outage of any length is a stall and not an error.
 const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -56,6 +57,10 @@ pub struct Config {
     /// Memory for reading ahead of sequential readers (0 turns that off)
     #[arg(long, value_name = "MIB", default_value_t = READ_AHEAD_MIB)]
     pub read_ahead_mib: usize,
+    /// Memory for file data that has been read, and that any process of this host may read again (0 keeps none)
+    /// [default: an eighth of the host's memory or of the control group's limit, at most 16384]
+    #[arg(long, value_name = "MIB")]
+    pub cache_mib: Option<usize>,
     /// How long to wait for the cluster at the start. After that, calls wait out an outage of any length
     #[arg(long, value_name = "SECONDS", default_value_t = WAIT_SECONDS)]
     pub wait_seconds: u32,
@@ -65,6 +70,7 @@ pub struct Config {
 }
 
 impl Config {
+    /// A mount's defaults, except that no file data is kept once it has been read.
     pub fn new(credentials: PathBuf, managers: Vec<SocketAddr>) -> Self {
         Self {
             credentials,
@@ -74,6 +80,7 @@ impl Config {
             congestion_control: None,
             write_behind_mib: WRITE_BEHIND_MIB,
             read_ahead_mib: READ_AHEAD_MIB,
+            cache_mib: Some(0),
             wait_seconds: WAIT_SECONDS,
             is_mount: false,
         }
@@ -96,6 +103,10 @@ pub struct Condition {
     /// While a session's lease has run out, calls on its volume stall.
     pub has_leases: bool,
     pub write_behind_bytes: usize,
+    /// Memory for file data that has been read and kept.
+    pub cached_bytes: usize,
+    /// Memory for file data that has been fetched ahead and not yet read.
+    pub read_ahead_bytes: usize,
 }
 
 /// One host's view of the file system. Clones share it.
@@ -134,7 +145,7 @@ pub(crate) struct Core {
     /// The part of the write budget that is on its way to the chains.
     pub sending_bytes: AtomicUsize,
     pub append_budget: Arc<Budget>,
-    pub read_budget: Arc<Budget>,
+    pub data: Arc<DataCache>,
     pub hedging: Mutex<Hedging>,
     /// Locked after an inode's state, never before.
     pub overwrites: Mutex<Overwrites>,
@@ -196,7 +207,8 @@ impl Client {
         let has_leases = self.core.sessions().iter().all(|session| session.is_valid());
         let write_behind_bytes =
             self.core.write_budget.used_bytes() + self.core.small_write_budget.used_bytes();
-        Condition { has_leases, write_behind_bytes }
+        let (cached_bytes, read_ahead_bytes) = self.core.data.used_bytes();
+        Condition { has_leases, write_behind_bytes, cached_bytes, read_ahead_bytes }
     }
 
     pub fn credentials(&self) -> Credentials {
@@ -242,7 +254,10 @@ impl Core {
             small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
             append_budget: Budget::new(KEPT_BYTES_MAX),
-            read_budget: Budget::new(config.read_ahead_mib.saturating_mul(1 << 20)),
+            data: DataCache::new(
+                config.read_ahead_mib.saturating_mul(1 << 20),
+                config.cache_mib.unwrap_or_else(default_cache_mib).saturating_mul(1 << 20),
+            ),
             hedging: Mutex::default(),
             senders: Pool::new("sender", SENDERS),
             small_senders: Pool::new("sender", SENDERS),

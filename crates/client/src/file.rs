@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use catena_types::InodeId;
+use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, Kind, NewInode, Tenure, Want};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::OFlags;
@@ -17,7 +17,6 @@ use crate::directory::Page;
 use crate::faults::Faults;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::Departure;
-use crate::read_ahead::Stream;
 use crate::{Attributes, Client, Creator, Error, Result, interrupt};
 
 /// An open file or directory.
@@ -61,7 +60,6 @@ pub(crate) struct OpenFile {
     faults_at_open: Faults,
     /// The error of the first write that failed.
     pub refused_write: OnceLock<Error>,
-    pub stream: Mutex<Stream>,
     pub page: Mutex<Option<Page>>,
 }
 
@@ -220,7 +218,9 @@ impl Client {
         let departure = Departure::of_open_file(&file.inode, handle);
         let outcome = if file.options.write { self.core.close(&file, Closing::Release) } else { Ok(()) };
         departure.finish(&file.inode);
-        file.inode.state.lock().note_closed(file.options);
+        let mut state = file.inode.state.lock();
+        self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
+        state.note_closed(file.options);
         outcome
     }
 }
@@ -250,8 +250,8 @@ impl Core {
         }
         let faults_at_open = state.faults.clone();
         drop(state);
-        let (refused_write, stream, page) = Default::default();
-        Ok(self.handles.insert(OpenFile { inode, options, faults_at_open, refused_write, stream, page }))
+        let (refused_write, page) = Default::default();
+        Ok(self.handles.insert(OpenFile { inode, options, faults_at_open, refused_write, page }))
     }
 
     fn prepare_to_open(

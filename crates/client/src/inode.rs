@@ -17,6 +17,7 @@ use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Timestamp, Want};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::data_cache::FileData;
 use crate::faults::Faults;
 use crate::locks::HeldLocks;
 use crate::pages::Invalidator;
@@ -80,6 +81,7 @@ pub(crate) struct State {
     pub tenure: u64,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
+    pub data: FileData,
     /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
     expires: Moment,
     absent: HashSet<Name>,
@@ -158,6 +160,7 @@ impl State {
             mode: Mode::None,
             tenure: 0,
             layout: Layout::default(),
+            data: FileData::default(),
             expires: Moment::ZERO,
             absent: HashSet::new(),
             walk: Walk::default(),
@@ -327,6 +330,7 @@ impl State {
         }
         self.mode = Mode::None;
         self.tenure += 1;
+        self.data.clear();
         self.absent = HashSet::new();
         self.shared = SharedUse::default();
         std::mem::take(&mut self.layout)

@@ -5,7 +5,7 @@
 //!
 //! | Mode   | Reads                                   | Writes                                        |
 //! |--------|-----------------------------------------|-----------------------------------------------|
-//! | cached | from chains, never asking meta          | first get another mode                        |
+//! | cached | from this host's cache or from chains   | first get another mode                        |
 //! | owned  | from chains, overlaid with dirty bytes  | buffered; new chunks are placed late, hedged  |
 //! | shared | from chains; meta knows holes and the end | through to the chains before they return    |
 //!
@@ -18,6 +18,7 @@ mod attributes;
 mod budget;
 mod cache;
 mod client;
+mod data_cache;
 mod directory;
 mod error;
 mod faults;
@@ -33,7 +34,6 @@ mod piece;
 mod pool;
 mod proxy;
 mod read;
-mod read_ahead;
 mod roster;
 mod session;
 mod upkeep;
@@ -44,6 +44,7 @@ pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
 pub use catena_types::InodeId;
 pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
 pub use client::{Client, Condition, Config, Usage};
+pub use data_cache::{Consumer, default_cache_mib};
 pub use directory::DirectoryEntry;
 pub use error::{Error, Result};
 pub use file::{Handle, OpenOptions};

@@ -1,4 +1,4 @@
-//! Reads. Bytes go from a replica straight into the caller's buffer, on the caller's thread.
+//! Reads. Bytes come from the [host's cache](crate::data_cache), or from a replica on the caller's thread.
 //!
 //! A read looks at the inode twice, for an instant each: to learn where the chunks are, and after the
 //! bytes have arrived, to see that its lease held throughout. If it did not, the read starts again. Even an
@@ -7,15 +7,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use catena_chunk_client::{Outcome, Piece as Request};
-use catena_types::{InodeId, Layout, Moment, Place};
+use catena_types::{Buffer, InodeId, Layout, Moment, Place};
 use catena_wire::meta::{Mode, Want};
 
 use crate::client::Core;
+use crate::data_cache::{CachedRead, Consumer};
 use crate::file::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
-use crate::read_ahead::Segment;
 use crate::{Client, Error, Handle, Result};
 
 /// Each piece of a range, and its place unless it is a hole.
@@ -24,13 +25,60 @@ type Map = Vec<(Piece, Option<Place>)>;
 impl Client {
     /// Returns the number of bytes read, which is short only at the end of the file.
     pub fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
-        let file = self.core.handles.get(handle)?;
-        self.core.read(&file, offset, into).map_err(Error::for_open_file)
+        let (core, file) = (&self.core, self.core.handles.get(handle)?);
+        let range = offset..offset.saturating_add(into.len() as u64);
+        let wanted = CachedRead { handle, range, consumer: Consumer::Buffered, is_copied: true };
+        let attempt = |state: &mut Guard<'_>| match core.try_cache(&file, state, &wanted)? {
+            Cached::Parts(parts) => Ok(Some(Guard::unlocked(state, || concatenate(&parts, into)))),
+            Cached::Nothing => core.read_to_end(&file, state, offset, into),
+            Cached::LeaseEnded => Ok(None),
+        };
+        core.under_lease(&file, attempt).map_err(Error::for_open_file)
+    }
+
+    /// As [`Self::read`], but returns the bytes where they lie, in consecutive parts. That saves copying cached bytes.
+    pub fn read_parts(
+        &self,
+        handle: Handle,
+        offset: u64,
+        length: usize,
+        consumer: Consumer,
+    ) -> Result<Vec<Bytes>> {
+        let (core, file) = (&self.core, self.core.handles.get(handle)?);
+        let range = offset..offset.saturating_add(length as u64);
+        let wanted = CachedRead { handle, range, consumer, is_copied: false };
+        let attempt = |state: &mut Guard<'_>| match core.try_cache(&file, state, &wanted)? {
+            Cached::Parts(parts) => Ok(Some(parts)),
+            Cached::Nothing => {
+                let mut buffer = Buffer::skewed(length);
+                let filled = core.read_to_end(&file, state, offset, &mut buffer)?;
+                Ok(filled.map(|filled| vec![buffer.freeze().slice(..filled)]))
+            }
+            Cached::LeaseEnded => Ok(None),
+        };
+        core.under_lease(&file, attempt).map_err(Error::for_open_file)
     }
 }
 
+/// What the cache has for a read.
+enum Cached {
+    Parts(Vec<Bytes>),
+    Nothing,
+    LeaseEnded,
+}
+
 impl Core {
+    /// Reads from the chains, whatever the cache holds.
     pub fn read(self: &Arc<Self>, file: &OpenFile, offset: u64, into: &mut [u8]) -> Result<usize> {
+        self.under_lease(file, |state| self.read_to_end(file, state, offset, into))
+    }
+
+    /// Repeats `attempt` until one has begun and ended under the same lease. It returns `None` if it saw the lease end.
+    fn under_lease<T>(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        mut attempt: impl FnMut(&mut Guard<'_>) -> Result<Option<T>>,
+    ) -> Result<T> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
         loop {
@@ -39,7 +87,7 @@ impl Core {
             file.check_reads(&state)?;
             let tenure = state.tenure;
             state.readers += 1;
-            let outcome = self.read_to_end(file, &mut state, offset, into);
+            let outcome = attempt(&mut state);
             state.readers -= 1;
             if state.surrendering {
                 inode.changed.notify_all();
@@ -51,6 +99,26 @@ impl Core {
                 return outcome;
             }
         }
+    }
+
+    fn try_cache(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &mut Guard<'_>,
+        wanted: &CachedRead,
+    ) -> Result<Cached> {
+        if state.mode != Mode::Cached {
+            return Ok(Cached::Nothing);
+        }
+        let (range, tenure) = (wanted.range.start..wanted.range.end.min(state.attributes.size), state.tenure);
+        if range.is_empty() {
+            return Ok(Cached::Parts(Vec::new()));
+        }
+        Ok(match self.read_cached(file.inode.id, state, &CachedRead { range, ..*wanted })? {
+            _ if state.tenure != tenure => Cached::LeaseEnded,
+            Some(parts) => Cached::Parts(parts),
+            None => Cached::Nothing,
+        })
     }
 
     /// Reads as much of `into` as the file has. `None` if the lease ended first.
@@ -129,41 +197,13 @@ impl Core {
         if state.owner.is_some() {
             return self.read_owned(inode, state, range, into);
         }
-        let sources =
-            if state.mode == Mode::Cached { self.read_ahead(file, state, range.clone()) } else { Vec::new() };
-        let map = map(&state.layout, range.clone());
+        let map = map(&state.layout, range);
         if let [(piece, Some(place))] = map[..]
             && state.is_shared()
         {
             return Guard::unlocked(state, || self.fetch_together(inode.id, piece, place, into));
         }
-        Guard::unlocked(state, || {
-            let copy = |source: &Arc<Segment>| source.copy_out(range.start, into);
-            if !sources.is_empty() && sources.iter().try_for_each(copy).is_ok() {
-                return Ok(());
-            }
-            self.fetch(inode.id, &map, into)
-        })
-    }
-
-    /// Returns segments that hold all of `range`, or none.
-    fn read_ahead(
-        self: &Arc<Self>,
-        file: &OpenFile,
-        state: &Guard<'_>,
-        range: Range<u64>,
-    ) -> Vec<Arc<Segment>> {
-        let plan = file.stream.lock().plan(state.tenure, range, state.attributes.size, &self.read_budget);
-        for segment in plan.orders {
-            let (core, id, map) = (self.clone(), file.inode.id, map(&state.layout, segment.range.clone()));
-            self.prefetchers.run(move || {
-                // Otherwise the reader has gone elsewhere.
-                if Arc::strong_count(&segment) > 1 {
-                    segment.fill(|into| core.fetch(id, &map, into));
-                }
-            });
-        }
-        plan.sources
+        Guard::unlocked(state, || self.fetch(inode.id, &map, into))
     }
 
     /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
@@ -179,10 +219,23 @@ impl Core {
         map: &[(Piece, Option<Place>)],
         mut into: &mut [u8],
     ) -> Result<usize> {
-        let (start, mut stored) = (map.first().map_or(0, |(piece, _)| piece.start()), 0);
-        let mut requests = Vec::with_capacity(map.len());
-        for &(piece, place) in map {
+        let parts = map.iter().map(|&(piece, place)| {
             let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
+            (piece, place, part)
+        });
+        let stored_end = self.fetch_scattered(id, parts)?;
+        Ok(map.first().map_or(0, |(first, _)| stored_end.saturating_sub(first.start()) as usize))
+    }
+
+    /// As [`Self::fetch`], with a buffer for each piece. Returns the offset in the file after the last byte that came
+    /// from a chunk.
+    pub fn fetch_scattered<'a>(
+        &self,
+        id: InodeId,
+        parts: impl Iterator<Item = (Piece, Option<Place>, &'a mut [u8])>,
+    ) -> Result<u64> {
+        let (mut requests, mut stored_end) = (Vec::new(), 0);
+        for (piece, place, part) in parts {
             match place {
                 Some(place) => {
                     requests.push(Request::new(place.chain, place.chunk(id, piece.index), piece.offset, part))
@@ -194,10 +247,10 @@ impl Core {
         for (request, outcome) in requests.iter_mut().zip(outcomes) {
             let bytes = complete(request, outcome)?;
             if bytes > 0 {
-                stored = (request.chunk.index * CHUNK + u64::from(request.offset) - start) as usize + bytes;
+                stored_end = request.chunk.index * CHUNK + u64::from(request.offset) + bytes as u64;
             }
         }
-        Ok(stored)
+        Ok(stored_end)
     }
 
     /// For a shared file only: the page cache of the servers is enough for one that nobody is writing.
@@ -206,6 +259,14 @@ impl Core {
         let outcome = self.patiently(|patience| self.chunks.read_together(&mut request, patience))?;
         complete(&mut request, outcome).map(drop)
     }
+}
+
+/// Returns the parts' total length.
+fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
+    parts.iter().fold(0, |filled, part| {
+        into[filled..][..part.len()].copy_from_slice(part);
+        filled + part.len()
+    })
 }
 
 /// Adds the zeros that lie past the end of the chunk, and returns how many bytes came before them.

@@ -35,7 +35,10 @@ impl Core {
             self.cache.invalidator.make_up_for_stuck_jobs();
             self.drop_pages_of_expired_sessions();
             self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
-            self.handles.all().iter().for_each(|file| file.stream.lock().trim(now));
+            for file in self.handles.all() {
+                self.data.record_finished_runs(&mut file.inode.state.lock().data, None, now);
+            }
+            self.data.expire_unread(now);
             self.give_back(self.cache.sweep());
         }
     }

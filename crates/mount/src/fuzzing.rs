@@ -42,7 +42,7 @@ impl Kernel {
             .clone()
             .guard(|| self.adapter.answer(request, None, &mut call, &self.memory, &reply_early))
         {
-            Ok(Some(answer)) => answer.bytes().into(),
+            Ok(Some(answer)) => answer.parts().concat().into(),
             Ok(None) | Err(_) => early.take(),
         }
     }

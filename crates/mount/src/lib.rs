@@ -51,6 +51,10 @@ pub struct Config {
     /// Memory for copies of the pages of writable mappings, which let two hosts store to different bytes of one page
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     pub mapping_copies_mib: u32,
+    /// Have the kernel cut reads and writes into requests of this size, as kernels before Linux 6.13 do at 1024.
+    /// Longer calls are then not atomic. For testing
+    #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(128..))]
+    pub max_request_kib: Option<u32>,
     #[command(flatten)]
     pub client: catena_client::Config,
     #[command(flatten)]
@@ -70,8 +74,7 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let mount_point = MountPoint::prepare(&config.mount_point)?;
     let call_bytes = (config.call_memory_mib as usize) << 20;
     let gift_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
-    let client_mib = config.client.write_behind_mib.saturating_add(config.client.read_ahead_mib);
-    Buffer::limit_pool(call_bytes.saturating_add(client_mib.saturating_mul(1 << 20)));
+    Buffer::limit_pool(call_bytes.saturating_add(gift_bytes));
     let client = Client::connect(catena_client::Config { is_mount: true, ..config.client })
         .context("cannot reach the cluster")?;
     let calls = Arc::new(Calls::default());
@@ -81,7 +84,9 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let (end, endings) = mpsc::sync_channel(1);
     end_on_signal(end.clone())?;
 
-    let (device, mounted) = mount_point.mount(config.read_only || client.scope().is_read_only())?;
+    let request_bytes = config.max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
+    let (device, mounted) =
+        mount_point.mount(config.read_only || client.scope().is_read_only(), request_bytes)?;
     let device = Arc::new(device);
     let adapter = Adapter::new(client.clone(), device.clone(), (config.mapping_copies_mib as usize) << 20);
     let workers = Workers::start(device, adapter, Memory::new(call_bytes, gift_bytes), calls, end)?;

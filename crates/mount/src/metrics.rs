@@ -59,6 +59,8 @@ pub fn measure(calls: &Calls, client: &Client, sheet: &mut Sheet) {
     sheet.gauge("catena_mount_oldest_call_seconds", &[], longest, "How long the oldest of them has taken so far.");
     sheet.gauge("catena_mount_has_leases", &[], condition.has_leases, "Its session with every volume is valid.");
     sheet.gauge("catena_mount_write_behind_bytes", &[], condition.write_behind_bytes, "Written, and not yet on the chains.");
+    sheet.gauge("catena_mount_cached_bytes", &[], condition.cached_bytes, "File data that has been read and kept.");
+    sheet.gauge("catena_mount_read_ahead_bytes", &[], condition.read_ahead_bytes, "Fetched ahead, and not yet read.");
     for (name, count, help) in [
         ("catena_mount_read_bytes_total", counters.read_bytes, "Read from the chains."),
         ("catena_mount_written_bytes_total", counters.written_bytes, "Written to the chains."),

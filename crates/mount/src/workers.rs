@@ -144,7 +144,7 @@ impl Workers {
         let answer = self.memory.open(held, &mut call, |bytes, gift, call| {
             let mut request = Request::parse(bytes)?;
             if header.opcode != opcode::INTERRUPT {
-                let reply_early = |bytes: &[u8]| self.device.reply(header.unique, Ok(bytes));
+                let reply_early = |bytes: &[u8]| self.device.reply(header.unique, Ok(&[bytes]));
                 return call
                     .interrupt
                     .clone()
@@ -155,7 +155,7 @@ impl Workers {
             if found { Ok(None) } else { Err(Errno::AGAIN) }
         });
         match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
-            Ok(Some(answer)) => self.device.reply(header.unique, Ok(answer.bytes())),
+            Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
             Err(errno) => self.device.reply(header.unique, Err(errno)),
         }

@@ -180,7 +180,8 @@ impl Stage {
 
         let library = |name: String, source_ip, is_frail| {
             let config = catena_client::Config::new(lab.credentials(Role::Client), plan.managers());
-            let client = Client::connect(catena_client::Config { source_ip: Some(source_ip), ..config })?;
+            let config = catena_client::Config { source_ip: Some(source_ip), cache_mib: Some(16), ..config };
+            let client = Client::connect(config)?;
             anyhow::Ok(Host { name, access: Access::Library(client), is_frail })
         };
         let mount = |(root, index)| Host {

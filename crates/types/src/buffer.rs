@@ -118,13 +118,34 @@ pub struct Buffer {
     memory: Option<Memory>,
     skew: usize,
     length: usize,
+    /// Whether it counts towards the pool's limit while it is in use.
+    is_counted: bool,
 }
 
 impl Buffer {
     pub fn new(length: usize) -> Self {
-        let size = length.max(PAGE_BYTES).next_power_of_two();
+        let size = Self::allocated_for(length);
         let recycled = POOL.lock().take(size);
-        Self { memory: Some(recycled.unwrap_or_else(|_evicted| Memory::new(size))), skew: 0, length }
+        let memory = Some(recycled.unwrap_or_else(|_evicted| Memory::new(size)));
+        Self { memory, skew: 0, length, is_counted: true }
+    }
+
+    /// The memory that a buffer of this length takes.
+    pub fn allocated_for(length: usize) -> usize {
+        length.max(PAGE_BYTES).next_power_of_two()
+    }
+
+    /// For a cache that has a limit of its own: the buffer counts towards the pool's limit only once it is free again.
+    /// It is [skewed](Self::skewed) if that takes no more memory.
+    pub fn for_cache(length: usize) -> Self {
+        let mut buffer = Self::new(length);
+        let size = Self::allocated_for(length);
+        if size >= LEAST_MAPPED_BYTES || length + SKEW_BYTES <= size {
+            buffer.skew = SKEW_BYTES;
+        }
+        POOL.lock().bytes -= size;
+        buffer.is_counted = false;
+        buffer
     }
 
     /// For bytes that the kernel will copy to a program's buffer; not fit for direct I/O.
@@ -187,8 +208,13 @@ impl AsRef<[u8]> for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let Some(memory) = self.memory.take() else { return };
-        // Freed only once the lock has been released.
-        let _evicted = POOL.lock().admit(memory);
+        let mut pool = POOL.lock();
+        if !self.is_counted {
+            pool.bytes += memory.layout.size();
+        }
+        let _evicted = pool.admit(memory);
+        // What was evicted is freed only once the lock has been released.
+        drop(pool);
     }
 }
 

@@ -77,7 +77,7 @@ fn change_contents(random: &mut StdRng, file: &File, model: &mut Vec<u8>, step: 
 
 /// The turn passes to another host at one step in `steps_per_turn`.
 fn check_contents(cluster: &Cluster, name: &str, steps_per_turn: u32) {
-    let config = Config { write_behind_mib: 0, ..cluster.config() };
+    let config = Config { write_behind_mib: 0, cache_mib: Some(16), ..cluster.config() };
     let files = [(); 3].map(|()| File::open(&Client::connect(config.clone()).unwrap(), name));
     let mut random = StdRng::seed_from_u64(setting("MODEL_SEED", 1));
     let (mut model, mut file) = (Vec::new(), &files[0]);

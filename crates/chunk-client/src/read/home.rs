@@ -4,6 +4,8 @@
 //! much. So all clients prefer the same one, the chunk's [home](ChunkId::home). A hot chunk has none: it is worth three
 //! places in memory, and needs all three servers.
 
+use std::ops::Range;
+
 use catena_types::ChunkId;
 
 const REMEMBERED_READS: usize = 32;
@@ -12,16 +14,20 @@ const HOT_READS: usize = 3;
 /// This client's latest reads.
 #[derive(Default)]
 pub struct Recent {
-    chunks: [Option<ChunkId>; REMEMBERED_READS],
+    reads: [Option<(ChunkId, Range<u32>)>; REMEMBERED_READS],
     next: usize,
 }
 
 impl Recent {
-    /// Notes a read, and says whether its chunk is hot.
-    pub fn note(&mut self, chunk: ChunkId) -> bool {
-        self.chunks[self.next] = Some(chunk);
+    /// Notes a read, and says whether its bytes are hot. A chunk that is being read part by part is not.
+    pub fn note(&mut self, chunk: ChunkId, range: Range<u32>) -> bool {
+        let overlaps = |(other, part): &&(ChunkId, Range<u32>)| {
+            *other == chunk && part.start < range.end && range.start < part.end
+        };
+        let earlier = self.reads.iter().flatten().filter(overlaps).count();
+        self.reads[self.next] = Some((chunk, range));
         self.next = (self.next + 1) % REMEMBERED_READS;
-        self.chunks.iter().filter(|recent| **recent == Some(chunk)).count() >= HOT_READS
+        earlier + 1 >= HOT_READS
     }
 }
 
@@ -51,10 +57,10 @@ mod tests {
     fn a_chunk_is_hot_only_while_it_is_read_often() {
         let mut recent = Recent::default();
         assert_eq!(
-            [7, 8, 7, 9, 7].map(|index| recent.note(chunk(index))),
+            [7, 8, 7, 9, 7].map(|index| recent.note(chunk(index), 0..9)),
             [false, false, false, false, true]
         );
-        assert!((100..200).all(|index| !recent.note(chunk(index))));
-        assert!(!recent.note(chunk(7)));
+        assert!((100..200).all(|index| !recent.note(chunk(index), 0..9)));
+        assert!((0..9).all(|part| !recent.note(chunk(7), part..part + 1)));
     }
 }

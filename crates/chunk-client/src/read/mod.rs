@@ -43,6 +43,10 @@ impl<'a> Piece<'a> {
     pub fn new(chain: ChainId, chunk: ChunkId, offset: u32, into: &'a mut [u8]) -> Self {
         Self { chain, chunk, offset, into, known: None, is_hot: false }
     }
+
+    fn range(&self) -> std::ops::Range<u32> {
+        self.offset..self.offset.saturating_add(self.into.len() as u32)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,8 +80,10 @@ pub fn read(
     pieces: &mut [Piece<'_>],
     patience: Patience<'_>,
 ) -> Result<Vec<Outcome>, Error> {
-    let hot: Vec<_> =
-        pieces.iter().map(|piece| piece.is_hot || shared.recent.lock().note(piece.chunk)).collect();
+    let hot: Vec<_> = pieces
+        .iter()
+        .map(|piece| piece.is_hot || shared.recent.lock().note(piece.chunk, piece.range()))
+        .collect();
     let reads = shared.reads.fetch_add(1, Relaxed) + 1;
     // A hot chunk may well be changing, and then its parts would not match.
     let helped = if hot.contains(&true) { None } else { gang::try_read(shared, pieces, reads) };

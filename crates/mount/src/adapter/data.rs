@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use catena_client::{Aim, Gift, Handle, InodeId, Meaning, OpenOptions, Shortcuts};
+use catena_client::{Aim, Consumer, Gift, Handle, InodeId, Meaning, OpenOptions, Shortcuts};
 use rustix::io::{Errno, Result};
 
 use super::aim::Received;
@@ -68,14 +68,19 @@ impl Adapter {
         if is_for_pages {
             self.files.note_pages(node);
         }
-        let fill =
-            |buffer: &mut [u8]| self.client.read(Handle(request.handle), request.offset, buffer).errno();
-        let filled = memory.read(request.size as usize, call, fill)?;
-        if is_for_pages && filled.buffer.len() < request.size as usize {
-            self.files.note_end_of_pages(node, request.offset + filled.buffer.len() as u64);
+        let consumer = match request.flags & libc::O_DIRECT {
+            _ if is_for_pages => Consumer::PageCache,
+            0 => Consumer::Buffered,
+            _ => Consumer::Direct,
+        };
+        let (handle, length) = (Handle(request.handle), request.size as usize);
+        let fill = || self.client.read_parts(handle, request.offset, length, consumer).errno();
+        let filled = memory.read(length, call, fill)?;
+        if is_for_pages && filled.length() < length {
+            self.files.note_end_of_pages(node, request.offset + filled.length() as u64);
         }
-        if is_for_pages {
-            self.record_baselines(node, request.offset, &filled.buffer);
+        if is_for_pages && self.client.is_open_for_writing(self.nodes.inode(node)) {
+            self.record_baselines(node, request.offset, &filled.joined());
         }
         Ok(filled)
     }
@@ -222,18 +227,20 @@ impl Adapter {
                 offset: request.source_offset + copied,
                 size,
                 transfer_flags: abi::READ_LOCKOWNER,
+                // The source of a copy is seldom read again.
+                flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
-            let step =
-                self.read(header.node, piece, call, memory).and_then(|Filled { ref buffer, .. }| {
-                    let write =
-                        || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
-                    if buffer.is_empty() {
-                        Ok(0)
-                    } else {
-                        call.interrupt.guard(write).errno().map(|()| buffer.len())
-                    }
-                });
+            let step = self.read(header.node, piece, call, memory).and_then(|filled| {
+                let buffer = &filled.joined();
+                let write =
+                    || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
+                if buffer.is_empty() {
+                    Ok(0)
+                } else {
+                    call.interrupt.guard(write).errno().map(|()| buffer.len())
+                }
+            });
             match step {
                 Ok(length) => copied += length as u64,
                 Err(errno) if copied == 0 => return Err(errno),

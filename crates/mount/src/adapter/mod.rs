@@ -57,10 +57,10 @@ pub enum Answer<'memory> {
 }
 
 impl Answer<'_> {
-    pub fn bytes(&self) -> &[u8] {
+    pub fn parts(&self) -> Vec<&[u8]> {
         match self {
-            Self::Small(bytes) => bytes,
-            Self::Read(filled) => &filled.buffer,
+            Self::Small(bytes) => vec![bytes],
+            Self::Read(filled) => filled.parts.iter().map(|part| &part[..]).collect(),
         }
     }
 }

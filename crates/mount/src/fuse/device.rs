@@ -109,9 +109,10 @@ impl Device {
         poll(&mut wanted, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
-    pub fn reply(&self, unique: u64, answer: Result<&[u8]>) {
+    /// The answer may be in any number of consecutive parts.
+    pub fn reply(&self, unique: u64, answer: Result<&[&[u8]]>) {
         let error = answer.err().map_or(0, |errno| -errno.raw_os_error());
-        match self.send(unique, error, answer.unwrap_or_default()) {
+        match self.send_parts(unique, error, answer.unwrap_or_default()) {
             // Nobody waits for the answer any more.
             Ok(()) | Err(Errno::NOENT | Errno::NODEV) => {}
             Err(error) => tracing::warn!("the kernel refused a reply: {error}"),
@@ -141,8 +142,17 @@ impl Device {
     }
 
     fn send(&self, unique: u64, error: i32, body: &[u8]) -> Result<()> {
-        let header = OutHeader { length: (size_of::<OutHeader>() + body.len()) as u32, error, unique };
-        rustix::io::writev(&self.descriptor, &[IoSlice::new(header.as_bytes()), IoSlice::new(body)]).map(drop)
+        self.send_parts(unique, error, &[body])
+    }
+
+    fn send_parts(&self, unique: u64, error: i32, parts: &[&[u8]]) -> Result<()> {
+        if parts.len() >= libc::UIO_MAXIOV as usize {
+            return self.send(unique, error, &parts.concat());
+        }
+        let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
+        let header = OutHeader { length: length as u32, error, unique };
+        let slices = Vec::from_iter([header.as_bytes()].iter().chain(parts).map(|part| IoSlice::new(part)));
+        rustix::io::writev(&self.descriptor, &slices).map(drop)
     }
 }
 

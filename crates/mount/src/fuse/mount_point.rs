@@ -44,8 +44,9 @@ impl MountPoint {
         Ok(Self { path, descriptor })
     }
 
-    pub fn mount(self, read_only: bool) -> Result<(Device, Mounted)> {
-        let page_limit = raise_page_limit();
+    /// The kernel may have a lower limit than `most_request_bytes`.
+    pub fn mount(self, read_only: bool, most_request_bytes: usize) -> Result<(Device, Mounted)> {
+        let page_limit = raise_page_limit().min(most_request_bytes / rustix::param::page_size());
         let options = format!("default_permissions,max_read={MOST_DATA_BYTES}");
         let descriptor = match self.mount_directly(&options, read_only) {
             Ok(()) => Ok(self.descriptor),

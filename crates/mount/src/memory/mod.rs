@@ -17,8 +17,8 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use catena_client::Gift;
-use catena_types::Buffer;
 use rustix::io::{Errno, Result};
 
 use self::budget::{Budget, Share};
@@ -104,19 +104,14 @@ impl Memory {
         }
     }
 
-    /// Lends a buffer to `fill`, which returns how much it filled, and may be run twice.
+    /// Runs `fill`, which reads up to `length` bytes, once there is room for them. It may be run twice.
     pub fn read(
         &self,
         length: usize,
         call: &mut Call,
-        fill: impl Fn(&mut [u8]) -> Result<usize>,
+        fill: impl Fn() -> Result<Vec<Bytes>>,
     ) -> Result<Filled<'_>> {
-        let fill = |share| {
-            let mut buffer = Buffer::skewed(length);
-            let filled = fill(&mut buffer)?;
-            buffer.truncate(filled);
-            Ok(Filled { buffer, _share: share })
-        };
+        let fill = |share| Ok(Filled { parts: fill()?, _share: share });
         if length <= SMALL_BYTES {
             return fill(None);
         }
@@ -136,8 +131,23 @@ impl Memory {
 
 /// Bytes that were read, and their place in the budget.
 pub struct Filled<'memory> {
-    pub buffer: Buffer,
+    /// Consecutive.
+    pub parts: Vec<Bytes>,
     _share: Option<Share<'memory>>,
+}
+
+impl Filled<'_> {
+    pub fn length(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+
+    /// Copies the bytes only if they are in several parts.
+    pub fn joined(&self) -> Bytes {
+        match &self.parts[..] {
+            [whole] => whole.clone(),
+            parts => parts.concat().into(),
+        }
+    }
 }
 
 fn heed(call: &Call) -> Result<()> {
@@ -194,7 +204,7 @@ mod tests {
         let stalled_read = |unique| {
             let mut call = begin(&calls, unique);
             let (first_attempt, tried) = (call.interrupt.clone(), AtomicBool::new(false));
-            let filled = memory.read(MOST_DATA_BYTES, &mut call, |_| {
+            let filled = memory.read(MOST_DATA_BYTES, &mut call, || {
                 let again = tried.swap(true, SeqCst);
                 started.fetch_add(1, SeqCst);
                 while stalled.load(SeqCst) {
@@ -203,9 +213,9 @@ mod tests {
                     }
                     std::thread::sleep(Duration::from_millis(5));
                 }
-                Ok(7)
+                Ok(vec![Bytes::from_static(&[0; 7])])
             });
-            assert_eq!(filled.unwrap().buffer.len(), 7);
+            assert_eq!(filled.unwrap().length(), 7);
         };
         std::thread::scope(|scope| {
             for unique in 0..fill_the_budget {
@@ -214,7 +224,7 @@ mod tests {
             while started.load(SeqCst) < fill_the_budget {
                 std::thread::sleep(Duration::from_millis(5));
             }
-            assert!(memory.read(MOST_DATA_BYTES, &mut begin(&calls, 99), |_| Ok(1)).is_ok());
+            assert!(memory.read(MOST_DATA_BYTES, &mut begin(&calls, 99), || Ok(Vec::new())).is_ok());
             stalled.store(false, SeqCst);
         });
     }

@@ -1,0 +1,221 @@
+//! The host's cache of file bytes, which also reads ahead. All handles of a client share it.
+//!
+//! It holds only files in the *cached* mode, which nobody can change while this client's lease lasts. Its bytes are
+//! filed under the lease that they were fetched with, and are dropped when that lease ends. The cache itself never
+//! decides that bytes are current: [`crate::read`] checks the lease after it has them, whether they came from here or
+//! from a server. A host that was paused past its lease therefore returns nothing stale.
+//!
+//! A read passes through four parts:
+//!
+//! 1. [`pattern`] says how much further the reader is likely to go.
+//! 2. [`plan`] finds the extents that hold the read, and adds those that are missing and those to fetch ahead.
+//! 3. The reader fetches the [`extent`]s that no other thread is fetching, and waits for the rest.
+//! 4. [`store`] keeps or frees each extent that has been read to its end.
+
+mod extent;
+mod pattern;
+mod plan;
+mod size;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use catena_types::{Buffer, InodeId, Moment, Place};
+use parking_lot::Mutex;
+
+use self::extent::Extent;
+use self::pattern::{FilePattern, HostPattern, Read};
+use self::plan::{Plan, Planner};
+pub use self::size::default_cache_mib;
+use self::store::{LeaseId, Retention, Store};
+use crate::client::Core;
+use crate::inode::{Guard, State};
+use crate::piece::{CHUNK, piece_of};
+use crate::{Handle, Result};
+
+/// From this size on, copying a read out of the cache costs more than keeping it is likely to save.
+const LEAST_UNCOPIED_BYTES: u64 = 512 << 10;
+
+/// Who a read is for. All share what the cache holds and are read ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consumer {
+    /// An ordinary read. Its bytes are kept if there is room.
+    Buffered,
+    /// A read with `O_DIRECT`, which asks not to be cached.
+    Direct,
+    /// The kernel's page cache. Its bytes are kept here too, because the kernel drops a file's pages at every `mmap`.
+    PageCache,
+}
+
+/// A read of a file in the cached mode.
+pub(crate) struct CachedRead {
+    pub handle: Handle,
+    /// Not empty, and within the file.
+    pub range: Range<u64>,
+    pub consumer: Consumer,
+    /// The caller has a buffer of its own, into which it must copy what the cache returns.
+    pub is_copied: bool,
+}
+
+pub(crate) struct DataCache {
+    /// Locked after an inode's state, never before.
+    shared: Mutex<(Store, HostPattern)>,
+}
+
+/// The cache's part of an inode's state.
+#[derive(Default)]
+pub(crate) struct FileData {
+    lease: Option<Leased>,
+    pattern: FilePattern,
+}
+
+/// Stands for a file's extents, and removes them when it is dropped.
+struct Leased {
+    cache: Arc<DataCache>,
+    id: LeaseId,
+    tenure: u64,
+}
+
+impl Drop for Leased {
+    fn drop(&mut self) {
+        self.cache.with(|store, _| store.end_lease(self.id));
+    }
+}
+
+impl FileData {
+    /// Frees the file's bytes. Call it when the file's mode ends.
+    pub fn clear(&mut self) {
+        self.lease = None;
+    }
+
+    fn lease(&mut self, cache: &Arc<DataCache>, tenure: u64) -> LeaseId {
+        self.lease.take_if(|lease| lease.tenure != tenure);
+        let begin =
+            || Leased { cache: cache.clone(), id: cache.with(|store, _| store.begin_lease()), tenure };
+        self.lease.get_or_insert_with(begin).id
+    }
+}
+
+impl DataCache {
+    pub fn new(read_ahead_bytes: usize, cache_bytes: usize) -> Arc<Self> {
+        let store = Store::new(read_ahead_bytes, cache_bytes);
+        Arc::new(Self { shared: Mutex::new((store, HostPattern::default())) })
+    }
+
+    /// Bytes that have been read and kept, and bytes that have been fetched ahead and not yet read.
+    pub fn used_bytes(&self) -> (usize, usize) {
+        self.with(|store, _| (store.kept_bytes(), store.unread_bytes()))
+    }
+
+    pub fn expire_unread(&self, now: Moment) {
+        self.with(|store, _| store.expire_unread(now));
+    }
+
+    /// Learns from the file's runs that have gone quiet, and from those of a handle that is being `closed`.
+    pub fn record_finished_runs(&self, file: &mut FileData, closed: Option<Handle>, now: Moment) {
+        self.with(|_, host| file.pattern.record_finished(closed, now, host));
+    }
+
+    fn plan(
+        &self,
+        pattern: &mut FilePattern,
+        lease: LeaseId,
+        wanted: &CachedRead,
+        read: &Read,
+    ) -> (Plan, Retention) {
+        self.with(|store, host| {
+            let forecast = pattern.observe(read, host);
+            let retention = match wanted.consumer {
+                Consumer::Direct => Retention::Never,
+                _ if forecast.is_followed => Retention::Urgent,
+                _ => Retention::IfRoom,
+            };
+            let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= LEAST_UNCOPIED_BYTES;
+            let may_bypass = retention == Retention::Never || is_large_copy;
+            (Planner { store, lease, read, forecast: &forecast }.plan(pattern, may_bypass), retention)
+        })
+    }
+
+    /// Frees removed extents only after the lock has been released.
+    fn with<T>(&self, change: impl FnOnce(&mut Store, &mut HostPattern) -> T) -> T {
+        let mut shared = self.shared.lock();
+        let (store, host) = &mut *shared;
+        let outcome = change(store, host);
+        let _garbage = std::mem::take(&mut store.garbage);
+        drop(shared);
+        outcome
+    }
+}
+
+impl Core {
+    /// Returns the bytes in consecutive parts. `None` means that the caller is to fetch them itself, either because
+    /// that is cheaper or because a shared fetch failed. In both cases the lease may have ended meanwhile.
+    pub fn read_cached(
+        self: &Arc<Self>,
+        id: InodeId,
+        state: &mut Guard<'_>,
+        wanted: &CachedRead,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let State { data, layout, tenure, attributes, .. } = &mut **state;
+        let (lease, range) = (data.lease(&self.data, *tenure), &wanted.range);
+        let read = Read::new(wanted, attributes.size, Moment::now());
+        let (Plan { sources, orders }, retention) = self.data.plan(&mut data.pattern, lease, wanted, &read);
+        if sources.is_empty() && orders.is_empty() {
+            return Ok(None);
+        }
+        let place = |extent: &Extent| layout.place(extent.range.start / CHUNK);
+        let orders =
+            Vec::from_iter(orders.into_iter().map(|extent| (Arc::downgrade(&extent), place(&extent))));
+        let own = Vec::from_iter(sources.iter().filter(|it| it.claim()).map(|it| (&**it, place(it))));
+        Guard::unlocked(state, || {
+            orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(id, lease, extent, place));
+            self.fetch_extents(id, &own);
+            let parts: Result<Option<Vec<_>>> = sources.iter().map(|extent| extent.read(range)).collect();
+            self.data.with(|store, _| match parts {
+                Ok(Some(_)) => {
+                    sources.iter().for_each(|it| store.note_read(lease, it, range, retention, read.now))
+                }
+                _ => sources.iter().for_each(|extent| store.abandon(lease, extent)),
+            });
+            Ok(parts?.filter(|parts| !parts.is_empty()))
+        })
+    }
+
+    /// An extent that has been evicted by the time a thread is free is not fetched.
+    fn fetch_ahead(
+        self: &Arc<Self>,
+        id: InodeId,
+        lease: LeaseId,
+        extent: Weak<Extent>,
+        place: Option<Place>,
+    ) {
+        let core = self.clone();
+        self.prefetchers.run(move || {
+            let Some(extent) = extent.upgrade().filter(|extent| extent.claim()) else { return };
+            core.fetch_extents(id, &[(&extent, place)]);
+            if extent.has_failed() {
+                core.data.with(|store, _| store.abandon(lease, &extent));
+            }
+        });
+    }
+
+    /// Fetches claimed extents in parallel.
+    fn fetch_extents(&self, id: InodeId, extents: &[(&Extent, Option<Place>)]) {
+        if extents.is_empty() {
+            return;
+        }
+        let mut buffers =
+            Vec::from_iter(extents.iter().map(|(extent, _)| Buffer::for_cache(extent.length())));
+        let parts = extents.iter().zip(&mut buffers).map(|((extent, place), buffer)| {
+            (piece_of(&extent.range, extent.range.start / CHUNK), *place, &mut buffer[..])
+        });
+        let is_fetched = self.fetch_scattered(id, parts).is_ok();
+        for ((extent, _), buffer) in extents.iter().zip(buffers) {
+            extent.complete(is_fetched.then(|| buffer.freeze()));
+        }
+    }
+}

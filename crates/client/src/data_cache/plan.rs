@@ -1,0 +1,148 @@
+//! Turns a read and its forecast into extents: those that hold the read, and those to fetch in the background.
+//!
+//! Handing a fetch to another thread costs two wake-ups. So a reader that misses fetches the first part of its read-ahead
+//! in the same request as its own bytes, and only large steps go to background threads.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_types::BLOCK_BYTES;
+
+use super::extent::Extent;
+use super::pattern::{FilePattern, Forecast, Read};
+use super::store::{LeaseId, Store};
+use crate::piece::CHUNK;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+const LEAST_BACKGROUND_BYTES: u64 = 256 << 10;
+const LARGE_READ_BYTES: u64 = 512 << 10;
+/// One huge page.
+const LARGEST_STEP_BYTES: u64 = 2 << 20;
+const MOST_AHEAD_BYTES: u64 = 16 << 20;
+/// A run may take this share of the read-ahead memory that is still free, so that some is always left for the next.
+const SHARES_OF_ROOM: u64 = 4;
+const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+const MOST_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Consecutive extents that hold the whole read. If there are none, the reader fetches into its own buffer.
+    pub sources: Vec<Arc<Extent>>,
+    /// New extents after the read, to be fetched in the background.
+    pub orders: Vec<Arc<Extent>>,
+}
+
+/// The bytes to have on order after a read.
+struct Window {
+    end: u64,
+    /// Background fetches are aligned to this.
+    step: u64,
+    /// How far a reader that misses fetches by itself.
+    own_end: u64,
+}
+
+impl Window {
+    fn new(read: &Read, ahead: u64) -> Self {
+        let (start, size, length) = (read.range.end, read.file_size, read.range.end - read.range.start);
+        if length >= LARGE_READ_BYTES && ahead < 4 * length {
+            // Fetching only a part of the next read would make two requests of one, and the reader would still wait.
+            let end = size.min(start + (ahead + length / 2) / length * length);
+            return Self { end, step: CHUNK, own_end: start };
+        }
+        let step = (1 << (ahead / 2).max(1).ilog2()).min(LARGEST_STEP_BYTES);
+        if step < LEAST_BACKGROUND_BYTES {
+            let end = if ahead == 0 { start } else { (start + ahead).next_multiple_of(BLOCK).min(size) };
+            return Self { end: start, step: LEAST_BACKGROUND_BYTES, own_end: end };
+        }
+        let end = if start + ahead >= size { size } else { (start + ahead) / step * step };
+        Self {
+            end,
+            step,
+            own_end: if length >= step { start } else { start.next_multiple_of(step).min(end) },
+        }
+    }
+}
+
+pub(super) struct Planner<'a> {
+    pub store: &'a mut Store,
+    pub lease: LeaseId,
+    pub read: &'a Read,
+    pub forecast: &'a Forecast,
+}
+
+impl Planner<'_> {
+    /// With `may_bypass`, a read that is wholly missing and needs nothing beyond itself gets no extents.
+    pub fn plan(mut self, pattern: &mut FilePattern, may_bypass: bool) -> Plan {
+        let range = self.read.range.clone();
+        let window = Window::new(self.read, self.affordable_ahead());
+        let is_missing = self.store.find(self.lease, range.start).is_err_and(|next| next >= range.end);
+        let bypasses = may_bypass && is_missing && window.own_end == range.end;
+        let sources = if bypasses { Vec::new() } else { self.cover_read(window.own_end) };
+        let is_due = window.end > range.end && (pattern.advance_read_ahead(window.end) || is_missing);
+        let orders = if is_due { self.order(range.end..window.end, window.step) } else { Vec::new() };
+        Plan { sources, orders }
+    }
+
+    fn affordable_ahead(&mut self) -> u64 {
+        if self.forecast.ahead == 0 {
+            return 0;
+        }
+        let room = self.store.read_ahead_room(self.read.now) as u64;
+        let most = MOST_AHEAD_BYTES.max(2 * (self.read.range.end - self.read.range.start));
+        self.forecast.ahead.min(most).min(room / SHARES_OF_ROOM)
+    }
+
+    fn cover_read(&mut self, own_end: u64) -> Vec<Arc<Extent>> {
+        let (mut sources, mut offset) = (Vec::new(), self.read.range.start);
+        while offset < self.read.range.end {
+            let extent = match self.store.find(self.lease, offset) {
+                Ok(extent) => extent.clone(),
+                Err(next) => self.fill_gap(offset..next.min((offset / CHUNK + 1) * CHUNK), own_end),
+            };
+            offset = extent.range.end;
+            sources.push(extent);
+        }
+        sources
+    }
+
+    /// Makes an extent for the start of `gap`.
+    fn fill_gap(&mut self, gap: Range<u64>, own_end: u64) -> Arc<Extent> {
+        let (mut start, mut end) = (gap.start, self.read.range.end);
+        // Servers send whole blocks anyway.
+        if end - self.read.range.start < BLOCK {
+            let block_start = gap.start / BLOCK * BLOCK;
+            if self.store.find(self.lease, block_start).is_err_and(|next| next > gap.start) {
+                start = block_start;
+            }
+            end = end.next_multiple_of(BLOCK).min(self.read.file_size);
+        }
+        let longer = start..own_end.max(end).min(gap.end);
+        (own_end.min(gap.end) > self.read.range.end)
+            .then(|| self.insert_ahead(longer, gap.start))
+            .flatten()
+            .unwrap_or_else(|| self.store.insert(self.lease, start..end.min(gap.end), gap.start))
+    }
+
+    fn order(&mut self, range: Range<u64>, step: u64) -> Vec<Arc<Extent>> {
+        let (mut orders, mut offset) = (Vec::new(), range.start);
+        while offset < range.end {
+            offset = match self.store.find(self.lease, offset) {
+                Ok(extent) => extent.range.end,
+                Err(next) => {
+                    let end = range.end.min(next).min((offset / step + 1) * step);
+                    let Some(extent) = self.insert_ahead(offset..end, offset) else { break };
+                    orders.push(extent);
+                    end
+                }
+            };
+        }
+        orders
+    }
+
+    /// A run that has been quiet for several times its age has probably ended.
+    fn insert_ahead(&mut self, range: Range<u64>, wanted_from: u64) -> Option<Arc<Extent>> {
+        let patience = (4 * self.forecast.age).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        self.store.insert_ahead(self.lease, range, wanted_from, self.read.now + patience)
+    }
+}
