@@ -61,6 +61,10 @@ pub struct Config {
     /// The address to listen on, at which other nodes must be able to reach this one
     #[arg(long, value_name = "IP:PORT")]
     pub listen: SocketAddr,
+    /// This machine's addresses on further network interfaces, over which chunks are then spread too; give the
+    /// networks in the same order on every server
+    #[arg(long, value_delimiter = ',', value_name = "IP,...")]
+    pub extra_ips: Vec<IpAddr>,
     /// Every manager's address
     #[arg(long, value_delimiter = ',', required = true, value_name = "IP:PORT,...")]
     pub managers: Vec<SocketAddr>,
@@ -128,8 +132,13 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         !listen.ip().is_unspecified(),
         "--listen {listen} is not an address that other nodes can reach; give one of this machine's own"
     );
+    ensure!(
+        !config.extra_ips.iter().any(IpAddr::is_unspecified),
+        "--extra-ips must name addresses of this machine"
+    );
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?)
         .with_source_ip(config.source_ip.or(Some(listen.ip())))
+        .with_extra_ips(config.extra_ips.clone())
         .with_encrypt_bulk(config.encrypt_bulk)
         .with_congestion_control(config.congestion_control.clone());
     let listener = Listener::bind(&endpoint, listen)?;

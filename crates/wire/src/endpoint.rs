@@ -18,6 +18,8 @@ use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A lost SYN would cost all of that timeout, so a connection that is this late is tried on another socket too.
 const CONNECT_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(250)];
+/// With a failed attempt to connect and the retry, this keeps a stall under 6 s.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// The highest priority in this host's queue for its link that needs no privileges.
 const AHEAD_OF_BULK: u32 = 6;
 /// The longest wait between retransmissions. Linux has it from 6.15, and allows no less than a second.
@@ -59,6 +61,9 @@ pub struct Endpoint {
     pub credentials: Credentials,
     /// Where outgoing connections come from. The kernel chooses if this is absent or unspecified.
     pub source_ip: Option<IpAddr>,
+    /// A server's addresses on its other network interfaces, in the same order of networks on every server. It listens
+    /// on each, and its peers spread their lanes over them.
+    pub extra_ips: Vec<IpAddr>,
     /// Keeps TLS on lanes after their handshake. It is enough for either end to ask.
     pub encrypt_bulk: bool,
     /// For the bytes that this end sends. Without it, the machine's own applies, unless that is BBR.
@@ -70,11 +75,21 @@ impl Endpoint {
     pub fn new(credentials: Credentials) -> Self {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        Self { credentials, source_ip: None, encrypt_bulk: false, congestion_control: None }
+        Self {
+            credentials,
+            source_ip: None,
+            extra_ips: Vec::new(),
+            encrypt_bulk: false,
+            congestion_control: None,
+        }
     }
 
     pub fn with_source_ip(self, source_ip: Option<IpAddr>) -> Self {
         Self { source_ip, ..self }
+    }
+
+    pub fn with_extra_ips(self, extra_ips: Vec<IpAddr>) -> Self {
+        Self { extra_ips, ..self }
     }
 
     pub fn with_encrypt_bulk(self, encrypt_bulk: bool) -> Self {
@@ -141,6 +156,15 @@ pub(crate) fn tune_for_control(socket: &TcpStream) {
     let _ = SockRef::from(socket).set_priority(AHEAD_OF_BULK);
     // TCP doubles its wait at each loss in a row, so three of them would outlast a lease.
     try_set(socket, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
+/// For a lane on an extra interface. If only that interface fails, its server still answers pings, and nothing else
+/// would end the wait. So the kernel closes the lane once its packets have gone unanswered for a few seconds.
+pub(crate) fn close_when_silent(socket: &TcpStream) {
+    let second = Duration::from_secs(1);
+    let socket = SockRef::from(socket);
+    let _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second));
+    let _ = socket.set_tcp_user_timeout(Some(SILENCE_MAX));
 }
 
 /// For options that we can do without.

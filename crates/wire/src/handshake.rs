@@ -9,7 +9,7 @@
 //! first request. So no byte is in flight when a lane drops to plain TCP.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use catena_types::ClusterId;
@@ -25,7 +25,7 @@ use crate::error::malformed;
 use crate::{Claims, Endpoint, Error, Peer, RENEW};
 
 /// Raised by any change to the framing, or to what a message means. Nodes talk only if theirs are equal.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 /// Changes by itself with the declaration of any message: see `build.rs`. These must be equal too.
 pub const MESSAGES: &str = env!("CATENA_MESSAGES");
 const MAGIC: &[u8; 6] = b"CATENA";
@@ -41,13 +41,17 @@ pub(crate) enum Purpose {
     Lane { encrypt: bool },
 }
 
-/// Whether the connection stays encrypted, or why it is refused.
-type Verdict = Result<bool, String>;
+/// Whether the connection stays encrypted and the listener's extra addresses, or why the connection is refused.
+type Verdict = Result<(bool, Vec<IpAddr>), String>;
+/// This many IPv6 addresses fit in a verdict.
+pub(crate) const EXTRA_IPS_MAX: usize = 7;
 
 pub(crate) struct Established {
     pub stream: Stream,
     pub encrypted: bool,
     pub peer: Peer,
+    /// The listener's [`Endpoint::extra_ips`].
+    pub extra_ips: Vec<IpAddr>,
 }
 
 /// What a listener has to offer.
@@ -70,8 +74,8 @@ pub(crate) async fn dial(
         let connector = TlsConnector::from(credentials.keys().dialing.clone());
         let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
         send(&mut stream, &purpose).await?;
-        let encrypted = receive::<Verdict>(&mut stream).await?.map_err(malformed)?;
-        Ok(Established { peer: identify(&stream, address)?, stream, encrypted })
+        let (encrypted, extra_ips) = receive::<Verdict>(&mut stream).await?.map_err(malformed)?;
+        Ok(Established { peer: identify(&stream, address)?, stream, encrypted, extra_ips })
     };
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await
@@ -131,15 +135,18 @@ pub(crate) async fn accept(
         _ if !credentials.welcomes(&peer) => {
             Err(format!("our credentials ({}) have been revoked; ask the operator for new ones", peer.id))
         }
-        Purpose::Control { service } if service == offer.service => Ok(true),
-        Purpose::Lane { encrypt } if offer.lanes => Ok(*encrypt || endpoint.encrypt_bulk),
+        Purpose::Control { service } if service == offer.service => Ok((true, Vec::new())),
+        Purpose::Lane { encrypt } if offer.lanes => {
+            Ok((*encrypt || endpoint.encrypt_bulk, endpoint.extra_ips.clone()))
+        }
         _ => Err(format!(
             "that is the address of a {} server; check the addresses that were configured",
             offer.service
         )),
     };
     send(&mut stream, &verdict).await?;
-    Ok((Established { stream, encrypted: verdict.map_err(malformed)?, peer }, purpose))
+    let (encrypted, extra_ips) = verdict.map_err(malformed)?;
+    Ok((Established { stream, encrypted, peer, extra_ips }, purpose))
 }
 
 pub(crate) fn greeting(cluster: ClusterId) -> Vec<u8> {

@@ -4,9 +4,11 @@
 //! time. When the slots run out the oldest is evicted, so idle strangers cannot lock anyone out.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, Type};
@@ -16,7 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Dispatcher;
-use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, Offer, Purpose};
+use crate::handshake::{self, EXTRA_IPS_MAX, Established, HANDSHAKE_TIMEOUT, Offer, Purpose};
 use crate::lane::LaneServer;
 use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
 
@@ -30,7 +32,8 @@ const WELCOME: Duration = Duration::from_secs(1);
 /// A bound port that is not served yet.
 pub struct Listener {
     endpoint: Endpoint,
-    socket: std::net::TcpListener,
+    /// The main address first, then one for each extra interface.
+    sockets: Vec<std::net::TcpListener>,
     address: SocketAddr,
     lanes: Option<LaneServer>,
 }
@@ -48,14 +51,26 @@ impl Listener {
         if role != Role::Server {
             return Err(io::Error::other(format!("a server needs server credentials, not the {role}'s")));
         }
-        let socket = listen(endpoint, address).map_err(|error| {
-            let advice = match error.kind() {
-                io::ErrorKind::AddrInUse => "stop the process that listens there, or choose another port",
-                _ => "give one of this machine's own addresses, with a port above 1023",
-            };
-            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}; {advice}"))
-        })?;
-        Ok(Self { endpoint: endpoint.clone(), address: socket.local_addr()?, socket, lanes: None })
+        if endpoint.extra_ips.len() > EXTRA_IPS_MAX {
+            return Err(io::Error::other(format!(
+                "a server can have at most {EXTRA_IPS_MAX} extra addresses"
+            )));
+        }
+        let listen_or_advise = |address| {
+            listen(endpoint, address).map_err(|error| {
+                let advice = match error.kind() {
+                    io::ErrorKind::AddrInUse => "stop the process that listens there, or choose another port",
+                    _ => "give one of this machine's own addresses, with a port above 1023",
+                };
+                io::Error::new(error.kind(), format!("cannot listen on {address}: {error}; {advice}"))
+            })
+        };
+        let mut sockets = vec![listen_or_advise(address)?];
+        let address = sockets[0].local_addr()?;
+        for &ip in &endpoint.extra_ips {
+            sockets.push(listen_or_advise(SocketAddr::new(ip, address.port()))?);
+        }
+        Ok(Self { endpoint: endpoint.clone(), address, sockets, lanes: None })
     }
 
     /// With the port that the kernel chose, if it was bound to port 0.
@@ -73,8 +88,8 @@ impl Listener {
     pub fn serve<S: Service>(self, handler: Arc<impl Handler<S>>) -> io::Result<Server> {
         let runtime = Handle::try_current().unwrap_or_else(|_| runtime().handle().clone());
         let _context = runtime.enter();
-        let socket = TcpListener::from_std(self.socket)?;
-        let task = runtime.spawn(run(socket, self.endpoint, Dispatcher::new(handler), self.lanes));
+        let sockets = self.sockets.into_iter().map(TcpListener::from_std).collect::<io::Result<_>>()?;
+        let task = runtime.spawn(run(sockets, self.endpoint, Dispatcher::new(handler), self.lanes));
         Ok(Server { address: self.address, task: task.abort_handle() })
     }
 }
@@ -101,7 +116,7 @@ fn listen(endpoint: &Endpoint, address: SocketAddr) -> io::Result<std::net::TcpL
 }
 
 async fn run<S: Service, H: Handler<S>>(
-    socket: TcpListener,
+    mut sockets: Vec<TcpListener>,
     endpoint: Endpoint,
     dispatcher: Dispatcher<S, H>,
     lanes: Option<LaneServer>,
@@ -112,8 +127,10 @@ async fn run<S: Service, H: Handler<S>>(
     let mut connections = JoinSet::new();
     loop {
         let crowded_until = handshakes.crowded_until();
+        // So that a busy interface cannot keep the others waiting.
+        sockets.rotate_left(1);
         tokio::select! {
-            socket = next_socket(&socket, crowded_until) => handshakes.begin(socket),
+            socket = next_socket(&sockets, crowded_until) => handshakes.begin(socket),
             Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
                 (Ok(Some((established, Purpose::Control { .. }))), _) => {
                     let Established { stream, peer, .. } = established;
@@ -144,12 +161,16 @@ async fn while_welcome(credentials: Credentials, peer: Peer, serve: impl Future<
     }
 }
 
-async fn next_socket(listener: &TcpListener, not_before: Option<Instant>) -> TcpStream {
+async fn next_socket(listeners: &[TcpListener], not_before: Option<Instant>) -> TcpStream {
     if let Some(moment) = not_before {
         sleep_until(moment).await;
     }
     loop {
-        match listener.accept().await {
+        let accept_any = poll_fn(|context| {
+            let mut polls = listeners.iter().map(|listener| listener.poll_accept(context));
+            polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        });
+        match accept_any.await {
             Ok((socket, _)) => return socket,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection; check the limit on open files");

@@ -4,6 +4,7 @@
 //! have agreed. It belongs to one thread at a time, and has no buffer in the way of the bytes. After any
 //! error, or with an exchange left unfinished, the only thing to do with it is to drop it.
 
+mod interfaces;
 mod lend;
 mod pool;
 mod server;

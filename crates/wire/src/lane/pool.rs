@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFlags, eventfd};
 use tokio::sync::Semaphore;
 
+use super::interfaces::Interfaces;
 use super::{Lane, ready_within};
-use crate::handshake::{self, HANDSHAKE_TIMEOUT, Purpose};
+use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, Purpose};
 use crate::{Endpoint, Error, runtime};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,11 +37,16 @@ struct Lanes {
     /// Oldest first. The newest is used first, so that a surplus grows old and is closed.
     idle: VecDeque<(Instant, Lane)>,
     handshakes: Arc<Semaphore>,
+    interfaces: Interfaces,
 }
 
 impl Default for Lanes {
     fn default() -> Self {
-        Self { idle: VecDeque::new(), handshakes: Semaphore::new(MAX_HANDSHAKES_PER_SERVER).into() }
+        Self {
+            idle: VecDeque::new(),
+            handshakes: Semaphore::new(MAX_HANDSHAKES_PER_SERVER).into(),
+            interfaces: Interfaces::default(),
+        }
     }
 }
 
@@ -107,12 +113,43 @@ impl LanePool {
             return Some(Err(Error::Timeout { address }));
         };
         wanted.upgrade()?;
-        let purpose = Purpose::Lane { encrypt: self.0.endpoint.encrypt_bulk };
+        let established = self.dial_any_interface(address).await;
         Some(
-            handshake::dial(&self.0.endpoint, address, purpose)
-                .await
+            established
                 .and_then(|established| Lane::new(established).map_err(|error| unreachable(address, error))),
         )
+    }
+
+    async fn dial_any_interface(&self, server: SocketAddr) -> Result<Established, Error> {
+        if let Some(established) = self.dial_extra_interface(server).await {
+            return Ok(established);
+        }
+        let main = handshake::dial(&self.0.endpoint, server, self.purpose()).await?;
+        // The first lane is often the only one, so it too must have its turn on the extra interfaces.
+        let is_news = self.with_interfaces(server, |known| known.learn(&main.extra_ips, Instant::now()));
+        Ok(if is_news { self.dial_extra_interface(server).await.unwrap_or(main) } else { main })
+    }
+
+    /// `None` if it is the main interface's turn, or if the extra one cannot be reached.
+    async fn dial_extra_interface(&self, server: SocketAddr) -> Option<Established> {
+        let (index, ip) = self.with_interfaces(server, |known| known.choose(Instant::now()))?;
+        let own = &self.0.endpoint;
+        let endpoint = own.clone().with_source_ip(own.extra_ips.get(index).copied().or(own.source_ip));
+        let outcome = handshake::dial(&endpoint, SocketAddr::new(ip, server.port()), self.purpose()).await;
+        self.with_interfaces(server, |known| known.note(ip, outcome.is_ok(), Instant::now()));
+        let mut established =
+            outcome.inspect_err(|error| tracing::info!(%server, "avoiding an interface: {error}")).ok()?;
+        crate::endpoint::close_when_silent(established.stream.get_ref().0);
+        established.peer.address = server;
+        Some(established)
+    }
+
+    fn with_interfaces<T>(&self, server: SocketAddr, act: impl FnOnce(&mut Interfaces) -> T) -> T {
+        act(&mut self.0.servers.lock().entry(server).or_default().interfaces)
+    }
+
+    fn purpose(&self) -> Purpose {
+        Purpose::Lane { encrypt: self.0.endpoint.encrypt_bulk }
     }
 }
 

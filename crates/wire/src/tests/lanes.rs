@@ -22,6 +22,27 @@ fn bytes_are_encrypted_if_either_end_asks() {
 }
 
 #[test]
+fn lanes_are_spread_over_a_servers_interfaces_and_avoid_one_that_cannot_be_reached() {
+    let extra = std::net::IpAddr::from([127, 0, 0, 2]);
+    let mut cluster = Cluster::new();
+    cluster.server.extra_ips = vec![extra];
+    let (server, _) = cluster.start();
+    let lanes_on_extra = |address| {
+        let pool = LanePool::new(&cluster.client);
+        let is_on_extra = |_: &u32| {
+            let mut lane = pool.get(address, soon()).unwrap();
+            round_trip(&mut lane, b"hello");
+            assert_eq!(lane.peer().address, address);
+            socket2::SockRef::from(&lane).peer_addr().unwrap().as_socket().unwrap().ip() == extra
+        };
+        (0..10).filter(is_on_extra).count()
+    };
+    assert_eq!(lanes_on_extra(server.address()), 5);
+    // Nothing listens on the relay's port at the extra address.
+    assert_eq!(lanes_on_extra(Relay::to(server.address()).address), 0);
+}
+
+#[test]
 fn many_lanes_share_few_threads() {
     let cluster = Cluster::new();
     let (server, node) = cluster.start();
