@@ -44,3 +44,10 @@ The previous release failed on its index, and was still out after the space was 
 
 At first we thought that was enough. Chaos then counted 1,170 `ENOSPC` errors on overwrites, while eleven other drives had room: the full drive stayed in its chains, and every member must take a write.
 Now the manager removes such a member if another drive can take its place, and a writer retries `ENOSPC` for up to 3 s unless the whole cluster is nearly full.
+
+We repeated this on five virtual machines (`scripts/machines`: four servers with one ext4 drive each, two mounts), filling with `fallocate` and a loop of `cat /dev/zero`.
+
+| Fault | Result |
+|---|---|
+| One drive full for 19 s, under overwrites that the other mount verified | 497 rounds with no error and no wrong byte. The slowest took 0.37 s. The status named the drive when we first looked, after 5 s |
+| All four drives full for 27 s | A write gave `ENOSPC`. Reads worked, and 44 deleted files were collected. No drive failed, and a write succeeded 5 s after the space was freed |
