@@ -158,7 +158,7 @@ impl Target {
             failure: self.failure(),
             warning: self.warning(),
             counters: self.meter.counters(&self.drive),
-            stuck_us: self.meter.stuck_for().as_micros() as u64,
+            stuck_us: self.meter.stuck_for().max(self.drive.queue().stalled_for()).as_micros() as u64,
             holdings: with_holdings.then(|| self.drive.holdings()),
             newest_committed: if with_holdings { self.drive.newest_committed() } else { Vec::new() },
             hot_files,
