@@ -105,7 +105,16 @@ impl Work {
     }
 }
 
+/// Probes, each with the server that is to make it.
 type Orders = Vec<(ServerId, ProbeSubject)>;
+
+/// What a trial is to consist of.
+struct Design {
+    own: Orders,
+    controls: Orders,
+    /// The servers whose links it uses.
+    ends: Vec<ServerId>,
+}
 
 impl Planner {
     /// Nothing, if the part cannot be tried now.
@@ -115,7 +124,7 @@ impl Planner {
         }
         let moves_data =
             !matches!(part, Part::Path(low, high) if self.is_congested(low) || self.is_congested(high));
-        let (own, controls, ends) = match part {
+        let Design { own, controls, ends } = match part {
             Part::Drive(id) => self.drive_probes(id),
             Part::Link(id) => self.link_probes(id),
             Part::Path(low, high) => self.path_probes(low, high, moves_data)?,
@@ -148,31 +157,27 @@ impl Planner {
         orders.into_iter().map(give).collect()
     }
 
-    fn drive_probes(&self, id: TargetId) -> (Orders, Orders, Vec<ServerId>) {
+    fn drive_probes(&self, id: TargetId) -> Design {
         let order = |target: &Target| (target.record.server, ProbeSubject::Drive(target.record.id));
         let is_fit = |peer: &&Target| {
             peer.record.id != id && !peer.is_nearly_full() && !self.suspects.has(Part::Drive(peer.record.id))
         };
         let peers = self.draw(self.trusted_drives().filter(is_fit).collect(), CONTROL_DRIVES);
-        (vec![order(&self.fleet.targets[&id])], peers.into_iter().map(order).collect(), Vec::new())
+        let (own, controls) = (vec![order(&self.fleet.targets[&id])], peers.into_iter().map(order).collect());
+        Design { own, controls, ends: Vec::new() }
     }
 
-    fn link_probes(&self, id: ServerId) -> (Orders, Orders, Vec<ServerId>) {
+    fn link_probes(&self, id: ServerId) -> Design {
         let partners = self.partners(&[id], 2);
         let own = partners.iter().map(|&partner| self.exchange(partner, id)).collect();
         let controls = match partners[..] {
             [one, other] => vec![self.exchange(one, other), self.exchange(other, one)],
             _ => Vec::new(),
         };
-        (own, controls, partners.into_iter().chain([id]).collect())
+        Design { own, controls, ends: partners.into_iter().chain([id]).collect() }
     }
 
-    fn path_probes(
-        &self,
-        low: ServerId,
-        high: ServerId,
-        moves_data: bool,
-    ) -> Option<(Orders, Orders, Vec<ServerId>)> {
+    fn path_probes(&self, low: ServerId, high: ServerId, moves_data: bool) -> Option<Design> {
         let probe = |from, to: ServerId| match moves_data {
             true => self.exchange(from, to),
             false => (from, ProbeSubject::Connection(self.fleet.servers[&to].record.address)),
@@ -181,8 +186,8 @@ impl Planner {
         let controls =
             partners.iter().flat_map(|&partner| [low, high].map(|end| probe(end, partner))).collect();
         let are_free = [low, high].iter().all(|end| self.can_probe(&self.fleet.servers[end]));
-        are_free
-            .then(|| (vec![probe(low, high)], controls, partners.into_iter().chain([low, high]).collect()))
+        let ends = partners.into_iter().chain([low, high]).collect();
+        are_free.then(|| Design { own: vec![probe(low, high)], controls, ends })
     }
 
     fn exchange(&self, from: ServerId, with: ServerId) -> (ServerId, ProbeSubject) {
@@ -267,7 +272,8 @@ impl Planner {
             let has_had_time = |control: &Probe| control.is_finished || control.took_us >= best.took_us;
             return match best.is_finished && controls.iter().all(has_had_time) {
                 false => Outcome::Undecided,
-                true if usual_pace.is_some() || best.moved_bytes >= PROBE_BYTES.into() => Outcome::Good,
+                // Controls on full links can be as slow as a bad link that is idle, so matching them proves nothing.
+                true if best.moved_bytes >= PROBE_BYTES.into() => Outcome::Good,
                 true => Outcome::Excused,
             };
         };

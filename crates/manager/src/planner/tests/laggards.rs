@@ -163,8 +163,12 @@ fn a_server_on_a_bad_link_leaves_once_is_replaced_and_returns_only_when_the_link
     cluster.until_whole(seconds(15));
     cluster.run(seconds(60));
     assert!(cluster.memberships(3) == 0 && cluster.chains().iter().all(|chain| chain.joiner.is_none()));
-    cluster.nodes[3].link_mibps = 100;
-    cluster.until(seconds(15), |cluster| cluster.memberships(3) > 0);
+    // Nor does it return when the other links are so full that probes over them are just as slow.
+    cluster.nodes.iter_mut().for_each(|node| node.link_mibps = 1);
+    cluster.run(seconds(60));
+    assert_eq!(cluster.memberships(3), 0);
+    cluster.nodes.iter_mut().for_each(|node| node.link_mibps = 100);
+    cluster.until(seconds(20), |cluster| cluster.memberships(3) > 0);
 }
 
 #[test]
