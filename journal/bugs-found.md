@@ -113,3 +113,8 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | A mount test on a busy machine: a hidden `ftruncate` after `open(O_TRUNC)` gave `EINTR` for no good reason | The kernel reports a close late, so the size from before the `open` still counted as possible | A size from before a truncating `open` is possible only for other descriptors | `ordinary_writers_meet_no_refusal` |
 | Full links: no batch of appends finished during a checkpoint | Batches queued behind its chunks, and meta gave each up after 5 s | [They have their own share, and meta waits for a slow chain](appends-on-full-links.md) | `appends_and_small_writes_return_while_a_checkpoint_is_stuck_on_slow_chains` |
 | A host on a slow, lossy link never finished a large write | TCP backed off for over a second, the server dropped the write, and the client began it again | [A silent sender is dropped only if another write needs its memory](lost-segments.md) | `a_write_whose_sender_pauses_is_kept_while_nobody_waits_for_its_memory` |
+| Review: **a hung drive beside a dead server blocked its chains for ever** | A slow member never left a chain of two, and the repair needed it to answer | [A stalled member leaves](faulty-parts.md) if a healthy one remains and there is a spare | `a_hung_drive_leaves_a_chain_of_two_if_there_is_somewhere_to_rebuild`; the simulator's `StalledMemberKept` |
+| Review: a hung replacement drive blocked repair while spares were idle | Only clients' writes could put a drive under suspicion, and a joiner gets none | Any work that waits with nothing finishing is a symptom | `a_hung_replacement_drive_makes_way_for_spares`; `FaultyJoinerKept` |
+| Review: a demoted drive left its chains on two copies for ten minutes | Its chains waited for it as they do for a server that is restarting | They take spares after five seconds | `a_demoted_drive_is_replaced_without_the_wait_for_a_dead_one`; `FaultyPartAwaited` |
+| Review: a server that lost 30% of its packets was never taken out, and one on a slow link flapped | Only total silence counted against a link, and a heartbeat was enough to return | Links are probed by their neighbours, before leaving and before returning | `a_server_on_a_bad_link_leaves_once_is_replaced_and_returns_only_when_the_link_is_good`; `ReadmittedWithoutTrial` |
+| Separate machines: the first version of those probes parted dozens of healthy pairs of servers | Eight connections opened at one instant all fell into one burst of loss on a full link | [Forty attempts over two seconds](faulty-parts.md#what-full-links-did-to-the-first-version), and busy links are always excused | `on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_seconds` |

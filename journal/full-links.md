@@ -35,7 +35,7 @@ recent ones took, which covers queues, losses and a busy processor at once, and 
 | **The same; 100 times its excess over 30 ms, up to 15 s** | None in three checkpoints. One in the run with 400 hosts asking for more than the links had |
 
 The price: on a full link, a real cut between just two servers stalls their shared chains' overwrites for up to 17 s, where it was 5. A dead, frozen or wholly cut-off server still costs its 2 s lease,
-and with quick heartbeats nothing changes.
+and with quick heartbeats nothing changes. [Trials](faulty-parts.md) have since replaced the long wait, and such a cut costs about 4 s.
 
 ## A collapse
 

@@ -3,6 +3,8 @@
 **Problem.** A write is acknowledged by all three members, so one slow drive caps every chain that it is in, and a checkpoint
 striped over all chains runs at that drive's speed. Acknowledging at two of three would break the first promise.
 
+The rules for probes and demotion below have since become part of [one mechanism for drives and links](faulty-parts.md).
+
 `scripts/slow-disks` repeats the measurements: 12 servers of 2 drives at 50 MiB/s, on tmpfs, 2 mounts. Each trial starts a fresh
 lab, measures it healthy, slows random drives to a tenth without warning, and measures again. Every byte is restored and checked. The
 machine was at a load of 60 to 180 on 32 cores, but the throttle was the limit: a healthy 2 GiB checkpoint takes 5.3 to 5.8 s, which
