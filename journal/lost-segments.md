@@ -43,3 +43,12 @@ Runs of 20 s, alternating. Ten writers saturate the client's machine, which sets
 
 Every socket used to be set to CUBIC, which overrode a site's choice of, say, DCTCP. Now the machine's own algorithm applies, and `--congestion-control`
 chooses another for a storage server or a mount. One exception remains: without that flag, CUBIC replaces BBR, which costs a third of the read rate.
+
+## A host on a slow, lossy link
+
+Under `catena lab cut DIR mount-0 --mbit 10`, which drops what exceeds that rate, a write of 16 MiB and its `fsync` had not finished after 50 s. The link
+needs 13. Servers dropped each chunk after a silent second, as above. With that changed it still did not finish in 45 s: the client hedged each of its four
+chunks twice, and so tripled the bytes. Its pings are small and pass such a link at once, so it did not take the link for full.
+
+Now three or more writes to healthy chains, of which none has finished, are not hedged, and the first to finish sets the pace for the rest. The write takes 12.4, 12.4 and 12.5 s.
+One or two chunks alone on such a link are still hedged.

@@ -133,7 +133,12 @@ impl Hedging {
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
             Some(&usual) if peers.len() >= PEERS_NEEDED => usual * LAG_FACTOR + LAG_SLACK,
             _ if excuse == Excuse::FullLinks => return false,
-            _ => LONE_LAG * self.under_way.max(1) as u32,
+            // Writes to several healthy chains that are all late are waiting for this host's own link.
+            _ if excuse == Excuse::Chance && peers.is_empty() && self.under_way >= PEERS_NEEDED => {
+                return false;
+            }
+            _ => (LONE_LAG * self.under_way.max(1) as u32)
+                .max(*peers.last().unwrap_or(&Duration::ZERO) * LAG_FACTOR),
         };
         if now - began < lag {
             return false;
@@ -293,6 +298,16 @@ mod tests {
         assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
         hedging.under_way = 2;
         assert!(hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
+    }
+
+    #[test]
+    fn a_few_writes_that_share_a_slow_link_are_not_hedged_before_or_after_the_first_ends() {
+        let mut hedging = Hedging { under_way: 4, ..Hedging::default() };
+        assert!(!hedging.should_hedge(BYTES, at(0), at(9000), Excuse::Chance));
+        assert!(hedging.should_hedge(BYTES, at(0), at(9000), Excuse::None));
+        hedging.note_finished(BYTES, at(0), at(10_000));
+        hedging.under_way = 3;
+        assert!(!hedging.should_hedge(BYTES, at(0), at(13_000), Excuse::Chance));
     }
 
     #[test]
