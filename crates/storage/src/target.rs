@@ -65,6 +65,8 @@ pub struct Target {
     slots: RwLock<HashMap<ChainId, Arc<Slot>>>,
     mail: SyncSender<Mail>,
     last_tick: Mutex<Instant>,
+    /// The capacity and the free bytes at the last tick. Asking a hung drive's file system could block the heartbeat.
+    space: Mutex<(u64, u64)>,
     background_turn: Mutex<()>,
     failure: OnceLock<String>,
     is_damaged: AtomicBool,
@@ -76,6 +78,7 @@ impl Target {
         let target = Arc::new(Self {
             id: drive.id(),
             witness: Witness::new(&drive),
+            space: drive.space().into(),
             drive,
             opening,
             peers,
@@ -138,7 +141,7 @@ impl Target {
     }
 
     pub fn report(&self, slot: u16, with_holdings: bool, with_chains: bool) -> TargetReport {
-        let (capacity_bytes, free_bytes) = self.drive.space();
+        let (capacity_bytes, free_bytes) = *self.space.lock();
         let slots = self.slots();
         let notes = slots.iter().flat_map(|slot| slot.notes()).collect();
         let hot_files = with_holdings.then(|| self.meter.take_hot_files());
@@ -229,6 +232,8 @@ impl Target {
             if Instant::now() >= tick_at {
                 self.slots().iter().filter(|slot| slot.is_busy()).for_each(|slot| slot.step(Event::Tick));
                 self.drive.failure().into_iter().for_each(|reason| self.fail(reason));
+                let space = self.drive.space();
+                *self.space.lock() = space;
                 *self.last_tick.lock() = Instant::now();
                 tick_at = Instant::now() + TICK;
             }
