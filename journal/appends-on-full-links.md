@@ -45,6 +45,12 @@ the 32 MiB at which meta makes appenders wait. Either would turn the stuck batch
 We chose to mark meta's writes, and not to raise the size that counts as small. A batch grows with the time that the last one took, so with any
 limit one slow batch puts the next over it, and from then on they all wait with the checkpoint.
 
+## A second way to wait
+
+The regression test failed once on a busy machine. Looking for the reason we found another cause, which a test of meta alone then reproduced. A file stays shared only while its writers take turns within two seconds.
+After a pause, meta offered the next writer ownership, and ownership waits until every earlier append is written. Now a file stays shared while it has
+unwritten appends from another host. A host that is the only appender still waits for its own.
+
 ## What is left
 
 The link itself is the one queue where an append has no share. A batch is one TCP flow among dozens on a link of 10 MB/s, and crosses three

@@ -200,6 +200,10 @@ impl Volume {
         self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete || !backlog.records.is_empty())
     }
 
+    pub(super) fn has_backlog_of_others(&self, inode: InodeId, client: ClientId) -> bool {
+        self.backlogs.get(&inode).is_some_and(|backlog| backlog.records.iter().any(|it| it.client != client))
+    }
+
     /// A backlog came before every call that waits on its file. If it needs a repair, they must not take again
     /// the leases that have just been given up for that.
     pub(super) fn prepare_for_backlog(&mut self, inode: InodeId) {

@@ -275,6 +275,8 @@ impl Volume {
         self.note_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
         let has_company =
             self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.is_lapsed(other));
+        // Ownership would have to wait until the others' appends are written, which is slow on a full link.
+        let has_company = has_company || self.has_backlog_of_others(inode, client);
         if want == Want::Write && (has_company || self.is_contended(inode)) {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);

@@ -210,3 +210,16 @@ fn no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more() {
     rig.call(B, Operation::Wrote { inode, reserved: Some(20..30) }).unwrap();
     assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 30);
 }
+
+#[test]
+fn a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_idle() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("log", 10);
+    order(&mut rig, A, inode, 1);
+    rig.pass(2 * crate::volume::grants::CONTENTION);
+    let ask = rig.send(B, acquire(inode, Want::Write));
+    let granted = node(rig.answer(ask).expect("the batch is still being written")).grant;
+    assert!(matches!(granted, Some((Mode::SharedWrite(_), _))));
+    order(&mut rig, B, inode, 2);
+    assert_eq!(write_all(&mut rig), [1, 2]);
+}
