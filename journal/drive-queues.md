@@ -48,4 +48,18 @@ A read is refused if 256 are waiting, or if the device has finished nothing for 
 so that a very slow drive with the last copy of a chunk can still be read. Writes are never refused by the queue: no other drive can do
 them, and the write budget bounds their number.
 
+### What the shares cost
+
+Twelve drives throttled to 50 MiB/s, training at 70% of their sum, and one checkpoint of 384 MiB. Three alternating runs, at a load of over 200:
+
+| | Accelerators busy | Checkpoint, s | Read p99, ms | Slowest append, ms |
+|---|---|---|---|---|
+| `c411024` | 96.6, 100, 99.3% | 4.9, 5.0, 5.0 | 575, 579, 583 | 788, 1,049, 539 |
+| With the queue | 100, 100, 99.9% | 6.3, 6.4, 6.4 | 688, 684, 679 | 474, 496, 521 |
+
+The checkpoint pays for the reads' share, as intended. The reads' p99 rose, which we did not expect and have not explained.
+
+    catena lab up DIR --drive-mibps 50
+    catena bench train DIR/mnt/* --access direct --data 512M --hosts 8 --seconds 15 --checkpoint-size 384M --checkpoint-every 30 --gibps 0.41
+
 `catena_drive_waiting` and `catena_drive_oldest_wait_seconds` show the queue, and `catena_storage_refusals_total{reason="busy"}` counts refusals.
