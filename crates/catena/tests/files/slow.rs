@@ -55,30 +55,33 @@ fn appends_and_small_writes_return_while_a_checkpoint_is_stuck_on_slow_chains() 
         let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
         file.client.write_for_kernel(file.handle, aim, &[number], Shortcuts::default()).unwrap();
     };
-    // Taking turns makes the file shared.
-    (0..10).for_each(append);
-    assert_eq!(logs[0].size(), 10);
+    let bytes = pattern(3, 12 * CHUNK);
     let [checkpoint, small] = ["checkpoint", "small"].map(|name| File::open(&host, name));
     let servers = cluster.plan().nodes(Kind::Storage);
     let set_rate = |mibps| servers.iter().for_each(|&server| cluster.slow(server, 0, mibps).unwrap());
+    // Taking turns makes the file shared, and keeps it so until the throttle has taken effect.
+    (0..10).for_each(append);
+    assert_eq!(logs[0].size(), 10);
     set_rate(Some(0));
-    sleep(Duration::from_millis(300));
+    for number in 10..20 {
+        sleep(Duration::from_millis(30));
+        append(number);
+    }
 
-    let bytes = pattern(3, 12 * CHUNK);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             (0..12).for_each(|index| checkpoint.write(index * CHUNK, &bytes[index * CHUNK..][..CHUNK]))
         });
-        append(10);
+        append(20);
         // Longer than meta waits for a chain that takes no writes.
         sleep(Duration::from_secs(6));
-        let calls = [scope.spawn(|| append(11)), scope.spawn(|| small.write(0, b"small"))];
+        let calls = [scope.spawn(|| append(21)), scope.spawn(|| small.write(0, b"small"))];
         let _ = catena_lab::poll(Duration::from_secs(20), || Ok(calls.iter().all(|it| it.is_finished())));
         let returned = calls.each_ref().map(|call| call.is_finished());
         set_rate(None);
         assert_eq!(returned, [true; 2]);
     });
-    assert_eq!(logs[0].contents(), Vec::from_iter(0..12));
+    assert_eq!(logs[0].contents(), Vec::from_iter(0..22));
     [checkpoint, small].into_iter().for_each(File::close);
     assert_same(&load(&logs[1].client, "checkpoint"), &bytes);
     assert_eq!(load(&logs[1].client, "small"), b"small");
