@@ -25,6 +25,7 @@ append is on its chain, as `fsync` does. One run each, on a shared machine of 32
 | 12 | 2 s | With the shares | 0.35 s | 30 s | 0 | 55.9 s |
 | 6 | 10 s | `c411024` | 1.63 s | 86 s | 13 | 115.6 s |
 | 6 | 10 s | With the shares | 0.27 s | 15 s | 0 | 111.6 s |
+| 12 | 10 s | With the shares and [the new timers](lost-segments.md) | 0.26 s | 11.5 s | 0 | 55.7 s |
 
 We did not reproduce an append *call* of minutes. In these runs each fence and trim took under two seconds, and the backlog never reached
 the 32 MiB at which meta makes appenders wait. Either would turn the stuck batches into stuck calls.
