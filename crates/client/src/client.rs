@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::budget::Budget;
 use crate::cache::Cache;
-use crate::data_cache::{DataCache, default_cache_mib};
+use crate::data_cache::{DataCache, PREFETCH_THREADS, default_cache_mib};
 use crate::file::Handles;
 use crate::inode::Inode;
 use crate::pool::Pool;
@@ -262,7 +262,7 @@ impl Core {
             senders: Pool::new("sender", SENDERS),
             small_senders: Pool::new("sender", SENDERS),
             overwrites: Mutex::default(),
-            prefetchers: Pool::new("prefetcher", 32),
+            prefetchers: Pool::new("prefetcher", PREFETCH_THREADS),
             recalls: Pool::new("recall", RECALL_THREADS),
             chores: Pool::new("chore", CHORE_THREADS),
             stopped: AtomicBool::new(false),

@@ -223,7 +223,7 @@ impl Core {
             let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
             (piece, place, part)
         });
-        let stored_end = self.fetch_scattered(id, parts)?;
+        let stored_end = self.fetch_scattered(id, parts, &|| false)?;
         Ok(map.first().map_or(0, |(first, _)| stored_end.saturating_sub(first.start()) as usize))
     }
 
@@ -233,6 +233,7 @@ impl Core {
         &self,
         id: InodeId,
         parts: impl Iterator<Item = (Piece, Option<Place>, &'a mut [u8])>,
+        cancelled: &dyn Fn() -> bool,
     ) -> Result<u64> {
         let (mut requests, mut stored_end) = (Vec::new(), 0);
         for (piece, place, part) in parts {
@@ -243,7 +244,8 @@ impl Core {
                 None => part.fill(0),
             }
         }
-        let outcomes = self.patiently(|patience| self.chunks.read(&mut requests, patience))?;
+        let outcomes =
+            self.patiently_unless(cancelled, |patience| self.chunks.read(&mut requests, patience))?;
         for (request, outcome) in requests.iter_mut().zip(outcomes) {
             let bytes = complete(request, outcome)?;
             if bytes > 0 {

@@ -7,6 +7,7 @@ use catena_types::Moment;
 use catena_wire::meta::{self, Release, Tenure, VolumeId};
 
 use crate::client::Core;
+use crate::data_cache::PREFETCH_THREADS;
 use crate::inode::{Inode, State};
 
 pub(crate) const CHORE_THREADS: usize = 32;
@@ -32,6 +33,7 @@ impl Core {
             self.tend_stalls(now);
             self.chores.make_up_for_stuck_jobs(CHORE_THREADS);
             self.recalls.make_up_for_stuck_jobs(RECALL_THREADS);
+            self.prefetchers.make_up_for_stuck_jobs(PREFETCH_THREADS);
             self.cache.invalidator.make_up_for_stuck_jobs();
             self.drop_pages_of_expired_sessions();
             self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));

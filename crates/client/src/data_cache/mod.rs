@@ -37,6 +37,7 @@ use crate::inode::{Guard, State};
 use crate::piece::{CHUNK, piece_of};
 use crate::{Handle, Result};
 
+pub(crate) const PREFETCH_THREADS: usize = 32;
 /// From this size on, copying a read out of the cache costs more than keeping it is likely to save.
 const LEAST_UNCOPIED_BYTES: u64 = 512 << 10;
 
@@ -173,7 +174,7 @@ impl Core {
         let own = Vec::from_iter(sources.iter().filter(|it| it.claim()).map(|it| (&**it, place(it))));
         Guard::unlocked(state, || {
             orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(id, lease, extent, place));
-            self.fetch_extents(id, &own);
+            self.fetch_extents(id, &own, &|| false);
             let parts: Result<Option<Vec<_>>> = sources.iter().map(|extent| extent.read(range)).collect();
             self.data.with(|store, _| match parts {
                 Ok(Some(_)) => {
@@ -185,7 +186,7 @@ impl Core {
         })
     }
 
-    /// An extent that has been evicted by the time a thread is free is not fetched.
+    /// The fetch is given up if the extent is evicted first, so a chain that is down does not keep threads and buffers.
     fn fetch_ahead(
         self: &Arc<Self>,
         id: InodeId,
@@ -196,7 +197,7 @@ impl Core {
         let core = self.clone();
         self.prefetchers.run(move || {
             let Some(extent) = extent.upgrade().filter(|extent| extent.claim()) else { return };
-            core.fetch_extents(id, &[(&extent, place)]);
+            core.fetch_extents(id, &[(&extent, place)], &|| Arc::strong_count(&extent) == 1);
             if extent.has_failed() {
                 core.data.with(|store, _| store.abandon(lease, &extent));
             }
@@ -204,7 +205,7 @@ impl Core {
     }
 
     /// Fetches claimed extents in parallel.
-    fn fetch_extents(&self, id: InodeId, extents: &[(&Extent, Option<Place>)]) {
+    fn fetch_extents(&self, id: InodeId, extents: &[(&Extent, Option<Place>)], cancelled: &dyn Fn() -> bool) {
         if extents.is_empty() {
             return;
         }
@@ -213,7 +214,7 @@ impl Core {
         let parts = extents.iter().zip(&mut buffers).map(|((extent, place), buffer)| {
             (piece_of(&extent.range, extent.range.start / CHUNK), *place, &mut buffer[..])
         });
-        let is_fetched = self.fetch_scattered(id, parts).is_ok();
+        let is_fetched = self.fetch_scattered(id, parts, cancelled).is_ok();
         for ((extent, _), buffer) in extents.iter().zip(buffers) {
             extent.complete(is_fetched.then(|| buffer.freeze()));
         }

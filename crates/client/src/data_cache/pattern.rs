@@ -5,6 +5,9 @@
 //! of finished runs are recorded, and **a byte is fetched ahead only if four in five similar runs went on to read
 //! it**. This one rule reads far ahead of programs that stream whole files, stops near the end of a sample, and fetches
 //! nothing extra for random reads. A file with too few recorded runs is judged by those of the whole host.
+//!
+//! Reads that go backwards, or forwards with wide gaps, make no run. If they keep a constant *stride*, one more is
+//! fetched ahead for every five that have kept it.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -46,10 +49,40 @@ impl Read {
 pub(super) struct Forecast {
     /// How many bytes after the read are likely to be read too.
     pub ahead: u64,
+    /// If present, `ahead` is zero.
+    pub stride: Option<Stride>,
     /// How long the run has lasted so far.
     pub age: Duration,
     /// Another run is reading what this one has read, and so will probably want these bytes as well.
     pub is_followed: bool,
+}
+
+/// Reads that start at equal distances, and do not make a run.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stride {
+    /// Never zero.
+    pub bytes: i64,
+    pub likely_reads: u64,
+}
+
+/// Where a handle's latest read started, how far that was from the one before, and how often that distance has recurred.
+#[derive(Clone, Copy, Default)]
+struct Steps {
+    start: u64,
+    distance: i64,
+    repeats: u64,
+}
+
+impl Steps {
+    fn next(self, start: u64) -> Self {
+        let distance = start.wrapping_sub(self.start) as i64;
+        Self { start, distance, repeats: if distance == self.distance { self.repeats + 1 } else { 0 } }
+    }
+
+    fn stride(self) -> Option<Stride> {
+        let likely_reads = self.repeats / ODDS as u64;
+        (likely_reads > 0 && self.distance != 0).then_some(Stride { bytes: self.distance, likely_reads })
+    }
 }
 
 /// Runs are similar if they began alike.
@@ -71,6 +104,7 @@ struct Run {
     skipped: u64,
     /// Where read-ahead has got to.
     ordered_to: u64,
+    steps: Steps,
     began: Moment,
     last_read: Moment,
     is_recorded: bool,
@@ -126,6 +160,7 @@ impl Run {
             length: 0,
             skipped: 0,
             ordered_to: 0,
+            steps: Steps::default(),
             began: read.now,
             last_read: read.now,
             is_recorded: false,
@@ -171,9 +206,12 @@ impl Run {
 impl FilePattern {
     /// Adds a read to the run that it continues, or begins a run with it.
     pub fn observe(&mut self, read: &Read, host: &mut HostPattern) -> Forecast {
+        let steps = self.runs.iter().rfind(|run| run.handle == read.handle).map(|run| run.steps);
         let mut run = self.take_run(read, host);
+        run.steps = steps.unwrap_or_default().next(read.range.start);
         let is_at_front = read.range.end == run.span.end && run.is_dense();
-        let ahead = if is_at_front { self.likely_rest(&run, host) } else { 0 };
+        let stride = run.steps.stride().filter(|stride| stride.bytes < 0 || !is_at_front || run.length == 0);
+        let ahead = if is_at_front && stride.is_none() { self.likely_rest(&run, host) } else { 0 };
         let is_behind = |other: &Run| {
             (run.span.start + 1..=read.range.start).contains(&other.span.end)
                 && other.length > 0
@@ -186,7 +224,7 @@ impl FilePattern {
         }
         let age = read.now - run.began;
         self.runs.push(run);
-        Forecast { ahead, age, is_followed }
+        Forecast { ahead, stride, age, is_followed }
     }
 
     /// Notes that the latest read's run is being read ahead up to `offset`. Returns whether that is further than before.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use catena_types::BLOCK_BYTES;
 
 use super::extent::Extent;
-use super::pattern::{FilePattern, Forecast, Read};
+use super::pattern::{FilePattern, Forecast, Read, Stride};
 use super::store::{LeaseId, Store};
 use crate::piece::CHUNK;
 
@@ -20,6 +20,7 @@ const LARGE_READ_BYTES: u64 = 512 << 10;
 /// One huge page.
 const LARGEST_STEP_BYTES: u64 = 2 << 20;
 const MOST_AHEAD_BYTES: u64 = 16 << 20;
+const MOST_STRIDED_FETCHES: u64 = 8;
 /// A run may take this share of the read-ahead memory that is still free, so that some is always left for the next.
 const SHARES_OF_ROOM: u64 = 4;
 const LEAST_PATIENCE: Duration = Duration::from_millis(50);
@@ -80,7 +81,11 @@ impl Planner<'_> {
         let bypasses = may_bypass && is_missing && window.own_end == range.end;
         let sources = if bypasses { Vec::new() } else { self.cover_read(window.own_end) };
         let is_due = window.end > range.end && (pattern.advance_read_ahead(window.end) || is_missing);
-        let orders = if is_due { self.order(range.end..window.end, window.step) } else { Vec::new() };
+        let orders = match self.forecast.stride {
+            Some(stride) => self.order_strided(stride),
+            None if is_due => self.order(range.end..window.end, &(range.end..window.end), window.step),
+            None => Vec::new(),
+        };
         Plan { sources, orders }
     }
 
@@ -119,19 +124,40 @@ impl Planner<'_> {
         }
         let longer = start..own_end.max(end).min(gap.end);
         (own_end.min(gap.end) > self.read.range.end)
-            .then(|| self.insert_ahead(longer, gap.start))
+            .then(|| self.insert_ahead(longer, &gap))
             .flatten()
-            .unwrap_or_else(|| self.store.insert(self.lease, start..end.min(gap.end), gap.start))
+            .unwrap_or_else(|| self.store.insert(self.lease, start..end.min(gap.end), &gap))
     }
 
-    fn order(&mut self, range: Range<u64>, step: u64) -> Vec<Arc<Extent>> {
+    /// Orders the furthest two of the reads that a stride predicts. The nearer ones were ordered by earlier reads.
+    fn order_strided(&mut self, stride: Stride) -> Vec<Arc<Extent>> {
+        let (Range { start, end }, size) = (self.read.range.clone(), self.read.file_size);
+        // Reads that are closer together than a block share their fetches.
+        let (spacing, memory) = (stride.bytes.unsigned_abs(), (end - start).max(BLOCK));
+        let room = self.store.read_ahead_room(self.read.now) as u64 / SHARES_OF_ROOM;
+        let most_fetches = (room.min(MOST_AHEAD_BYTES) / memory).min(MOST_STRIDED_FETCHES);
+        let reads = stride.likely_reads.min(most_fetches * (BLOCK / spacing).max(1));
+        let starts = (reads.max(2) - 1..=reads)
+            .filter_map(|read| start.checked_add_signed(stride.bytes.checked_mul(read as i64)?));
+        let mut orders = Vec::new();
+        for next in starts.filter(|&next| next < size) {
+            let wanted = next..size.min(next + (end - start));
+            let blocks = wanted.start / BLOCK * BLOCK..wanted.end.next_multiple_of(BLOCK).min(size);
+            let range = if end - start < BLOCK { blocks } else { wanted.clone() };
+            let wanted = if spacing == end - start { range.clone() } else { wanted };
+            orders.extend(self.order(range, &wanted, CHUNK));
+        }
+        orders
+    }
+
+    fn order(&mut self, range: Range<u64>, wanted: &Range<u64>, step: u64) -> Vec<Arc<Extent>> {
         let (mut orders, mut offset) = (Vec::new(), range.start);
         while offset < range.end {
             offset = match self.store.find(self.lease, offset) {
                 Ok(extent) => extent.range.end,
                 Err(next) => {
                     let end = range.end.min(next).min((offset / step + 1) * step);
-                    let Some(extent) = self.insert_ahead(offset..end, offset) else { break };
+                    let Some(extent) = self.insert_ahead(offset..end, wanted) else { break };
                     orders.push(extent);
                     end
                 }
@@ -141,8 +167,8 @@ impl Planner<'_> {
     }
 
     /// A run that has been quiet for several times its age has probably ended.
-    fn insert_ahead(&mut self, range: Range<u64>, wanted_from: u64) -> Option<Arc<Extent>> {
+    fn insert_ahead(&mut self, range: Range<u64>, wanted: &Range<u64>) -> Option<Arc<Extent>> {
         let patience = (4 * self.forecast.age).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        self.store.insert_ahead(self.lease, range, wanted_from, self.read.now + patience)
+        self.store.insert_ahead(self.lease, range, wanted, self.read.now + patience)
     }
 }

@@ -28,6 +28,8 @@ const PROBATION: Duration = Duration::from_secs(10);
 const REUSED: Duration = Duration::from_secs(600);
 /// A second read that comes sooner than this says nothing about the future: it is another rank of the same job.
 const REUSE_DELAY: Duration = Duration::from_secs(1);
+/// How long an extent that its run has passed over waits for reads that are out of order.
+const PASSED_GRACE: Duration = Duration::from_millis(50);
 /// Without pressure, unread extents get this much longer.
 const UNREAD_GRACE: Duration = Duration::from_secs(5);
 /// A large buffer takes up to two of the 65,530 memory mappings that Linux allows a process by default.
@@ -61,9 +63,13 @@ struct Entry {
     extent: Arc<Extent>,
     /// Its queue, and when it may be evicted from there.
     queued: Option<(Stage, Moment)>,
+    /// How many more bytes are expected to be read, and where they end.
     unread_bytes: u64,
+    wanted_to: u64,
     /// The end of the furthest read.
     read_to: u64,
+    /// What its latest reader asked for.
+    retention: Retention,
 }
 
 #[derive(Default)]
@@ -130,17 +136,23 @@ impl Store {
         while self.unread_bytes() > self.read_ahead_bytes / 2
             && let Some(key) = self.queue(Stage::Unread).first_due(now)
         {
-            self.remove(key);
+            self.keep_or_free(key, now);
         }
         self.read_ahead_bytes.saturating_sub(self.unread_bytes())
     }
 
-    /// Adds an extent in a gap, of which the bytes from `wanted_from` on are expected to be read.
-    pub fn insert(&mut self, lease: LeaseId, range: Range<u64>, wanted_from: u64) -> Arc<Extent> {
-        let (extent, read_to) = (Arc::new(Extent::new(range.clone())), wanted_from.max(range.start));
-        let entry =
-            Entry { extent: extent.clone(), queued: None, unread_bytes: range.end - read_to, read_to };
-        self.entries.insert((lease, range.start), entry);
+    /// Adds an extent in a gap. Only the part of it that lies in `wanted` is expected to be read.
+    pub fn insert(&mut self, lease: LeaseId, range: Range<u64>, wanted: &Range<u64>) -> Arc<Extent> {
+        let (wanted, extent) = (overlap(&range, wanted), Arc::new(Extent::new(range)));
+        let entry = Entry {
+            extent: extent.clone(),
+            queued: None,
+            unread_bytes: wanted.end.saturating_sub(wanted.start),
+            wanted_to: wanted.end,
+            read_to: 0,
+            retention: Retention::Never,
+        };
+        self.entries.insert((lease, extent.range.start), entry);
         extent
     }
 
@@ -149,12 +161,12 @@ impl Store {
         &mut self,
         lease: LeaseId,
         range: Range<u64>,
-        wanted_from: u64,
+        wanted: &Range<u64>,
         protected_until: Moment,
     ) -> Option<Arc<Extent>> {
         let bytes = Extent::new(range.clone()).memory_bytes();
         (self.unread_bytes() + bytes <= self.read_ahead_bytes).then(|| {
-            let extent = self.insert(lease, range, wanted_from);
+            let extent = self.insert(lease, range, wanted);
             self.enqueue((lease, extent.range.start), Stage::Unread, protected_until);
             extent
         })
@@ -174,13 +186,18 @@ impl Store {
         else {
             return;
         };
-        let is_reread = part.start < entry.read_to;
+        let (is_first_read, is_reread) = (entry.read_to == 0, part.start < entry.read_to);
         entry.unread_bytes = entry.unread_bytes.saturating_sub(part.end - part.start);
         entry.read_to = entry.read_to.max(part.end);
-        let is_used_up = entry.unread_bytes == 0 && entry.read_to == extent.range.end;
-        match entry.queued {
-            None => self.keep_or_free(key, retention, now),
-            Some((Stage::Unread, _)) if is_used_up => self.keep_or_free(key, retention, now),
+        entry.retention = retention;
+        let is_used_up = entry.unread_bytes == 0 && entry.read_to >= entry.wanted_to;
+        let queued = entry.queued;
+        if is_first_read {
+            self.pass_over_extents_before(key, now);
+        }
+        match queued {
+            None => self.keep_or_free(key, now),
+            Some((Stage::Unread, _)) if is_used_up => self.keep_or_free(key, now),
             Some((Stage::Probation, due)) if is_reread && due + REUSE_DELAY <= now + PROBATION => {
                 self.promote(key, now)
             }
@@ -207,12 +224,24 @@ impl Store {
         while let Some((&(due, key), _)) = self.queue(Stage::Unread).order.first_key_value()
             && due + UNREAD_GRACE <= now
         {
-            self.remove(key);
+            self.keep_or_free(key, now);
         }
     }
 
-    fn keep_or_free(&mut self, key: Key, retention: Retention, now: Moment) {
-        let bytes = self.entries[&key].extent.memory_bytes();
+    /// A run that skips some bytes never uses its extents up. They give way once it has reached the one after them.
+    fn pass_over_extents_before(&mut self, (lease, mut start): Key, now: Moment) {
+        while let Some((&key, entry)) = self.entries.range((lease, 0)..(lease, start)).next_back()
+            && entry.extent.range.end == start
+            && matches!(entry.queued, Some((Stage::Unread, due)) if due > now + PASSED_GRACE)
+        {
+            self.enqueue(key, Stage::Unread, now + PASSED_GRACE);
+            start = key.1;
+        }
+    }
+
+    fn keep_or_free(&mut self, key: Key, now: Moment) {
+        let entry = &self.entries[&key];
+        let (bytes, retention) = (entry.extent.memory_bytes(), entry.retention);
         if retention != Retention::Never && self.make_room(bytes, retention, now) {
             self.enqueue(key, Stage::Probation, now + PROBATION);
         } else {

@@ -131,6 +131,25 @@ fn a_stream_that_arrives_out_of_order_is_fetched_once() {
 }
 
 #[test]
+fn reads_with_any_constant_stride_are_read_ahead() {
+    for (length, stride) in
+        [(100_000, 100_012), (4096, 8192), (4096, 1 << 20), (4096, -4096), (100_000, -300_000)]
+    {
+        let (mut host, mut shard) = (Host::new(0), file(1 << 40));
+        for start in (0..20_000).map(|step| (1u64 << 39).strict_add_signed(step * stride)) {
+            host.read(&mut shard, 1, start..start + length);
+        }
+        // Servers send whole blocks of 32 KiB.
+        let unavoidable = 20_000 * stride.unsigned_abs().min(length.max(32 * KIB) + 12);
+        assert!(
+            host.fetched < unavoidable + 20 * MIB && host.misses < 100,
+            "{stride}: {:?}",
+            host.take_figures()
+        );
+    }
+}
+
+#[test]
 fn small_files_read_in_small_calls_take_one_fetch_each() {
     let mut host = Host::new(0);
     (0..500).map(|number| 50_000 + number * 300).for_each(|size| host.run(&mut file(size), 0..size, 4 * KIB));
