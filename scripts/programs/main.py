@@ -8,6 +8,7 @@ import tempfile
 
 import dlio
 import mappings
+import patterns
 import small_files
 from harness import Place, on_ranks
 
@@ -18,6 +19,9 @@ PROGRAMS = {
         mappings.memmap_per_batch,
         mappings.hugging_face,
         mappings.safetensors,
+        patterns.ranks_read,
+        patterns.read_orders,
+        patterns.tar_shards,
         dlio.unet3d,
         dlio.resnet50,
         small_files.image_folder,
