@@ -209,7 +209,7 @@ fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leade
     files.iter().for_each(File::sync);
 }
 
-fn may_cut() -> bool {
+pub fn may_cut() -> bool {
     let is_root = rustix::process::geteuid().is_root();
     if !is_root {
         assert!(std::env::var_os("CI").is_none(), "cutting hosts off takes root");

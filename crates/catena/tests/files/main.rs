@@ -2,6 +2,7 @@
 
 mod ambiguous_writes;
 mod backups;
+mod caching;
 mod cluster;
 mod credentials;
 mod drives;
