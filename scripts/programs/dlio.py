@@ -27,7 +27,10 @@ def train(place, workload, accelerators, settings):
             "workflow.train": not generates,
         }
         command = ["mpiexec", "-n", str(accelerators), "dlio_benchmark", f"workload={workload}_h100"]
-        command += [f"hydra.run.dir={output}", *(f"++workload.{name}={value}" for name, value in everything.items())]
+        command += [
+            f"hydra.run.dir={output}",
+            *(f"++workload.{name}={value}" for name, value in everything.items()),
+        ]
         done = subprocess.run(
             command, cwd=place.local, env=environment, capture_output=True, text=True, timeout=LIMIT_SECONDS
         )
@@ -36,7 +39,10 @@ def train(place, workload, accelerators, settings):
     dlio(place.written, generates=True)
     dlio(place.read, generates=False)
     metric = json.loads((output / "summary.json").read_text())["metric"]
-    return {"accelerator use, %": metric["train_au_mean_percentage"], "MiB/s": metric["train_io_mean_MB_per_second"]}
+    return {
+        "accelerator use, %": metric["train_au_mean_percentage"],
+        "MiB/s": metric["train_io_mean_MB_per_second"],
+    }
 
 
 def unet3d(place):
@@ -52,5 +58,9 @@ def unet3d(place):
 
 def resnet50(place):
     """Four accelerators, and TFRecord files of 1,251 samples of 115 kB."""
-    settings = {"dataset.num_files_train": 4 * place.scaled(5), "reader.batch_size": 200, "train.computation_time": 0.112}
+    settings = {
+        "dataset.num_files_train": 4 * place.scaled(5),
+        "reader.batch_size": 200,
+        "train.computation_time": 0.112,
+    }
     return train(place, "resnet50", 4, settings)

@@ -1,4 +1,4 @@
-"""What the programs share: their directories, a stopwatch that also counts bytes, and several ranks at once."""
+"""What the programs share: their directories, a stopwatch that also counts bytes, and ranks."""
 
 import contextlib
 import dataclasses

@@ -35,21 +35,36 @@ def run(name, options):
     written = pathlib.Path(tempfile.mkdtemp(prefix=f"{name}-", dir=options.write_mount))
     try:
         with tempfile.TemporaryDirectory() as local:
-            figures = PROGRAMS[name](Place(written, options.read_mount / written.name, pathlib.Path(local), options.scale))
+            figures = PROGRAMS[name](
+                Place(written, options.read_mount / written.name, pathlib.Path(local), options.scale)
+            )
     finally:
         shutil.rmtree(written, ignore_errors=True)
-    text = "; ".join(f"{title} {value:,.0f}" if value >= 100 else f"{title} {value:.2f}" for title, value in figures.items())
+    text = "; ".join(
+        f"{title} {value:,.0f}" if value >= 100 else f"{title} {value:.2f}"
+        for title, value in figures.items()
+    )
     print(json.dumps({"program": name, **figures}) if options.json else f"{name}: {text}", flush=True)
 
 
 def main():
-    mount = lambda path: pathlib.Path(path).resolve(strict=True)
+    def mount(path):
+        return pathlib.Path(path).resolve(strict=True)
+
     parser = argparse.ArgumentParser(prog="real-programs", description=__doc__)
     parser.add_argument("write_mount", type=mount)
     parser.add_argument("read_mount", type=mount)
-    parser.add_argument("--only", nargs="+", choices=PROGRAMS, default=list(PROGRAMS), metavar="PROGRAM",
-                        help=f"any of {', '.join(PROGRAMS)}")
-    parser.add_argument("--scale", type=float, default=1, help="multiplies the sizes of the data (default: 1)")
+    parser.add_argument(
+        "--only",
+        nargs="+",
+        choices=PROGRAMS,
+        default=list(PROGRAMS),
+        metavar="PROGRAM",
+        help=f"any of {', '.join(PROGRAMS)}",
+    )
+    parser.add_argument(
+        "--scale", type=float, default=1, help="multiplies the sizes of the data (default: 1)"
+    )
     parser.add_argument("--json", action="store_true", help="print a JSON object for each program")
     options = parser.parse_args()
     for name in options.only:

@@ -5,7 +5,6 @@ import os
 import time
 
 import numpy
-
 from harness import MIB, measured, on_ranks, require
 
 TOKENS_IN_SAMPLE, SAMPLES_IN_BATCH, BATCHES = 1024, 12, 500
@@ -28,7 +27,7 @@ def read_samples(mapped, tokens, starts):
 
 
 def warm_memmap(place):
-    """Samples a memmap whose pages are all present: alone, and while another process keeps opening the file."""
+    """Samples a memmap whose pages are all present: alone, and beside a process that keeps opening it."""
     tokens = write_tokens(place, place.scaled(256))
     mapped = map_tokens(place)
     require(numpy.array_equal(mapped, tokens), "the tokens differ")
@@ -57,7 +56,9 @@ def warm_memmap(place):
 def memmap_per_batch(place):
     """Makes a new memmap for each batch, as nanoGPT does, and reads the same samples twice."""
     tokens = write_tokens(place, place.scaled(1024))
-    batches = numpy.random.randint(len(tokens) - TOKENS_IN_SAMPLE, size=(place.scaled(BATCHES), SAMPLES_IN_BATCH))
+    batches = numpy.random.randint(
+        len(tokens) - TOKENS_IN_SAMPLE, size=(place.scaled(BATCHES), SAMPLES_IN_BATCH)
+    )
     figures = {"MiB used in a pass": batches.size * TOKENS_IN_SAMPLE * tokens.itemsize / MIB}
     for name in ["first", "second"]:
         with measured() as cost:
@@ -93,7 +94,10 @@ def safetensors(place):
 
     torch.set_num_threads(1)  # The ranks are forked, and a pool of threads would not survive that.
     count, mib_each = place.scaled(64), 32
-    random = lambda: torch.frombuffer(bytearray(numpy.random.bytes(mib_each * MIB)), dtype=torch.int64)
+
+    def random():
+        return torch.frombuffer(bytearray(numpy.random.bytes(mib_each * MIB)), dtype=torch.int64)
+
     weights = {f"layer{number}": random() for number in range(count)}
     safetensors.torch.save_file(weights, place.written / "weights")
 

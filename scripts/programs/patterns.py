@@ -1,4 +1,4 @@
-"""Plain reads in the orders that loaders and file formats produce. Each reads a new file, so nothing is cached."""
+"""Plain reads in the orders that loaders and file formats produce. Each reads a file that is not cached."""
 
 import concurrent.futures
 import io
@@ -8,7 +8,6 @@ import tarfile
 import time
 
 import numpy
-
 from harness import MIB, measured, on_ranks, require
 
 KIB = 1024
@@ -31,7 +30,10 @@ def read_all(descriptor, content, offsets, length):
 
 
 def figures(name, used, cost):
-    return {f"{name}, MiB/s": used / MIB / cost.seconds, f"{name}, times fetched": cost.fetched_mib * MIB / used}
+    return {
+        f"{name}, MiB/s": used / MIB / cost.seconds,
+        f"{name}, times fetched": cost.fetched_mib * MIB / used,
+    }
 
 
 def read_orders(place):
@@ -50,7 +52,9 @@ def read_orders(place):
         offsets = iter([int(offset) for offset in choose(len(content))])
         with open(place.read / name, "rb") as file, concurrent.futures.ThreadPoolExecutor(threads) as pool:
             with measured() as cost:
-                readers = [pool.submit(read_all, file.fileno(), content, offsets, length) for _ in range(threads)]
+                readers = [
+                    pool.submit(read_all, file.fileno(), content, offsets, length) for _ in range(threads)
+                ]
                 used = sum(reader.result() for reader in readers)
         results |= figures(name, used, cost)
         (place.written / name).unlink()
@@ -75,7 +79,7 @@ def tar_shards(place):
 
 
 def ranks_read(place):
-    """Eight ranks read all of one file in 4 MiB calls: together, and then a new file with starts half a second apart."""
+    """Eight ranks read all of one file in 4 MiB calls: together, and with starts half a second apart."""
     results = {}
     for name, gap_seconds in [("together", 0), ("staggered", 0.5)]:
         content = write_random(place, name, 2048)
@@ -86,6 +90,9 @@ def ranks_read(place):
                 read_all(file.fileno(), content, range(0, len(content), 4 * MIB), 4 * MIB)
 
         cost = on_ranks(8, load)
-        results |= {f"{name}, seconds": cost.seconds, f"{name}, times fetched": cost.fetched_mib * MIB / len(content)}
+        results |= {
+            f"{name}, seconds": cost.seconds,
+            f"{name}, times fetched": cost.fetched_mib * MIB / len(content),
+        }
         (place.written / name).unlink()
     return results

@@ -9,14 +9,15 @@ import subprocess
 import sys
 
 import numpy
-
 from harness import LIMIT_SECONDS, measured, require
 
 IMAGES, CLASSES = 50_000, 100
 
 
 def run(*command, **options):
-    return subprocess.run(command, check=True, timeout=LIMIT_SECONDS, stdout=subprocess.PIPE, **options).stdout
+    return subprocess.run(
+        command, check=True, timeout=LIMIT_SECONDS, stdout=subprocess.PIPE, **options
+    ).stdout
 
 
 def write_images(root, count):
@@ -53,7 +54,7 @@ def image_folder(place):
 
 
 def import_torch(place):
-    """Imports torch twice from a copy on the mount. The packages that torch needs stay where they are installed."""
+    """Imports torch twice from a copy on the mount. The packages that torch needs stay where they are."""
     installed = pathlib.Path(importlib.util.find_spec("torch").origin).parent
     shutil.copytree(installed, place.written / "torch", ignore=shutil.ignore_patterns("include"))
     # torch's libraries look for NVIDIA's next to their own directory.
@@ -61,7 +62,9 @@ def import_torch(place):
     figures, program = {}, "import torch; print(torch.__file__, int(torch.arange(5).sum()))"
     for name in ["first", "second"]:
         with measured() as cost:
-            output = run(sys.executable, "-c", program, env={**os.environ, "PYTHONPATH": str(place.read)}, text=True)
+            output = run(
+                sys.executable, "-c", program, env={**os.environ, "PYTHONPATH": str(place.read)}, text=True
+            )
         require(output == f"{place.read}/torch/__init__.py 10\n", f"torch printed {output}")
         figures[f"{name} import, seconds"] = cost.seconds
     return figures
