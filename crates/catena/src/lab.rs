@@ -114,6 +114,9 @@ pub enum Command {
     /// A process of clients for `fleet`
     #[command(hide = true)]
     Hosts,
+    /// The process that holds one mount's mappings, for chaos and races
+    #[command(hide = true)]
+    Mapper,
     /// The process that makes the calls of a round of chaos
     #[command(hide = true)]
     Record {
@@ -185,6 +188,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Recheck { round, output } => catena_chaos::recheck(&round, output.json),
         Command::Fleet(config) => catena_fleet::run(&config, &std::env::current_exe()?),
         Command::Hosts => catena_fleet::serve_hosts(),
+        Command::Mapper => Ok(catena_lab::serve_mappings()?),
         Command::Record { round, audit } => catena_chaos::record(&round, audit),
     }
 }

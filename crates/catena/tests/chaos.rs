@@ -28,7 +28,11 @@ fn chaos_on(options: Options, flags: &str) {
 
 #[test]
 fn three_mounts_see_one_state() {
-    chaos(3, false, "--seconds=6 --overlap=0 --gibps=0 --workloads=overwrite,resize,names,checkpoint");
+    chaos(
+        3,
+        false,
+        "--seconds=6 --overlap=0 --gibps=0 --workloads=overwrite,resize,names,checkpoint,mappings",
+    );
 }
 
 #[test]

@@ -106,6 +106,18 @@ pub struct Mode {
     pub access: Access,
     pub direct: bool,
     pub flush: Flush,
+    #[serde(default)]
+    pub mapped: Mapped,
+}
+
+/// Whether a mount's reads and writes go through a mapping, which lasts as long as the descriptor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Mapped {
+    #[default]
+    No,
+    /// Each read first opens the file once more, which must make the mapping current.
+    Reopened,
+    Kept,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ pub enum Fault {
     Storage,
     /// One more host takes part, and is cut off until its lease has run out
     Lapse,
+    /// The last mount takes the place of that host, and is frozen until its lease has run out
+    Pause,
 }
 
 pub struct Injector<'a> {
@@ -62,6 +64,11 @@ impl Injector<'_> {
                 let kinds = if self.random.random() { &[Kind::Meta][..] } else { &Kind::ALL };
                 self.silence(self.frail, kinds, 10_500..14_000);
                 Ok(())
+            }
+            Fault::Pause => {
+                self.lab.pause(self.frail)?;
+                sleep(self.milliseconds(10_500..14_000));
+                self.lab.resume(self.frail)
             }
         }
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use catena_client::Client;
-use catena_lab::{Kind, Lab, Options};
+use catena_lab::{Kind, Lab, Mapper, Options};
 use catena_wire::Role;
 use clap::value_parser;
 use rand::SeedableRng;
@@ -63,6 +63,12 @@ pub struct Config {
     keep_going: bool,
 }
 
+impl Config {
+    fn pauses(&self) -> bool {
+        self.faults.contains(&Fault::Pause)
+    }
+}
+
 /// What the threads of a run share.
 struct Stage {
     lab: Arc<Lab>,
@@ -93,6 +99,7 @@ struct Tally {
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let has_host = config.mounts + config.libraries > 0 || config.python.is_some();
     ensure!(has_host, "there must be a host; raise --mounts or --libraries, or give --python");
+    ensure!(!config.pauses() || config.mounts >= 2, "pausing a mount needs another; raise --mounts");
     catena_lab::isolate()?;
     let (servers, drives, mounts) = (Some(4), Some(1), Some(config.mounts));
     let options = Options { servers, drives, mounts, etcd: true, ..Options::default() };
@@ -115,7 +122,8 @@ fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
             stage.play(Cast { sturdy: &stage.sturdy, frail, is_slow: kind > 1 })
         });
     }
-    let frail = Kind::Mount.node(config.mounts + config.libraries);
+    let frail =
+        Kind::Mount.node(if config.pauses() { config.mounts - 1 } else { config.mounts + config.libraries });
     for &fault in config.faults.iter().filter(|&&fault| fault != Fault::Reset) {
         let mut seeds = seed << 32 | (fault as u64) << 24..;
         repeat(&stage, &reporter, move |Stage { lab, relay, .. }| {
@@ -184,12 +192,12 @@ impl Stage {
             let client = Client::connect(config)?;
             anyhow::Ok(Host { name, access: Access::Library(client), is_frail })
         };
-        let mount = |(root, index)| Host {
-            name: format!("mount-{index}"),
-            access: Access::Mount(root),
-            is_frail: false,
+        let mount = |(root, index)| {
+            let access = Access::Mount(root, Arc::new(Mapper::start(&std::env::current_exe()?)?));
+            Ok(Host { name: format!("mount-{index}"), access, is_frail: false })
         };
-        let mut sturdy = Vec::from_iter(lab.mounts().into_iter().zip(0..).map(mount));
+        let mut sturdy: Vec<_> = lab.mounts().into_iter().zip(0..).map(mount).collect::<Result<_>>()?;
+        let paused = sturdy.pop_if(|_| config.pauses()).map(|mount| Ok(Host { is_frail: true, ..mount }));
         for index in 0..config.libraries {
             sturdy.push(library(format!("library-{index}"), address(config.mounts + index), false)?);
         }
@@ -199,8 +207,8 @@ impl Stage {
                 sturdy.push(Host { name, access, is_frail: false });
             }
         }
-        let frail =
-            config.faults.contains(&Fault::Lapse).then(|| library("frail".into(), frail_address, true));
+        let lapses = config.faults.contains(&Fault::Lapse);
+        let frail = paused.or_else(|| lapses.then(|| library("frail".into(), frail_address, true)));
         let (next_seed, until) =
             (AtomicU64::new(seed << 32), Instant::now() + Duration::from_secs(config.seconds));
         Ok(Self {

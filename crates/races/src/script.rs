@@ -23,6 +23,7 @@ enum Kind {
     ReadEnd,
     ReadOn,
     ReadStart,
+    Peek,
     Stat,
     Sync,
     Reopen,
@@ -57,6 +58,7 @@ const CHANGES: &[(Kind, u32)] = &[
 const LOOKS: &[(Kind, u32)] = &[
     (Kind::ReadEnd, 10),
     (Kind::Stat, 5),
+    (Kind::Peek, 4),
     (Kind::ReadStart, 3),
     (Kind::ReadInside, 2),
     (Kind::ReadOn, 1),
@@ -259,6 +261,7 @@ impl<'a> Script<'a> {
             Kind::ReadOn => self.read(if self.read_up_to > end { 0 } else { self.read_up_to }, 1),
             // Readers of one range share their fetches.
             Kind::ReadStart => self.read(0, 2),
+            Kind::Peek => Request::Peek(inside.saturating_sub(length - 1)),
             Kind::Stat => Request::Stat,
             Kind::Sync => Request::Sync,
             Kind::Reopen | Kind::Create => Request::Close,

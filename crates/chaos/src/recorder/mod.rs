@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use catena_lab::Mapper;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -58,10 +59,10 @@ impl Script {
     }
 
     /// The twins do not outlive the crash.
-    fn hosts(&self, round: &Path, audit: bool) -> BTreeMap<u16, Box<dyn Host>> {
+    fn hosts(&self, round: &Path, audit: bool) -> Result<BTreeMap<u16, Box<dyn Host>>> {
         let mut hosts: BTreeMap<u16, Box<dyn Host>> = BTreeMap::new();
         for (mount, root) in (0..).zip(&self.roots) {
-            hosts.insert(mount, Box::new(Mounted(root.clone())));
+            hosts.insert(mount, Box::new(Mounted(root.clone(), Mapper::start(&std::env::current_exe()?)?)));
             if self.has_twins && !audit {
                 let root = format!("/{}", root.file_name().unwrap_or_default().display());
                 hosts.insert(
@@ -70,7 +71,7 @@ impl Script {
                 );
             }
         }
-        hosts
+        Ok(hosts)
     }
 
     pub fn load(round: &Path) -> Result<Self> {
@@ -100,7 +101,7 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
         false => (history::CALLS_FILE, 1),
     };
     let log = fs::File::options().create(true).append(true).open(round.join(name))?;
-    let hosts = script.hosts(round, audit);
+    let hosts = script.hosts(round, audit)?;
     let recorder: &Recorder = Box::leak(Box::new(Recorder { script, hosts, log, next_id: first_id.into() }));
     let chosen = recorder.script.chosen().into_iter();
     if audit {

@@ -1,30 +1,58 @@
 //! A host that is a mount: plain system calls.
 
 use std::io::IoSlice;
-use std::os::fd::{IntoRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
 use std::path::PathBuf;
 
+use catena_lab::{Mapper, Mapping};
 use rustix::fs::{self, FlockOperation, OFlags};
 use rustix::io::{self, Errno, ReadWriteFlags, Result};
 
 use super::LockStyle;
 use super::host::{Descriptor, Host, Status, written};
-use crate::history::{Access, Flush, Kind, Mode, Reply};
+use crate::history::{Access, Flush, Kind, Mapped, Mode, Reply};
 
 const PERMISSIONS: fs::Mode = fs::Mode::RWXU;
 
-/// The round's directory, as the mount shows it.
-pub struct Mounted(pub PathBuf);
+/// The round's directory, as the mount shows it, and the process for the mount's mappings.
+pub struct Mounted(pub PathBuf, pub Mapper);
 
 struct Opened {
     descriptor: OwnedFd,
-    access: Access,
+    mode: Mode,
+    mapping: Option<Mapping>,
+}
+
+impl Opened {
+    /// `None` where a mapping has no answer: it shows the end of the file as zeros, and does not say why a page failed.
+    fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
+        let Some(mapping) = &self.mapping else { return Ok(None) };
+        let mut length = bytes.len();
+        if self.mode.mapped == Mapped::Reopened {
+            let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
+            let size = fs::fstat(fs::open(path, OFlags::RDONLY, PERMISSIONS)?)?.st_size as u64;
+            length = length.min(size.saturating_sub(offset) as usize);
+        }
+        let is_loaded = mapping.load(offset, &mut bytes[..length]).is_ok();
+        let may_be_past_end = self.mode.mapped == Mapped::Reopened && bytes[..length].ends_with(&[0; 8]);
+        Ok((is_loaded && !may_be_past_end).then_some(length))
+    }
+}
+
+fn errno(error: &std::io::Error) -> Errno {
+    Errno::from_io_error(error).filter(|&errno| errno != Errno::FAULT).unwrap_or(Errno::IO)
 }
 
 impl Host for Mounted {
     fn open(&self, path: &str, mode: Mode) -> Result<Box<dyn Descriptor>> {
         let descriptor = fs::open(self.0.join(path), flags(mode), PERMISSIONS)?;
-        Ok(Box::new(Opened { descriptor, access: mode.access }))
+        let map = || self.1.map(&descriptor, mode.access != Access::Read).map_err(|error| errno(&error));
+        let mapping = match (mode.mapped != Mapped::No).then(map).transpose() {
+            // Before Linux 6.6 there are no shared mappings.
+            Err(Errno::NODEV) => None,
+            mapping => mapping?,
+        };
+        Ok(Box::new(Opened { descriptor, mode, mapping }))
     }
 
     fn lstat(&self, path: &str) -> Result<Status> {
@@ -66,11 +94,14 @@ impl Host for Mounted {
 
 impl Descriptor for Opened {
     fn write(&self, bytes: &[u8], offset: u64) -> Result<Reply> {
+        if let Some(mapping) = &self.mapping {
+            return mapping.store(offset, bytes).map(|()| Reply::Done).map_err(|error| errno(&error));
+        }
         io::retry_on_intr(|| io::pwrite(&self.descriptor, bytes, offset)).map(|count| written(bytes, count))
     }
 
     fn append(&self, bytes: &[u8]) -> Result<Reply> {
-        let count = match self.access {
+        let count = match self.mode.access {
             Access::Append => io::write(&self.descriptor, bytes),
             _ => io::retry_on_intr(|| {
                 io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)
@@ -80,7 +111,7 @@ impl Descriptor for Opened {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64) -> Result<usize> {
-        io::pread(&self.descriptor, bytes, offset)
+        self.load(bytes, offset)?.map_or_else(|| io::pread(&self.descriptor, bytes, offset), Ok)
     }
 
     fn stat(&self) -> Result<Status> {
@@ -103,10 +134,11 @@ impl Descriptor for Opened {
     }
 
     fn close(self: Box<Self>) -> Result<()> {
+        drop(self.mapping);
         // SAFETY: the descriptor was owned, and is given up here.
         match unsafe { libc::close(self.descriptor.into_raw_fd()) } {
             0 => Ok(()),
-            _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+            _ => Err(errno(&std::io::Error::last_os_error())),
         }
     }
 }

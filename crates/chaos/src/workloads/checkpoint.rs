@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::{Workload, either, plain};
 use crate::check::{Violation, register};
-use crate::history::{Access, Call, History, Kind, Reply, Request, Run, Stamp};
+use crate::history::{Access, Call, History, Kind, Mapped, Mode, Reply, Request, Run, Stamp};
 use crate::pattern::WORD;
 use crate::recorder::{File, Outcome, Recorder, rest};
 use crate::{CHUNK, Random};
@@ -30,11 +30,17 @@ fn start(recorder: &'static Recorder) -> Outcome {
         });
         recorder.spawn(move |random| {
             rest(random, 0..100);
-            read_whole(&recorder.open(host, LATEST, either(Access::Read, random))?)
+            read_whole(&recorder.open(host, LATEST, reading(random))?)
         });
         recorder.spawn(move |random| outlive_names(recorder, host, random));
     }
     Ok(())
+}
+
+/// A third of the readers map the file.
+fn reading(random: &mut Random) -> Mode {
+    let mapped = if random.random_ratio(1, 3) { Mapped::Reopened } else { Mapped::No };
+    Mode { mapped, ..either(Access::Read, random) }
 }
 
 fn publish(recorder: &Recorder, host: u16, random: &mut Random) -> Outcome {
@@ -68,11 +74,11 @@ fn outlive_names(recorder: &Recorder, host: u16, random: &mut Random) -> Outcome
     let mut kept = VecDeque::new();
     loop {
         if random.random() {
-            kept.push_back(recorder.open(host, LATEST, either(Access::Read, random))?);
+            kept.push_back(recorder.open(host, LATEST, reading(random))?);
         } else {
             let (path, file) = draft(recorder, other, random)?;
             file.close()?;
-            kept.push_back(recorder.open(host, &path, either(Access::Read, random))?);
+            kept.push_back(recorder.open(host, &path, reading(random))?);
             recorder.remove(other, &path, Kind::File)?;
         }
         rest(random, 0..2000);

@@ -4,6 +4,7 @@ mod append;
 mod checkpoint;
 mod claims;
 mod locks;
+mod mappings;
 mod modes;
 mod names;
 mod overwrite;
@@ -26,7 +27,7 @@ pub struct Workload {
     pub check: fn(&History, &[&Call]) -> Vec<Violation>,
 }
 
-pub static ALL: [Workload; 9] = [
+pub static ALL: [Workload; 10] = [
     overwrite::WORKLOAD,
     resize::WORKLOAD,
     names::WORKLOAD,
@@ -36,6 +37,7 @@ pub static ALL: [Workload; 9] = [
     claims::WORKLOAD,
     locks::WORKLOAD,
     modes::WORKLOAD,
+    mappings::WORKLOAD,
 ];
 
 /// All of them, if none is named.

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use super::{Workload, either, plain};
 use crate::check::sequence::Sequence;
 use crate::check::{Violation, each_path};
-use crate::history::{Access, Call, Flush, History, Mode, Reply, Request, Run, Stamp};
+use crate::history::{Access, Call, Flush, History, Mapped, Mode, Reply, Request, Run, Stamp};
 use crate::pattern::WORD;
 use crate::recorder::{File, Outcome, Recorder, rest};
 use crate::{CHUNK, Random};
@@ -36,8 +36,20 @@ fn start(recorder: &'static Recorder) -> Outcome {
                 }
             });
         }
+        for host in recorder.mounts() {
+            recorder.spawn(move |random| watch_mapping(recorder, host, path, random));
+        }
     }
     Ok(())
+}
+
+/// A word at a time, since a mapping promises nothing about two.
+fn watch_mapping(recorder: &Recorder, host: u16, path: &str, random: &mut Random) -> Outcome {
+    let file = recorder.open(host, path, Mode { mapped: Mapped::Reopened, ..plain(Access::Read) })?;
+    loop {
+        file.read(pick_window(random) + random.random_range(0..WINDOW / WORD) * WORD, WORD)?;
+        rest(random, 0..200);
+    }
 }
 
 fn keep_changing(recorder: &Recorder, path: &str, flush: Flush, random: &mut Random) -> Outcome {

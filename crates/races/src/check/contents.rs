@@ -23,6 +23,8 @@ pub enum Step {
     Grow(usize),
     Zero(Range<usize>),
     Size(usize),
+    /// A mapping does not tell a hole from the end of the file.
+    Peek(usize, Cell),
     /// If the read was cut `short`, the file has nothing after these cells.
     See {
         at: usize,
@@ -47,6 +49,7 @@ impl Model for Contents {
             Step::Grow(new) => file.resize(new.max(size), 0),
             Step::Zero(range) => file[range.start.min(size)..range.end.min(size)].fill(0),
             Step::Size(seen) => return seen == size,
+            Step::Peek(at, cell) => return file.get(at).copied().unwrap_or(0) == cell,
             Step::See { at, cells, short: true } => return file[at.min(size)..] == cells,
             Step::See { at, cells, short: false } => return file[at.min(size)..].starts_with(&cells),
         }
@@ -54,7 +57,7 @@ impl Model for Contents {
     }
 
     fn only_looks(step: &Step) -> bool {
-        matches!(step, Step::Size(_) | Step::See { .. })
+        matches!(step, Step::Size(_) | Step::Peek(..) | Step::See { .. })
     }
 }
 
@@ -97,6 +100,9 @@ pub fn steps(call: &Call, geometry: Geometry, may_be_lost: bool) -> Vec<Step> {
         (&Request::Allocate(size), _) => vec![Step::Grow(size)],
         (Request::Punch(range), _) => pieces(range.clone()).into_iter().map(Step::Zero).collect(),
         (_, &Answer::Status { size, .. }) => vec![Step::Size(size)],
+        (&Request::Peek(at), Answer::Cells(cells)) => {
+            cells.iter().map(|&cell| Step::Peek(at, cell)).collect()
+        }
         (Request::Read(range), Answer::Cells(cells)) => {
             let end = range.start + cells.len();
             let see = |piece: Range<usize>| Step::See {

@@ -6,12 +6,14 @@ mod package;
 
 use std::io::Result;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use catena_client::{Client, LockKind, RenameMode};
+use catena_lab::Mapper;
 pub use package::Interpreter;
 use rustix::fs::FallocateFlags;
 
-use crate::history::{Opening, Request};
+use crate::history::{Cell, Opening, Request};
 
 const TAG: &str = "user.tag";
 
@@ -24,7 +26,7 @@ pub struct Host {
 
 pub enum Access {
     Library(Client),
-    Mount(PathBuf),
+    Mount(PathBuf, Arc<Mapper>),
     Package(Interpreter),
 }
 
@@ -33,14 +35,20 @@ impl Host {
     pub fn folder(&self, name: &str, new: bool) -> Result<Box<dyn Folder>> {
         Ok(match &self.access {
             Access::Library(client) => Box::new(library::Directory::enter(client, name, new)?),
-            Access::Mount(root) => Box::new(mounted::Directory::enter(root.join(name), new)?),
+            Access::Mount(root, mapper) => {
+                Box::new(mounted::Directory::enter(root.join(name), mapper.clone(), new)?)
+            }
             Access::Package(interpreter) => Box::new(package::Directory::enter(interpreter, name, new)?),
         })
     }
 
     /// Whether this kind of host has such a call at all.
     pub fn supports(&self, request: &Request) -> bool {
-        !matches!(self.access, Access::Package(_)) || package::supports(request)
+        match self.access {
+            Access::Library(_) => !matches!(request, Request::Peek(_)),
+            Access::Mount(..) => true,
+            Access::Package(_) => package::supports(request),
+        }
     }
 }
 
@@ -63,6 +71,10 @@ pub trait Folder {
 pub trait File {
     fn inode(&self) -> u64;
     fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize>;
+    /// `None` if the page cannot be had, as it cannot past the end of the file.
+    fn peek(&self, _offset: u64) -> Result<Option<Cell>> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()>;
     fn append(&self, bytes: &[u8], asks_where: bool) -> Result<Option<u64>>;
     fn stat(&self) -> Result<Status>;

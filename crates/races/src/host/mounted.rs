@@ -1,23 +1,28 @@
 //! A mount, through system calls.
 
+use std::cell::OnceCell;
 use std::fs;
 use std::io::{Error, Result};
 use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use catena_client::{LockKind, RenameMode};
+use catena_lab::{Mapper, Mapping};
 use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
 
 use super::{File, Folder, Status, TAG};
-use crate::history::{Opening, PERMISSIONS};
+use crate::history::{Cell, Opening, PERMISSIONS};
 
-pub struct Directory(PathBuf);
+pub struct Directory(PathBuf, Arc<Mapper>);
 
 struct Descriptor {
     directory: PathBuf,
     file: fs::File,
     inode: u64,
+    mapper: Arc<Mapper>,
+    mapping: OnceCell<Mapping>,
 }
 
 fn status(metadata: fs::Metadata) -> Status {
@@ -35,11 +40,11 @@ fn whole(written: usize, bytes: &[u8]) -> Result<()> {
 }
 
 impl Directory {
-    pub fn enter(path: PathBuf, new: bool) -> Result<Self> {
+    pub fn enter(path: PathBuf, mapper: Arc<Mapper>, new: bool) -> Result<Self> {
         if new {
             fs::create_dir(&path)?;
         }
-        Ok(Self(path))
+        Ok(Self(path, mapper))
     }
 }
 
@@ -54,7 +59,13 @@ impl Folder for Directory {
         // A real `fstat` would refresh the size that the kernel remembers, and so hide what comes of a stale one.
         let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let inode = rustix::fs::statx(&file, "", unasked, StatxFlags::INO)?.stx_ino;
-        Ok(Box::new(Descriptor { directory: self.0.clone(), file: file.into(), inode }))
+        Ok(Box::new(Descriptor {
+            directory: self.0.clone(),
+            file: file.into(),
+            inode,
+            mapper: self.1.clone(),
+            mapping: OnceCell::new(),
+        }))
     }
 
     fn find(&self, name: &str) -> Result<Status> {
@@ -91,6 +102,16 @@ impl File for Descriptor {
 
     fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
         self.file.read_at(into, offset)
+    }
+
+    fn peek(&self, offset: u64) -> Result<Option<Cell>> {
+        if self.mapping.get().is_none() {
+            let _ = self.mapping.set(self.mapper.map(&self.file, false)?);
+        }
+        fs::File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?;
+        let mut word = [0; size_of::<Cell>()];
+        let loaded = self.mapping.get().and_then(|mapping| mapping.load(offset, &mut word).ok());
+        Ok(loaded.map(|()| Cell::from_le_bytes(word)))
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -150,6 +171,7 @@ impl File for Descriptor {
     }
 
     fn close(self: Box<Self>) -> Result<()> {
+        drop(self.mapping);
         // SAFETY: the descriptor is ours alone, and is not used again.
         checked(unsafe { libc::close(self.file.into_raw_fd()) })
     }

@@ -49,7 +49,7 @@ pub fn supports(request: &Request) -> bool {
     match request {
         Open(_, opening) => opening.create || !opening.truncate,
         Rename(_, _, mode) => *mode != RenameMode::Exchange,
-        Allocate(_) | Punch(_) | Chmod(_) | SetTag(_) | GetTag | Lock(_) | Link(_) => false,
+        Allocate(_) | Punch(_) | Chmod(_) | SetTag(_) | GetTag | Lock(_) | Link(_) | Peek(_) => false,
         Find(_)
         | Unlink(_)
         | List
