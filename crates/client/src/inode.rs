@@ -79,6 +79,8 @@ pub(crate) struct State {
 
     pub mode: Mode,
     pub tenure: u64,
+    /// A cache above this client may have [pages](crate::pages) of the file, whether it is open or not.
+    pub has_pages: bool,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
     pub data: FileData,
@@ -159,6 +161,7 @@ impl State {
             entries: Vec::new(),
             mode: Mode::None,
             tenure: 0,
+            has_pages: false,
             layout: Layout::default(),
             data: FileData::default(),
             expires: Moment::ZERO,
@@ -307,24 +310,17 @@ impl State {
         }
     }
 
-    /// Also drops the [pages](crate::pages) that were read under the mode.
-    pub fn end_mode(&mut self) {
-        if self.mode != Mode::None {
-            self.drop_pages();
-        }
-        self.end_mode_keeping_pages();
-    }
-
-    /// A file that is not open needs nothing, because the mount has the kernel drop its pages at the next `open`.
     pub fn drop_pages(&self) {
-        if self.opens > 0 && !self.is_directory() {
+        if self.has_pages {
             self.invalidator.drop_pages(self.id);
         }
     }
 
-    /// Returns the layout that the mode covered. The caller must drop the pages, unless another mode follows with no
-    /// chance for another host to write.
-    pub fn end_mode_keeping_pages(&mut self) -> Layout {
+    /// Also drops the [pages](crate::pages) that were read under the mode. Returns the layout that it covered.
+    pub fn end_mode(&mut self) -> Layout {
+        if self.mode != Mode::None {
+            self.drop_pages();
+        }
         if let Some(owner) = self.owner.take() {
             self.retired = owner.epoch;
         }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use memmap2::MmapMut;
@@ -35,6 +36,45 @@ fn a_mapping_is_refreshed_by_a_recall_and_by_a_reopen() {
         File::open(&here).unwrap();
         assert_eq!(peek(&map, 5000), value);
     }
+}
+
+#[test]
+fn an_open_keeps_the_pages_of_an_unchanged_file() {
+    let (_lab, here, there) = lab();
+    fs::write(&there, [1; 8192]).unwrap();
+    let Some(map) = map(&open(&here)) else { return };
+    eventually(|| {
+        assert_eq!(peek(&map, 0), 1);
+        File::open(&here).unwrap();
+        let mut residence = 0;
+        // SAFETY: one byte is written, for the one page.
+        assert_eq!(unsafe { libc::mincore(map.as_ptr().cast_mut().cast(), 1, &raw mut residence) }, 0);
+        residence & 1 == 1
+    });
+}
+
+/// The time is set back, or the kernel would notice the change by itself.
+#[test]
+fn the_pages_of_a_closed_file_do_not_outlive_its_lease() {
+    let (_lab, here, there) = lab();
+    for contents in ["first", "again"] {
+        let writer = open(&there);
+        writer.write_all_at(contents.as_bytes(), 0).unwrap();
+        writer.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        drop(writer);
+        // This host gets a cached lease again only once the file has been quiet for a while.
+        std::thread::sleep(Duration::from_millis(1500));
+        assert_eq!(fs::read_to_string(&here).unwrap(), contents);
+        assert_eq!(sent(&here), contents);
+    }
+}
+
+fn sent(path: &Path) -> String {
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    rustix::fs::sendfile(writer, File::open(path).unwrap(), None, 100).unwrap();
+    let mut sent = String::new();
+    reader.read_to_string(&mut sent).unwrap();
+    sent
 }
 
 #[test]
@@ -124,11 +164,7 @@ fn sendfile_is_fresh_after_a_reopen() {
     let (_lab, here, there) = lab();
     for contents in ["first", "again", "and longer"] {
         open(&there).write_all_at(contents.as_bytes(), 0).unwrap();
-        let (mut reader, writer) = std::io::pipe().unwrap();
-        rustix::fs::sendfile(writer, File::open(&here).unwrap(), None, 100).unwrap();
-        let mut sent = String::new();
-        reader.read_to_string(&mut sent).unwrap();
-        assert_eq!(sent, contents);
+        assert_eq!(sent(&here), contents);
     }
 }
 

@@ -346,7 +346,7 @@ impl Core {
                 (owner.has_writes_at_risk(), owner.cut(inode, &attributes, then));
             let then = commit.then;
             state.leaving = Some(commit.epoch);
-            let (layout, tenure) = (state.end_mode_keeping_pages(), state.tenure);
+            let (layout, tenure) = (state.end_mode(), state.tenure);
             match send_commit(inode, state, commit) {
                 // A change of leader in between has raised the tenure.
                 Ok(()) if then == Tenure::Cache && state.tenure == tenure => {
@@ -363,9 +363,6 @@ impl Core {
                     let release = state.abandonment(inode.id);
                     Guard::unlocked(state, || inode.session.release(&[release]));
                 }
-            }
-            if state.mode != Mode::Cached {
-                state.drop_pages();
             }
             state.leaving = None;
         })

@@ -18,7 +18,7 @@ const COPY_STEP_BYTES: u64 = 4 << 20;
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MOST_COPY_BYTES: u64 = 256 << 20;
 
-/// Without `FOPEN_KEEP_CACHE`, each open also drops the pages that mappings have cached.
+/// Without `FOPEN_KEEP_CACHE`, the kernel drops the file's pages before the `open` returns.
 pub fn opened(Handle(handle): Handle) -> OpenOut {
     OpenOut { handle, open_flags: abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES, _backing: 0 }
 }
@@ -46,7 +46,11 @@ impl Adapter {
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.clear_privileges(inode, handle).inspect_err(|_| drop(self.client.release(handle)))?;
         }
-        Ok(opened(handle))
+        let mut open = opened(handle);
+        if self.client.has_current_pages(inode) {
+            open.open_flags |= abi::FOPEN_KEEP_CACHE;
+        }
+        Ok(open)
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
@@ -67,6 +71,7 @@ impl Adapter {
         let is_for_pages = request.transfer_flags & abi::READ_LOCKOWNER == 0;
         if is_for_pages {
             self.files.note_pages(node);
+            self.client.note_pages(self.nodes.inode(node));
         }
         let consumer = match request.flags & libc::O_DIRECT {
             _ if is_for_pages => Consumer::PageCache,
