@@ -23,7 +23,7 @@ pub struct Kernel {
 
 impl Kernel {
     pub fn new(client: Client) -> std::io::Result<Self> {
-        let adapter = Adapter::new(client, Arc::new(Device::null()?), 1 << 20);
+        let adapter = Adapter::new(client, Arc::new(Device::null()?), None, 1 << 20);
         Ok(Self { adapter, memory: Memory::new((LEAST_MIB as usize) << 20, 0), calls: Calls::default() })
     }
 

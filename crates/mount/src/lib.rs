@@ -88,7 +88,8 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let (device, mounted) =
         mount_point.mount(config.read_only || client.scope().is_read_only(), request_bytes)?;
     let device = Arc::new(device);
-    let adapter = Adapter::new(client.clone(), device.clone(), (config.mapping_copies_mib as usize) << 20);
+    let copy_bytes = (config.mapping_copies_mib as usize) << 20;
+    let adapter = Adapter::new(client.clone(), device.clone(), mounted.read_ahead_setting(), copy_bytes);
     let workers = Workers::start(device, adapter, Memory::new(call_bytes, gift_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
     on_ready();

@@ -38,6 +38,7 @@ impl Adapter {
         if request.flags & libc::O_TRUNC != 0 {
             self.files.note_emptied(node, Handle(open.handle), is_alone);
         }
+        self.windows.prepare_open(Some(node));
         Ok(open)
     }
 
@@ -72,6 +73,8 @@ impl Adapter {
         if is_for_pages {
             self.files.note_pages(node);
             self.client.note_pages(self.nodes.inode(node));
+            self.windows
+                .note_page_read(node, request.offset..request.offset.saturating_add(request.size.into()));
         }
         let consumer = match request.flags & libc::O_DIRECT {
             _ if is_for_pages => Consumer::PageCache,

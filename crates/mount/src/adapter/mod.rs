@@ -17,6 +17,7 @@ mod nodes;
 mod privileges;
 mod sizes;
 mod truncate;
+mod windows;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -32,9 +33,10 @@ use self::baselines::Baselines;
 use self::files::Files;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
+use self::windows::Windows;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
-use crate::fuse::{Device, Request};
+use crate::fuse::{Device, ReadAheadSetting, Request};
 use crate::memory::{Filled, Memory};
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
@@ -46,6 +48,7 @@ pub struct Adapter {
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
+    windows: Windows,
     approvals: Approvals,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -66,7 +69,12 @@ impl Answer<'_> {
 }
 
 impl Adapter {
-    pub fn new(client: Client, device: Arc<Device>, mapping_copy_bytes: usize) -> Self {
+    pub fn new(
+        client: Client,
+        device: Arc<Device>,
+        read_ahead: Option<ReadAheadSetting>,
+        mapping_copy_bytes: usize,
+    ) -> Self {
         let nodes = Arc::new(Nodes::default());
         let files = Arc::new(Files::new(device.clone(), nodes.clone()));
         let baselines = Arc::new(Baselines::new(mapping_copy_bytes, move |node| device.drop_pages(node)));
@@ -77,6 +85,7 @@ impl Adapter {
             nodes,
             files,
             baselines,
+            windows: Windows::new(read_ahead),
             approvals: Approvals::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
@@ -120,18 +129,23 @@ impl Adapter {
             }
             opcode::RENAME2 => Answer::Small(self.rename(header, node, arguments.take()?, arguments)?),
             opcode::FORGET => {
-                self.files.forget(node, arguments.take()?);
+                self.forget(node, arguments.take()?);
                 return Ok(None);
             }
             opcode::BATCH_FORGET => {
                 arguments.take::<BatchForgetIn>()?;
                 while let Ok(ForgetOne { node, lookups }) = arguments.take() {
-                    self.files.forget(node, lookups);
+                    self.forget(node, lookups);
                 }
                 return Ok(None);
             }
             _ => Answer::Small(self.answer_small(node, request)?),
         }))
+    }
+
+    fn forget(&self, node: u64, lookups: u64) {
+        self.files.forget(node, lookups);
+        self.windows.forget(node);
     }
 
     /// For requests whose answer is always a few bytes.
@@ -159,7 +173,9 @@ impl Adapter {
             opcode::SETXATTR => self.setxattr(inode, arguments),
             opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
 
-            opcode::CREATE => self.create(header, node, arguments.take()?, arguments.name()?),
+            opcode::CREATE => self
+                .create(header, node, arguments.take()?, arguments.name()?)
+                .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
             opcode::FALLOCATE => self.fallocate(node, header, arguments.take()?).map(encode),
             opcode::FSYNC => client.fsync(Handle(arguments.take()?)).errno().map(encode),

@@ -6,9 +6,11 @@ pub mod caller;
 mod deadline;
 mod device;
 mod mount_point;
+mod read_ahead;
 mod request;
 
 pub use deadline::with_deadline;
 pub use device::{Device, MOST_DATA_BYTES, MOST_REQUEST_BYTES, wanted_pages};
 pub use mount_point::{MountPoint, check_device};
+pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

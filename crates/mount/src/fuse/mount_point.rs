@@ -15,6 +15,7 @@ use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
+use super::ReadAheadSetting;
 use super::device::{Device, MOST_DATA_BYTES, raise_page_limit};
 
 const DEVICE: &str = "/dev/fuse";
@@ -70,6 +71,15 @@ impl MountPoint {
 }
 
 impl Mounted {
+    pub fn read_ahead_setting(&self) -> Option<ReadAheadSetting> {
+        let complain = |error: &std::io::Error| {
+            tracing::info!(
+                "page faults in all files will read the same amount, as read_ahead_kb cannot be set: {error}"
+            )
+        };
+        ReadAheadSetting::open(self.0.as_deref()?).inspect_err(complain).ok()
+    }
+
     /// Someone else has unmounted it, and another file system may be there by now.
     pub fn forget(mut self) {
         self.0 = None;

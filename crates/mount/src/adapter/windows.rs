@@ -1,0 +1,150 @@
+//! Chooses how much the kernel reads around a page fault in each file: its read-ahead *window*.
+//!
+//! The usual 128 KiB is too much for a loader that takes a few tokens from each place, and too little for one that takes
+//! megabytes. FUSE has only one setting for a whole mount, but the kernel copies it into each file as it is opened. So the
+//! mount learns from a file's page reads, and changes the setting just before it answers an `open`.
+//!
+//! Two opens at the same moment can get each other's window. That costs time, and never a wrong byte.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::fuse::ReadAheadSetting;
+
+const NARROWEST_BYTES: u64 = 16 << 10;
+const USUAL_BYTES: u64 = 128 << 10;
+const WIDE_BYTES: u64 = 256 << 10;
+/// A run wastes up to two windows at its ends, so only runs of this length get the wide one.
+const LONG_RUN_BYTES: u64 = 8 * WIDE_BYTES;
+/// Bounds the weight of one scan of a whole file.
+const MEAN_RUN_BYTES_MAX: u64 = 4 * LONG_RUN_BYTES;
+const RECENT_RUNS: usize = 32;
+const CONVINCING_RUNS: u64 = 16;
+/// How long the setting is not narrowed after an `open`, whose caller has yet to wake and copy it.
+const WAKING: Duration = Duration::from_micros(500);
+
+/// The windows of all files.
+pub struct Windows {
+    /// By node.
+    faults: Mutex<HashMap<u64, Faults>>,
+    /// `None` if this process may not change it.
+    setting: Option<Mutex<Setting>>,
+}
+
+struct Setting {
+    file: ReadAheadSetting,
+    /// The window that is in force, and the value that the setting had before, unless it has that now.
+    changed: Option<(u64, u64)>,
+    narrows_from: Instant,
+}
+
+/// One file's page reads. A *run* is a series of reads, each of which lies near the one before.
+#[derive(Default)]
+struct Faults {
+    /// The last read of each recent run.
+    recent: VecDeque<Range<u64>>,
+    /// The number of runs, and their bytes after the first read. Both are halved from time to time.
+    runs: u64,
+    further_bytes: u64,
+}
+
+impl Faults {
+    fn note(&mut self, read: Range<u64>) {
+        let is_near =
+            |last: &Range<u64>| last.start.abs_diff(read.start) <= USUAL_BYTES + (last.end - last.start);
+        if let Some(position) = self.recent.iter().rposition(is_near) {
+            self.recent.remove(position);
+            self.further_bytes =
+                (self.further_bytes + (read.end - read.start)).min(self.runs * MEAN_RUN_BYTES_MAX);
+        } else {
+            self.runs += 1;
+        }
+        if self.runs == 4 * CONVINCING_RUNS {
+            (self.runs, self.further_bytes) = (self.runs / 2, self.further_bytes / 2);
+        }
+        if self.recent.len() == RECENT_RUNS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(read);
+    }
+
+    /// `None` leaves the choice to the operator's setting.
+    fn window(&self) -> Option<u64> {
+        match self.further_bytes.checked_div(self.runs)? {
+            LONG_RUN_BYTES.. => Some(WIDE_BYTES),
+            mean => Some(mean.next_power_of_two().max(NARROWEST_BYTES))
+                .filter(|&window| window < USUAL_BYTES && self.runs >= CONVINCING_RUNS),
+        }
+    }
+}
+
+impl Windows {
+    pub fn new(file: Option<ReadAheadSetting>) -> Self {
+        let setting =
+            file.map(|file| Mutex::new(Setting { file, changed: None, narrows_from: Instant::now() }));
+        Self { faults: Mutex::default(), setting }
+    }
+
+    pub fn note_page_read(&self, node: u64, read: Range<u64>) {
+        self.faults.lock().entry(node).or_default().note(read);
+    }
+
+    pub fn forget(&self, node: u64) {
+        self.faults.lock().remove(&node);
+    }
+
+    /// Call just before answering a request that opens a file. A new file has no node yet.
+    pub fn prepare_open(&self, node: Option<u64>) {
+        let Some(setting) = &self.setting else { return };
+        let window = node.and_then(|node| self.faults.lock().get(&node)?.window());
+        if let Err(error) = setting.lock().change(window) {
+            tracing::debug!("cannot change the kernel's read-ahead: {error}");
+        }
+    }
+}
+
+impl Setting {
+    fn change(&mut self, window: Option<u64>) -> std::io::Result<()> {
+        let now = Instant::now();
+        if window.is_none_or(|window| window > USUAL_BYTES) {
+            self.narrows_from = now + WAKING;
+        } else if now < self.narrows_from {
+            return Ok(());
+        }
+        if window == self.changed.map(|(window, _)| window) {
+            return Ok(());
+        }
+        let operators = self.changed.map_or_else(|| self.file.get(), |(_, before)| Ok(before))?;
+        // An operator who has chosen a still wider window keeps it for long runs.
+        let bytes = window
+            .map_or(operators, |window| if window > USUAL_BYTES { window.max(operators) } else { window });
+        self.file.set(bytes)?;
+        self.changed = window.map(|window| (window, operators));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads samples at scattered places as the kernel would, with the window that each `open` gets.
+    fn window_after(faults: &mut Faults, sample_bytes: u64) -> Option<u64> {
+        for sample in 1..1000 {
+            let (start, window) = (sample << 30, faults.window().unwrap_or(USUAL_BYTES));
+            let offsets = (start - window / 2..start + sample_bytes + window / 4).step_by(window as usize);
+            offsets.for_each(|offset| faults.note(offset..offset + window));
+        }
+        faults.window()
+    }
+
+    #[test]
+    fn the_window_follows_the_size_of_the_samples() {
+        let mut faults = Faults::default();
+        let windows = [2 << 10, 4 << 20, 512 << 10, 2 << 10].map(|bytes| window_after(&mut faults, bytes));
+        assert_eq!(windows, [Some(NARROWEST_BYTES), Some(WIDE_BYTES), None, Some(NARROWEST_BYTES)]);
+    }
+}
