@@ -78,7 +78,10 @@ pub fn run(input: &[u8]) {
     let staged = drive.staged().into_iter().map(|(_, chunk, state)| (chunk, state));
     for (chunk, state) in drive.list(CHAIN, None, 8).unwrap_or_default().into_iter().chain(staged) {
         if let Ok(Some(pinned)) = drive.pin(CHAIN, chunk, state.version) {
-            drop((pinned.plan(0..CHUNK_BYTES), pinned.read(0..CHUNK_BYTES)));
+            if let Ok(mut reader) = pinned.reader(0..CHUNK_BYTES) {
+                while reader.advance() {}
+            }
+            drop(pinned.read(0..CHUNK_BYTES));
         }
         drop(write(&drive, chunk, 100));
     }

@@ -63,6 +63,7 @@ fn main() -> Result<()> {
             servers: Some(arguments.servers),
             mounts: Some(if matches!(arguments.measurement, Measurement::Loaded { .. }) { 2 } else { 0 }),
             drive_mibps: Some(arguments.drive_mibps),
+            cache_mib: Some(0),
             ..Options::default()
         },
     )?;

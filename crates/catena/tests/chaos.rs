@@ -13,7 +13,8 @@ fn chaos(mounts: u16, etcd: bool, flags: &str) {
 }
 
 fn chaos_on(options: Options, flags: &str) {
-    let options = Options { servers: Some(4), drives: Some(1), ..options };
+    // So small a cache that reads keep meeting the faults of the drives.
+    let options = Options { servers: Some(4), drives: Some(1), cache_mib: Some(1), ..options };
     let lab = ScratchLab::up(CATENA, &options).unwrap();
     let mut command = Command::new(CATENA);
     command

@@ -64,7 +64,8 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
         false => Lab::create(
             &config.directory,
             binary,
-            &Options { etcd: true, mounts: Some(4), ..Options::default() },
+            // So small a cache that reads keep meeting the faults of the drives.
+            &Options { etcd: true, mounts: Some(4), cache_mib: Some(1), ..Options::default() },
         )?,
     };
     let (plan, lab) = (lab.plan(), Arc::new(lab));

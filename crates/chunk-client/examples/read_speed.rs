@@ -1,7 +1,7 @@
 //! What the chunk layer and its lanes add to the cost of a read.
 //!
-//! Usage: `read_speed [READERS] [SECONDS]`. Readers fetch random 1-8 MiB ranges of a cached file from
-//! servers in this process that do nothing but `sendfile`. `bare` is the floor: a blocking socket for each
+//! Usage: `read_speed [READERS] [SECONDS]`. Readers fetch random 1-8 MiB ranges of a file from servers in
+//! this process that do nothing but lend its pages to the socket. `bare` uses `sendfile` on a blocking socket for each
 //! reader, with no framing, routing or hedging, but the same checksums.
 
 use std::io::{self, Read as _, Write as _};
@@ -23,6 +23,7 @@ const FILE_BYTES: usize = 1024 * MIB;
 
 struct Corpus {
     file: std::fs::File,
+    bytes: catena_types::Buffer,
     checksums: Vec<u32>,
 }
 
@@ -130,13 +131,11 @@ impl Handler<Manager> for OneChain {
 
 impl Corpus {
     fn new() -> io::Result<Self> {
-        let (mut file, mut checksums, mut chunk) = (tempfile::tempfile()?, Vec::new(), vec![0; CHUNK]);
-        for _ in 0..FILE_BYTES / CHUNK {
-            rand::fill(&mut chunk[..]);
-            checksums.extend(chunk.chunks(BLOCK).map(checksum));
-            file.write_all(&chunk)?;
-        }
-        Ok(Self { file, checksums })
+        let mut bytes = catena_types::Buffer::new(FILE_BYTES);
+        rand::fill(&mut bytes[..]);
+        let mut file = tempfile::tempfile()?;
+        file.write_all(&bytes)?;
+        Ok(Self { file, checksums: bytes.chunks(BLOCK).map(checksum).collect(), bytes })
     }
 }
 
@@ -157,7 +156,12 @@ impl LaneHandler for Corpus {
             checksums,
             queue_depth: 0,
             was_cached: false,
+            wants_receipt: false,
         }))?;
-        lane.send_file(&self.file, start as u64, length as usize).map(drop)
+        let mut bytes = &self.bytes[start..][..length as usize];
+        while !lane.try_lend(&mut bytes)? {
+            lane.wait_until_writable()?;
+        }
+        Ok(())
     }
 }

@@ -148,6 +148,18 @@ impl<'a> Call<'a> {
         }
     }
 
+    /// As [`Self::finish`], and tells the server that it may reuse the memory that it sent the answer from.
+    pub fn finish_with_receipt(mut self) {
+        let Link::Open(lane) = &mut self.link else { return };
+        if lane
+            .queue(&Request::Receipt)
+            .and_then(|()| lane.try_send(&mut &[][..]))
+            .is_ok_and(|is_sent| is_sent)
+        {
+            self.finish();
+        }
+    }
+
     /// Waits for the response alone, for as long as `is_wanted` holds.
     pub fn complete(mut self, patience: Patience<'_>, is_wanted: impl Fn() -> bool) -> Result<Ending, Error> {
         let began = Instant::now();

@@ -1,15 +1,13 @@
 //! Measures one drive: `throughput DIRECTORY THREADS CHUNK_KIB TOTAL_MIB`.
 //!
-//! It writes to fresh space, reads that back by `sendfile` to `/dev/null`, writes again to recycled
-//! space, and reads with a cold and then a warm cache. CPU is this process's own.
+//! It writes to fresh space, reads that back from the device, and writes again to recycled space. CPU is this
+//! process's own.
 
-use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use catena_chunks::{Drive, Options, Span};
+use catena_chunks::{Drive, Options};
 use catena_types::{Buffer, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, Version};
-use rustix::fs::{Advice, fadvise, sendfile};
 use rustix::time::{ClockId, clock_gettime};
 
 const CHAIN: ChainId = ChainId(0);
@@ -59,24 +57,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .unwrap();
         drive.commit(CHAIN, chunk, Version::default());
     };
-    let sink = File::create("/dev/null")?;
     let read = |chunk| {
         let version = drive.state(CHAIN, chunk).unwrap().unwrap().version;
         let pinned = drive.pin(CHAIN, chunk, version).unwrap().unwrap();
-        for span in pinned.plan(0..chunk_bytes).unwrap().spans {
-            if let Span::File { file, mut offset, length } = span {
-                assert_eq!(sendfile(&sink, &file, Some(&mut offset), length as usize), Ok(length as usize));
-            }
-        }
+        let mut reader = pinned.reader(0..chunk_bytes).unwrap();
+        while reader.advance() {}
+        reader.finish().repay();
     };
 
     load.run("write, fresh", write);
-    load.run("read, first", read);
+    load.run("read", read);
     drive.discard(CHAIN)?;
     std::thread::sleep(Duration::from_secs(1));
     load.run("write, recycled", write);
-    fadvise(File::open(directory.path().join("data-0"))?, 0, None, Advice::DontNeed)?;
-    load.run("read, cold", read);
-    load.run("read, warm", read);
     Ok(())
 }

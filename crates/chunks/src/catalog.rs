@@ -7,9 +7,8 @@
 //!   durable.
 //! - Space that a change gave up is freed only once that change is durable and no pin names the space.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Instant;
 
 use catena_types::{ChainId, ChunkId, ChunkState};
 
@@ -37,14 +36,13 @@ struct Retired {
     key: Key,
     runs: Vec<Run>,
     ticket: Ticket,
-    since: Instant,
 }
 
 #[derive(Default)]
 pub struct Catalog {
     slots: BTreeMap<Key, Slot>,
     pins: HashMap<Key, Vec<Arc<Record>>>,
-    retired: VecDeque<Retired>,
+    retired: Vec<Retired>,
     pub holdings: Holdings,
     /// Changes that wait for the log.
     pub queue: Vec<(Key, Change)>,
@@ -87,23 +85,23 @@ impl Catalog {
     }
 
     /// Makes a submitted change to a claimed chunk visible, and ends the claim.
-    pub fn publish(&mut self, key: Key, change: &Change, ticket: Ticket, now: Instant) {
+    pub fn publish(&mut self, key: Key, change: &Change, ticket: Ticket) {
         let slot = self.slots.get_mut(&key).expect("a claimed chunk has a slot");
         let after = slot.entry.after(change);
         let runs = slot.entry.runs_beyond(&after);
         self.holdings.account(key.0, &slot.entry, &after);
         (slot.entry, slot.changed) = (after, ticket);
         if !runs.is_empty() {
-            self.retired.push_back(Retired { key, runs, ticket, since: now });
+            self.retired.push(Retired { key, runs, ticket });
         }
         self.release(key);
     }
 
     /// Makes a change to an unclaimed chunk visible at once, and durable with the next batch.
-    pub fn change_lazily(&mut self, key: Key, entry: Entry, change: Change, now: Instant) {
+    pub fn change_lazily(&mut self, key: Key, entry: Entry, change: Change) {
         self.claim(key, entry);
         let ticket = self.submit(key, change.clone());
-        self.publish(key, &change, ticket, now);
+        self.publish(key, &change, ticket);
     }
 
     pub fn mark_filed(&mut self, filed: Ticket) {
@@ -148,21 +146,18 @@ impl Catalog {
         !self.retired.is_empty()
     }
 
-    /// The space, retired no later than `before`, that nothing needs any more.
-    pub fn reclaim(&mut self, before: Instant) -> Vec<Run> {
-        let (mut freed, mut held) = (Vec::new(), Vec::new());
-        while let Some(mut retired) = self.retired.pop_front_if(|retired| retired.since <= before) {
+    /// The retired space that nothing needs any more.
+    pub fn reclaim(&mut self) -> Vec<Run> {
+        let mut freed = Vec::new();
+        self.retired.retain_mut(|retired| {
             if retired.ticket <= self.durable {
                 let pins = self.pins.get(&retired.key).into_iter().flatten();
                 let free = subtract(retired.runs.clone(), pins.flat_map(|record| record.runs()).collect());
-                retired.runs = subtract(retired.runs, free.clone());
+                retired.runs = subtract(std::mem::take(&mut retired.runs), free.clone());
                 freed.extend(free);
             }
-            if !retired.runs.is_empty() {
-                held.push(retired);
-            }
-        }
-        held.into_iter().rev().for_each(|retired| self.retired.push_front(retired));
+            !retired.runs.is_empty()
+        });
         freed
     }
 }

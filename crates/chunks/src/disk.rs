@@ -3,13 +3,15 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek};
 use rustix::io::{Errno, retry_on_intr};
 
 /// A device fails reads in units of this size or less, and direct reads are aligned to it.
@@ -143,11 +145,21 @@ impl DiskFile {
         &self.file
     }
 
-    /// For a caller that reads `range` by itself. Under an injected fault, every read from it fails.
-    pub fn handle_to_read(&self, range: Range<u64>) -> Arc<File> {
-        let is_faulty = self.disk.admit_read(&self.path, range).is_err();
-        let write_only = is_faulty.then(|| File::options().write(true).open(&self.path).ok()).flatten();
-        write_only.map_or_else(|| self.file.clone(), Arc::new)
+    /// Drops the range from the page cache, and says whether it is then whole pages of which none is cached.
+    ///
+    /// A direct write fails if a neighbour dirties a large folio that both touch. So a buffered write beside direct
+    /// ones may go only where this returns true: the folios that it makes then lie wholly within its own range.
+    pub fn drop_pages(&self, range: Range<u64>) -> bool {
+        /// `cachestat(2)`, since Linux 6.5, has this number on every architecture that we run on.
+        const CACHESTAT: libc::c_long = 451;
+        let (span, mut page_counts) = ([range.start, range.end - range.start], [0u64; 5]);
+        let _ = fadvise(&self.file, span[0], NonZeroU64::new(span[1]), Advice::DontNeed);
+        // SAFETY: the two arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
+        let outcome = unsafe {
+            libc::syscall(CACHESTAT, self.file.as_raw_fd(), &raw const span, &raw mut page_counts, 0)
+        };
+        let is_whole_pages = (range.start | range.end).is_multiple_of(rustix::param::page_size() as u64);
+        is_whole_pages && outcome == 0 && page_counts[0] == 0
     }
 
     pub fn length(&self) -> io::Result<u64> {

@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use catena_types::heartbeat::{Holding, Lineage};
 use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, RangeDigest, TargetId, Version,
 };
 
+use crate::cache::{Cache, Place};
 use crate::carried;
-use crate::data::{Source, Stay};
+use crate::data::WriteMode;
 use crate::directory::{CHAINS_FILE, Directory, LABEL_FILE, Label};
 use crate::disk::{Disk, HostDisk};
 use crate::engine::{Claim, Engine};
@@ -22,7 +23,6 @@ use crate::queue::{Class, Permit, Queue};
 use crate::record::{Change, Entry, Key, Record, encode};
 use crate::tally::Tally;
 use crate::upkeep::Upkeep;
-use crate::welcome::memory_is_free;
 use crate::{Error, Pinned, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
@@ -46,6 +46,8 @@ pub struct Options {
     pub preallocate: bool,
     /// Refuse to format a directory on the system disk, where it is most likely an empty mount point.
     pub avoid_system_disk: bool,
+    /// Shared with the server's other drives. By default nothing is cached.
+    pub cache: Cache,
 }
 
 impl Options {
@@ -286,7 +288,7 @@ impl Drive {
         rand::fill(&mut noise[..]);
         engine.promise(bytes.into())?;
         let runs = engine.space.lock().take(bytes.into());
-        engine.write(&runs, &noise, Stay::Nowhere)?;
+        engine.write(&runs, &noise, WriteMode::Direct)?;
         engine.catalog.lock().submit((NO_CHAIN, ChunkId::default()), Change::ForgetChain);
         engine.flush()?;
         runs.into_iter().for_each(|run| engine.space.lock().free(run));
@@ -379,9 +381,6 @@ impl Drive {
         // A delete or a fence only adds a record to the log's next batch.
         let _permit =
             (reservation.bytes > 0).then(|| self.queue().enter(reservation.class, reservation.bytes));
-        if state.deleted {
-            self.engine.data.welcome.lock().note_deleted(reservation.key.1.inode);
-        }
         let claim = self.claim(reservation.key)?;
         let base = claim.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
         claim.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
@@ -394,7 +393,7 @@ impl Drive {
         let mut catalog = self.engine.catalog.lock();
         let entry = catalog.slot(key).filter(|slot| !slot.claimed).map(|slot| slot.entry.clone());
         if let Some(entry) = entry.filter(|entry| has_version(&entry.staged, version)) {
-            catalog.change_lazily(key, entry, Change::Commit, Instant::now());
+            catalog.change_lazily(key, entry, Change::Commit);
             self.engine.log_alarm.ring();
         }
     }
@@ -480,7 +479,7 @@ impl Drive {
         let idle = entry.staged.is_none() && catalog.slot(key).is_none_or(|slot| !slot.claimed);
         let state = entry.committed.as_ref().map(|record| &record.state);
         if idle && state.is_some_and(|state| state.deleted && state.version == version) {
-            catalog.change_lazily(key, entry, Change::Replace(None), Instant::now());
+            catalog.change_lazily(key, entry, Change::Replace(None));
             self.engine.log_alarm.ring();
         }
         if catalog.queue.len() >= MOST_QUEUED {
@@ -554,25 +553,36 @@ impl Drive {
         if encode(&state).len() > engine.log.change_limit_bytes() / 2 {
             return Err(Error::Invalid("the chunk's state is too large"));
         }
-        let read_block = |block| engine.data.read(base, block, Source::Cache).ok();
+        let read_block = |block| self.read_block(reservation.key.1, base, block);
         let draft = Draft::new(base, reservation.patch, state, payload, read_block)?;
         reservation.bytes -= draft.bytes.len() as u64;
         let runs = engine.space.lock().take(draft.bytes.len() as u64);
-        engine.write(&runs, &draft.bytes, self.stay_for(&reservation, base))?;
-        Ok(Arc::new(draft.place(&runs)))
+        let is_small_and_new =
+            base.state.length == 0 && reservation.patch.length as usize <= carried::MOST_BYTES / 2;
+        let mode = if is_small_and_new { WriteMode::Buffered } else { WriteMode::Direct };
+        engine.write(&runs, &draft.bytes, mode)?;
+
+        let (written, bytes) = (draft.written.clone(), draft.bytes.clone());
+        let record = draft.place(&runs);
+        // Every member needs a small write's blocks again if the next write appends to them.
+        let is_wanted = reservation.is_home || reservation.class == Class::SmallWrite;
+        engine.data.cache.offer_written(
+            &Place::of_blocks(reservation.key.1, &record, written),
+            &bytes,
+            is_wanted,
+        );
+        Ok(Arc::new(record))
     }
 
-    fn stay_for(&self, reservation: &Reservation, base: &Record) -> Stay {
-        let (data, now) = (&self.engine.data, Instant::now());
-        if base.state.length > 0 && data.heat.lock().note_overwrite(reservation.key, now) {
-            return Stay::Hot;
-        }
-        // The log will carry it, so its writer need not wait for the device twice.
-        if base.state.length == 0 && reservation.patch.length as usize <= carried::MOST_BYTES / 2 {
-            return Stay::Cached;
-        }
-        let is_new = base.state.length == 0 && reservation.is_home;
-        if is_new && data.welcome.lock().is_open(now, memory_is_free) { Stay::Cached } else { Stay::Nowhere }
+    /// The block that a patch changes in part. Nothing, if it is corrupt.
+    fn read_block(&self, chunk: ChunkId, base: &Record, block: Range<u32>) -> Option<Payload> {
+        let data = &self.engine.data;
+        let places = Place::of_blocks(chunk, base, block.clone());
+        data.cache.note_read(&places);
+        let cached = places.first().and_then(|place| data.cache.peek(place)).and_then(|bytes| {
+            Payload::verify(block.start, bytes.to_vec().into(), &base.checksums_in(block.clone())).ok()
+        });
+        cached.or_else(|| data.read(base, block).ok())
     }
 }
 

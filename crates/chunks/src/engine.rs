@@ -8,14 +8,13 @@
 use std::mem;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
 use crate::carried::{Cargo, Loading};
 use crate::catalog::{Catalog, Ticket};
-use crate::data::{Data, FILE_STRIDE, Stay};
+use crate::data::{Data, FILE_STRIDE, WriteMode};
 use crate::directory::{Directory, INDEX_FILE, LOG_FILE};
 use crate::index::Index;
 use crate::log::{Log, Position, Replay};
@@ -73,7 +72,7 @@ impl Engine {
         let summary = index.summary()?;
         let log = Log::open(&directory, summary.log_pages)?;
         let Replay { changes, pieces, end } = log.replay(summary.filed)?;
-        let data = Data::open(&directory, options.inject_faults)?;
+        let data = Data::open(&directory, options)?;
         if end != summary.filed {
             data.restore(&pieces)?;
             index.file(&changes, end)?;
@@ -156,8 +155,8 @@ impl Engine {
     }
 
     /// Spreads `bytes` over `runs`. They are durable once any change that is submitted later is.
-    pub fn write(&self, runs: &[Run], bytes: &[u8], stay: Stay) -> Result<()> {
-        self.vital(self.data.write(runs, bytes, stay))?;
+    pub fn write(&self, runs: &[Run], bytes: &[u8], mode: WriteMode) -> Result<()> {
+        self.vital(self.data.write(runs, bytes, mode))?;
         self.loading.lock().add(runs, bytes);
         Ok(())
     }
@@ -299,7 +298,7 @@ impl Drop for Claim<'_> {
     fn drop(&mut self) {
         let mut catalog = self.engine.catalog.lock();
         match &self.done {
-            Some((change, ticket)) => catalog.publish(self.key, change, *ticket, Instant::now()),
+            Some((change, ticket)) => catalog.publish(self.key, change, *ticket),
             None => catalog.release(self.key),
         }
         self.engine.claim_ended.notify_all();

@@ -21,6 +21,7 @@
 //! - Nothing from the disk is believed before its checksum is. The disk is trusted to write a 512-byte
 //!   sector wholly or not at all, which is what tells a torn write from damage.
 
+mod cache;
 mod carried;
 mod catalog;
 mod data;
@@ -30,15 +31,14 @@ mod drive;
 mod engine;
 mod error;
 mod faults;
-mod hot;
 mod index;
 mod log;
 mod patch;
 mod pinned;
 mod queue;
+mod reader;
 mod record;
 mod reserve;
-mod residence;
 mod runs;
 mod scrub;
 mod sector;
@@ -47,15 +47,15 @@ mod space;
 mod tally;
 mod throttle;
 mod upkeep;
-mod welcome;
 
+pub use cache::{Cache, CacheStatistics};
 pub use directory::{FORMAT, Label};
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
 pub use faults::FAULT_FILE;
-pub use hot::KEPT_BYTES;
-pub use pinned::{Pinned, Plan, Span};
+pub use pinned::Pinned;
 pub use queue::{Busy, Class, Permit, Queue};
+pub use reader::{Loan, Part, READ_BUFFER_BYTES, Reader};
 pub use scrub::{ScrubPlace, Scrubbed};
 pub use throttle::THROTTLE_FILE;
 

@@ -33,7 +33,8 @@ fn written_range(patch: Patch, chunk_length: u32) -> Range<u32> {
 /// A new version that has no addresses yet.
 pub struct Draft {
     record: Record,
-    written: Range<u32>,
+    /// The blocks of the chunk that `bytes` hold.
+    pub written: Range<u32>,
     /// To be written: page-aligned, and padded to whole units.
     pub bytes: Bytes,
 }

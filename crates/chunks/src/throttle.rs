@@ -1,7 +1,7 @@
 //! Gives a drive a bandwidth of its own, so that many drives on one disk behave like separate devices.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -15,7 +15,6 @@ const REREAD_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Throttle {
     path: Option<PathBuf>,
     depth: AtomicUsize,
-    read_bytes: AtomicU64,
     queue: Mutex<Queue>,
     turn: Condvar,
 }
@@ -47,35 +46,17 @@ impl Throttle {
         Self {
             path: directory.map(|directory| directory.join(THROTTLE_FILE)),
             depth: 0.into(),
-            read_bytes: 0.into(),
             queue: queue.into(),
             turn: Condvar::new(),
         }
-    }
-
-    pub fn is_on(&self) -> bool {
-        self.rate(&mut self.queue.lock()).is_some()
     }
 
     pub fn depth(&self) -> usize {
         self.depth.load(Ordering::Relaxed)
     }
 
-    /// The reads that have had to wait for it. Others may have come from the page cache.
-    pub fn read_bytes(&self) -> u64 {
-        self.read_bytes.load(Ordering::Relaxed)
-    }
-
-    pub fn admit_read(&self, bytes: u64) -> Transfer<'_> {
-        self.admit(bytes, Some(&self.read_bytes))
-    }
-
-    pub fn admit_write(&self, bytes: u64) -> Transfer<'_> {
-        self.admit(bytes, None)
-    }
-
     /// Waits until the device would have moved `bytes`, after all that was asked of it earlier.
-    fn admit(&self, bytes: u64, total: Option<&AtomicU64>) -> Transfer<'_> {
+    pub fn admit(&self, bytes: u64) -> Transfer<'_> {
         self.depth.fetch_add(1, Ordering::Relaxed);
         let arrival = Instant::now();
         let mut queue = self.queue.lock();
@@ -85,7 +66,6 @@ impl Throttle {
             self.turn.wait_while(&mut queue, |queue| queue.serving != ticket);
             queue.busy_until = queue.busy_until.max(arrival);
             self.serve(&mut queue, bytes as f64);
-            total.inspect(|total| _ = total.fetch_add(bytes, Ordering::Relaxed));
             queue.serving += 1;
             self.turn.notify_all();
         }

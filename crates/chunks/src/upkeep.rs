@@ -23,9 +23,8 @@ use crate::{Error, Result};
 
 /// How long a lazy change waits for a batch that would carry it for nothing.
 const LAZY_DELAY: Duration = Duration::from_millis(50);
-/// Pages given to `sendfile` can wait in a socket after their pin has gone. Writing over them would cost
-/// the reader a retry, so retired space rests this long unless the drive is full.
-const REST: Duration = Duration::from_millis(500);
+/// How often retired space is freed, while there is any.
+const RECLAIM_INTERVAL: Duration = Duration::from_millis(125);
 /// Spare space goes back to the host once a whole period has had no use for it.
 const PERIOD: Duration = Duration::from_secs(2);
 /// Allocating and punching shut writers out of the file, so they go in steps.
@@ -130,7 +129,7 @@ fn keep_space(engine: &Engine) -> Result<()> {
     while engine.space_alarm.wait(pause) {
         engine.health()?;
         let now = Instant::now();
-        engine.reclaim(now.checked_sub(REST).unwrap_or(now));
+        engine.reclaim();
         if now >= period_end {
             surplus = engine.space.lock().end_period();
             period_end = now + PERIOD;
@@ -143,7 +142,7 @@ fn keep_space(engine: &Engine) -> Result<()> {
         let busy = if wanted > 0 { engine.grow_ahead(wanted)? } else { engine.shrink(&mut surplus)? };
         pause = match busy {
             true => Duration::ZERO,
-            false if engine.catalog.lock().has_retired() => REST / 4,
+            false if engine.catalog.lock().has_retired() => RECLAIM_INTERVAL,
             false => PERIOD / 2,
         };
     }
@@ -167,7 +166,7 @@ impl Engine {
                 Err(_) => break,
             }
         }
-        self.reclaim(Instant::now());
+        self.reclaim();
         self.space.lock().promise(bytes, true).map_err(|_| Error::NoSpace)
     }
 
@@ -223,10 +222,10 @@ impl Engine {
         self.space.lock().index_has_room(priority, unfiled)
     }
 
-    pub fn reclaim(&self, retired_before: Instant) {
-        let runs = self.catalog.lock().reclaim(retired_before);
+    pub fn reclaim(&self) {
+        let runs = self.catalog.lock().reclaim();
         for run in runs {
-            self.data.kept.lock().forget(&run);
+            self.data.cache.forget(&run);
             self.space.lock().free(run);
         }
     }

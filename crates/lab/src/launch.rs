@@ -54,7 +54,16 @@ fn storage(lab: &Lab, plan: &Plan, node: Node) -> Command {
     command.args(["--inject-faults", "--allow-system-disk"]);
     command.arg("--run-dir").arg(lab.directory.memory(node));
     command.args(plan.drive_gib.map(|gib| format!("--drive-gib={gib}")));
+    command.arg(format!("--cache-mib={}", cache_mib(plan)));
     command
+}
+
+/// The servers share one machine. Drives are throttled in order to be the bottleneck, so they get a cache with room for
+/// hot chunks and not for a corpus.
+fn cache_mib(plan: &Plan) -> u32 {
+    let share = catena_types::default_cache_mib() / u32::from(plan.servers);
+    let throttled = plan.drive_mibps.map(|_| share.min(64 * u32::from(plan.drives)));
+    plan.cache_mib.or(throttled).unwrap_or(share)
 }
 
 fn meta(lab: &Lab, plan: &Plan, node: Node) -> Command {

@@ -44,6 +44,10 @@ pub struct Options {
     /// Give every drive this size [default: whatever its file system has free]
     #[arg(long, value_name = "N")]
     pub drive_gib: Option<u32>,
+    /// Give every storage server this much memory for its cache [default: a quarter of the machine's among them all;
+    /// with --drive-mibps, 64 for each drive]
+    #[arg(long, value_name = "N")]
+    pub cache_mib: Option<u32>,
     /// Run only the chains: no meta and no mounts
     #[arg(long, conflicts_with = "mounts")]
     pub chains_only: bool,
@@ -86,6 +90,8 @@ pub struct Plan {
     pub chains_only: bool,
     pub drive_mibps: Option<u32>,
     pub drive_gib: Option<u32>,
+    #[serde(default)]
+    pub cache_mib: Option<u32>,
     pub flags: Vec<Flag>,
     #[serde(default)]
     pub confine_mounts: Confinement,
@@ -111,6 +117,7 @@ impl Plan {
             chains_only: options.chains_only,
             drive_mibps: None,
             drive_gib: None,
+            cache_mib: None,
             flags: Vec::new(),
             confine_mounts: Confinement::from_environment()?,
             founders: servers,
@@ -135,6 +142,7 @@ impl Plan {
             mounts: options.mounts.unwrap_or(self.mounts),
             drive_mibps: options.drive_mibps.or(self.drive_mibps),
             drive_gib: options.drive_gib.or(self.drive_gib),
+            cache_mib: options.cache_mib.or(self.cache_mib),
             flags: if options.flags.is_empty() { self.flags.clone() } else { options.flags.clone() },
             confine_mounts: options.confine_mounts.unwrap_or(self.confine_mounts),
             ..self.clone()

@@ -384,9 +384,14 @@ impl Bays {
         Ok(Some(info))
     }
 
+    /// The cache that all the drives share.
+    pub fn cache(&self) -> &catena_chunks::Cache {
+        &self.options.cache
+    }
+
     fn limit_buffer_pool(&self) {
         Buffer::limit_pool(
-            self.state.read().bays.len() * (self.write_memory_bytes + catena_chunks::KEPT_BYTES),
+            self.state.read().bays.len() * (self.write_memory_bytes + catena_chunks::READ_BUFFER_BYTES),
         );
     }
 }

@@ -43,6 +43,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
+use catena_types::default_cache_mib;
 use catena_wire::{Credentials, Endpoint, Listener};
 
 use crate::server::Server;
@@ -89,6 +90,9 @@ pub struct Config {
     /// Memory for writes in progress, for each drive
     #[arg(long, default_value_t = 192, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
     pub write_memory_mib: u32,
+    /// Memory for caching chunks, for all drives together [default: a quarter of the machine's, or of its control group's]
+    #[arg(long, value_name = "MIB")]
+    pub cache_mib: Option<u32>,
     /// Encrypt chunks on the network too; everything else always is
     #[arg(long)]
     pub encrypt_bulk: bool,
@@ -113,6 +117,9 @@ impl Config {
             inject_faults: self.inject_faults,
             preallocate: !self.no_preallocate,
             avoid_system_disk: !self.allow_system_disk,
+            cache: catena_chunks::Cache::new(
+                (self.cache_mib.unwrap_or_else(default_cache_mib) as usize) << 20,
+            ),
         }
     }
 }

@@ -48,6 +48,12 @@ pub fn measure(server: &Server, sheet: &mut Sheet) {
     for (reason, count) in REASONS.iter().zip(refusals) {
         sheet.counter("catena_storage_refusals_total", &[("reason", reason)], count.load(Relaxed), "Requests refused.");
     }
+    let cache = server.bays.cache().statistics();
+    sheet.gauge("catena_storage_cache_capacity_bytes", &[], cache.capacity_bytes, "The most memory that cached chunks may take.");
+    sheet.gauge("catena_storage_cache_used_bytes", &[], cache.used_bytes, "The memory that cached chunks take.");
+    sheet.counter("catena_storage_cache_hit_bytes_total", &[], cache.hit_bytes, "Sent to readers from the cache.");
+    sheet.counter("catena_storage_cache_miss_bytes_total", &[], cache.miss_bytes, "Sent to readers from the drives.");
+    sheet.counter("catena_storage_cache_admitted_bytes_total", &[], cache.admitted_bytes, "Copied into the cache.");
     let targets = server.bays.targets();
     targets.iter().for_each(|(drive, target)| measure_drive(target, &[("drive", drive)], sheet));
     let open = targets.iter().map(|(drive, target)| (*drive, !target.has_failed()));

@@ -1,19 +1,19 @@
 //! Clients' reads, writes and listings, each served on its lane's own thread.
 
-use std::io;
-use std::ops::Range;
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use catena_chain::Event;
-use catena_chunks::{Pinned, Plan, Span};
+use catena_chunks::{Loan, Part, Pinned, Reader};
 use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
 use catena_wire::{Lane, LaneHandler, Role};
+use parking_lot::FairMutex;
 
 use crate::admission::Admitted;
 use crate::budget;
@@ -29,7 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// Reads of a stalled drive can still be served from memory, but any of them may block until it recovers.
 const READERS_OF_A_STALLED_DRIVE: usize = 32;
-static ZEROS: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
+/// After this long without a receipt, the pages that an answer was sent from are left to the kernel.
+const RECEIPT_WAIT: Duration = Duration::from_secs(1);
 
 impl LaneHandler for Server {
     fn serve(&self, lane: &mut Lane) -> io::Result<()> {
@@ -41,6 +42,7 @@ impl LaneHandler for Server {
                 _ => self.read(lane, &read),
             },
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
+            Request::Receipt => Ok(()),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_parcel(lane),
             Request::Probe if role == Role::Server => crate::probe::answer(lane),
@@ -90,6 +92,16 @@ impl Server {
         }
         let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
         let Ok(_admitted) = self.admit_reader(&slot.target) else { return self.refuse(lane, Refusal::Busy) };
+        if let Some(loan) = self.answer_read(lane, &slot, read)?
+            && lane.peer_speaks_within(RECEIPT_WAIT)
+        {
+            loan.repay();
+        }
+        Ok(())
+    }
+
+    /// Returns the memory that the socket has borrowed, if it has borrowed any.
+    fn answer_read(&self, lane: &mut Lane, slot: &Arc<Slot>, read: &Read) -> io::Result<Option<Loan>> {
         let meter = &slot.target.meter;
         let (request, _timer) = (meter.request(), meter.reads.time());
         let answers = slot.ask(&mut Errands::default(), |ticket| Event::Read {
@@ -103,17 +115,14 @@ impl Server {
         })?;
         let (version, pinned, as_tail) = match answer {
             Answer::Serve { version, pinned, as_tail } => (version, pinned, as_tail),
-            Answer::Refused(refusal) => return self.refuse(lane, refusal),
+            Answer::Refused(refusal) => return self.refuse(lane, refusal).map(|()| None),
             Answer::Written(_) => unreachable!("a read is not answered like a write"),
         };
-        if read.is_hot {
-            pinned.expect_overwrites();
-        }
         let is_known = read.known == Some(version) && !read.verify;
         let (offset, length) = read.span(pinned.length());
-        let needs_plan = !is_known && length > 0 && !read.verify;
-        let Ok(plan) = needs_plan.then(|| pinned.plan(offset..offset + length)).transpose() else {
-            return self.refuse(lane, Refusal::Busy);
+        let needs_reader = !is_known && length > 0 && !read.verify;
+        let Ok(reader) = needs_reader.then(|| pinned.reader(offset..offset + length)).transpose() else {
+            return self.refuse(lane, Refusal::Busy).map(|()| None);
         };
         meter.count_read(read.chunk.inode, if is_known { 0 } else { length.into() }, as_tail);
         let chunk_length = pinned.length();
@@ -125,19 +134,23 @@ impl Server {
             checksums: Vec::new(),
             queue_depth: request.others,
             was_cached: false,
+            wants_receipt: false,
         };
-        if let Some(plan) = plan {
+        if let Some(reader) = reader {
             self.readers.fetch_add(1, Relaxed);
-            let sent = send_unread(lane, &slot, &pinned, plan, data);
+            let loan = send_unverified(lane, reader, data, read.is_hot.then_some(&slot.target.hot_turn));
             self.readers.fetch_sub(1, Relaxed);
-            sent
-        } else if is_known {
+            return loan;
+        }
+        let sent = if is_known {
             lane.send(&Response::Unchanged)
         } else if length == 0 {
             lane.send(&Response::Data(data))
         } else {
-            self.send_verified(lane, &slot, read.chunk, &pinned, data)
-        }
+            pinned.evict();
+            self.send_verified(lane, slot, read.chunk, &pinned, data)
+        };
+        sent.map(|()| None)
     }
 
     fn write(&self, lane: &mut Lane, route: Route, write: Write, checksums: &[u32]) -> io::Result<()> {
@@ -245,47 +258,46 @@ impl Server {
     }
 }
 
-/// The bytes go from the page cache to the socket untouched. The reader checks them.
-fn send_unread(lane: &mut Lane, slot: &Slot, pinned: &Pinned, plan: Plan, data: Data) -> io::Result<()> {
-    lane.set_deadline(Instant::now() + LONGEST_WAIT);
-    lane.queue(&Response::Data(Data { checksums: plan.checksums, was_cached: plan.is_cached, ..data }))?;
-    let mut sent = 0;
-    for span in &plan.spans {
-        let (length, taken) = match span {
-            Span::File { file, offset, length } => {
-                (*length, lane.send_file(file, *offset, *length as usize)? as u32)
-            }
-            Span::Memory(bytes) => {
-                send_in_turn(lane, slot, bytes).map(|()| (bytes.len() as u32, bytes.len() as u32))?
-            }
-            Span::Zeros(length) => pieces(*length)
-                .try_for_each(|piece| lane.send_bytes(&ZEROS[..piece]))
-                .map(|()| (*length, *length))?,
-        };
-        sent += taken;
-        if taken < length {
-            return send_intact(lane, pinned, plan.offset..plan.offset + plan.length, sent);
+/// Sends bytes that the client will verify. Returns the memory that the socket has borrowed, if it has borrowed any.
+fn send_unverified(
+    lane: &mut Lane,
+    mut reader: Reader<'_>,
+    data: Data,
+    turn: Option<&FairMutex<()>>,
+) -> io::Result<Option<Loan>> {
+    // A client that sent its receipt early could see what the memory holds next, which may be any volume's data.
+    let lends = lane.would_lend(data.length as usize) && lane.peer().scope.may_read_everything();
+    let (checksums, was_cached) = (reader.checksums(), reader.is_cached());
+    lane.queue(&Response::Data(Data { checksums, was_cached, wants_receipt: lends, ..data }))?;
+    let sent = loop {
+        lane.set_deadline(Instant::now() + LONGEST_WAIT);
+        let sent = send_part(lane, reader.part(), lends, turn);
+        if sent.is_err() || !reader.advance() {
+            break sent;
         }
+    };
+    if !lends {
+        reader.finish().repay();
+        return sent.map(|()| None);
+    }
+    sent.map(|()| Some(reader.finish()))
+}
+
+/// No drive holds back the readers of a hot chunk, so hundreds would be runnable at once, and each step of a write would
+/// wait for a processor behind them. They wait for their `turn` instead, and do not hold it while the socket is full.
+fn send_part(lane: &mut Lane, part: Part<'_>, lends: bool, turn: Option<&FairMutex<()>>) -> io::Result<()> {
+    let Part { mut lendable, copied } = part;
+    let mut to_copy = if lends { Vec::new() } else { std::mem::take(&mut lendable) };
+    to_copy.push(IoSlice::new(copied));
+    let (mut to_lend, mut to_copy) = (&mut lendable[..], &mut to_copy[..]);
+    let mut turn = turn.map(FairMutex::lock);
+    while !((to_lend.is_empty() || lane.try_lend_slices(&mut to_lend)?)
+        && lane.try_send_slices(&mut to_copy)?)
+    {
+        drop(turn.take());
+        lane.wait_until_writable()?;
     }
     Ok(())
-}
-
-/// Finishes an answer after a media error, with zeros for the blocks that cannot be read. They fail the reader's
-/// checksums, so the reader goes to another replica and has this one repaired, exactly as after a flipped bit. A peer
-/// that is repairing its own copy still gets every good block.
-fn send_intact(lane: &mut Lane, pinned: &Pinned, range: Range<u32>, already_sent: u32) -> io::Result<()> {
-    let (bytes, _) = pinned.read_intact(range);
-    lane.set_deadline(Instant::now() + LONGEST_WAIT);
-    lane.send_bytes(&bytes[already_sent as usize..])
-}
-
-/// No drive holds back the readers of a hot chunk, so hundreds would be runnable at once, and each step of a write
-/// would wait for a processor behind them. They wait here instead. A reader that is slow does so out of turn.
-fn send_in_turn(lane: &mut Lane, slot: &Slot, mut bytes: &[u8]) -> io::Result<()> {
-    let turn = slot.target.hot_turn.lock();
-    let is_sent = lane.try_send(&mut bytes)?;
-    drop(turn);
-    if is_sent { Ok(()) } else { lane.send_bytes(bytes) }
 }
 
 fn answer_operator(lane: &mut Lane, outcome: Result<Option<BayInfo>, String>) -> io::Result<()> {
@@ -339,7 +351,7 @@ fn wait(
 }
 
 fn skip(lane: &mut Lane, length: u32) -> io::Result<()> {
-    let mut scratch = ZEROS;
+    let mut scratch = [0; BLOCK_BYTES as usize];
     pieces(length).try_for_each(|piece| lane.receive_bytes(&mut scratch[..piece]))
 }
 

@@ -173,6 +173,17 @@ impl Buffer {
         self.length = self.length.min(length);
     }
 
+    /// Frees a buffer of 256 KiB or more whose pages a socket may still hold. The kernel keeps those pages unchanged for
+    /// as long as it needs them.
+    pub fn unmap(mut self) {
+        let memory = self.memory.take().expect("present until dropped");
+        assert!(
+            memory.layout.size() >= LEAST_MAPPED_BYTES,
+            "the allocator would reuse a small buffer's pages"
+        );
+        POOL.lock().bytes -= memory.layout.size();
+    }
+
     /// Shares the bytes without copying them. The memory returns to the pool with the last reference.
     pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)

@@ -39,6 +39,8 @@ pub enum Request {
     RemoveDrive(u16),
     /// From servers only, to measure the network. Fixed amounts of filler follow in both directions.
     Probe,
+    /// The sender has taken all the bytes of the last answer out of its socket: see [`Data::wants_receipt`]. Not answered.
+    Receipt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +116,9 @@ pub struct Data {
     pub queue_depth: u32,
     /// The bytes were in the server's memory.
     pub was_cached: bool,
+    /// The socket borrows the bytes from the server's memory, which the server can reuse only once the reader has sent
+    /// another request. A reader that has none should send [`Request::Receipt`].
+    pub wants_receipt: bool,
 }
 
 impl Request {
@@ -124,6 +129,7 @@ impl Request {
             }
             Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessCrowded { read, .. } => Some(read.route),
+            Self::Receipt => None,
             Self::Peer | Self::Ping | Self::Probe | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }
     }

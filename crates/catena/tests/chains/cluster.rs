@@ -25,7 +25,16 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn up() -> Self {
-        let options = Options { etcd: true, chains_only: true, ..Options::default() };
+        Self::with_cache(None)
+    }
+
+    /// Every read goes to a drive.
+    pub fn up_without_cache() -> Self {
+        Self::with_cache(Some(0))
+    }
+
+    fn with_cache(cache_mib: Option<u32>) -> Self {
+        let options = Options { etcd: true, chains_only: true, cache_mib, ..Options::default() };
         Self { lab: ScratchLab::up(env!("CARGO_BIN_EXE_catena"), &options).unwrap() }
     }
 

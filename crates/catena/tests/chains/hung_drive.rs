@@ -15,7 +15,7 @@ const MOST_KEPT: usize = 64;
 
 #[test]
 fn a_hung_drive_refuses_most_of_its_readers_as_busy_and_serves_again_once_it_recovers() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::up_without_cache();
     cluster.store(chunk(0), &BYTES);
     let chain = cluster.chain();
     let (tail, server) = (chain.members[2], cluster.node_of(chain.members[2]));

@@ -21,6 +21,11 @@ impl Cluster {
         Self::with(Options { servers: Some(3), drives: Some(1), ..Options::default() })
     }
 
+    /// For tests that damage a drive under a running server, and need reads to meet the damage.
+    pub fn up_without_cache() -> Self {
+        Self::with(Options { servers: Some(3), drives: Some(1), cache_mib: Some(0), ..Options::default() })
+    }
+
     /// With standbys, and with servers to spare.
     pub fn up_for_faults() -> Self {
         Self::with(Options { etcd: true, drives: Some(1), ..Options::default() })

@@ -23,7 +23,7 @@ impl Cluster {
 
 #[test]
 fn media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_readable() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::up_without_cache();
     let (client, files) = (cluster.client(), [pattern(1, MIB)]);
     store(&client, "0", &files[0]);
     // Each round leaves one readable copy, which from the second round on is a repaired one.

@@ -402,7 +402,7 @@ fn a_short_outage_costs_only_the_bytes_that_were_missed() {
 
 #[test]
 fn readers_and_the_scrubber_mend_chunks_of_which_every_copy_has_a_bad_block() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::up_without_cache();
     let (client, files) = (cluster.client(), [pattern(1, 3 * BLOCK), pattern(2, 3 * BLOCK)]);
     store(&client, "0", &files[0]);
     store(&client, "1", &files[1]);
@@ -419,7 +419,7 @@ fn readers_and_the_scrubber_mend_chunks_of_which_every_copy_has_a_bad_block() {
 
 #[test]
 fn a_block_that_was_copied_as_lost_is_an_error_until_a_good_copy_turns_up() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::up_without_cache();
     let bytes = pattern(1, 3 * BLOCK);
     store(&cluster.client(), "0", &bytes);
     cluster.evict(0);
@@ -440,7 +440,7 @@ fn a_block_that_was_copied_as_lost_is_an_error_until_a_good_copy_turns_up() {
 
 #[test]
 fn a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it() {
-    let cluster = Cluster::up();
+    let cluster = Cluster::up_without_cache();
     let bytes = pattern(1, 3 * BLOCK);
     store(&cluster.client(), "0", &bytes);
     cluster.flip(0, &bytes[BLOCK..]);

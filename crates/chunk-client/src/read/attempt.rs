@@ -111,7 +111,7 @@ impl<'a> Attempt<'a> {
                 load.read_answered(member.target, bytes, self.waited, queue, now);
                 load.note_cache(is_detour, body.was_cached());
                 drop(load);
-                self.call.finish();
+                if body.wants_receipt() { self.call.finish_with_receipt() } else { self.call.finish() }
             }
             (Verdict::Refused(Refusal::Busy), _) => {
                 shared.load.lock().read_overtaken(member.target, bytes, BUSY_COUNTS_AS, Instant::now());

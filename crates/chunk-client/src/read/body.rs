@@ -62,6 +62,10 @@ impl Body {
         self.data.was_cached
     }
 
+    pub fn wants_receipt(&self) -> bool {
+        self.data.wants_receipt
+    }
+
     pub fn queue_depth(&self) -> u32 {
         self.data.queue_depth
     }
@@ -153,6 +157,7 @@ mod tests {
                 checksums,
                 queue_depth: 0,
                 was_cached: false,
+                wants_receipt: false,
             },
             bytes,
         )

@@ -35,7 +35,7 @@ pub struct Piece<'a> {
     /// A version whose bytes the caller holds elsewhere. If it is current, the outcome is `Unchanged`.
     pub known: Option<Version>,
     /// The caller knows that the chunk is in demand while its file is being written. It is then read from all
-    /// its replicas alike, and they keep it in memory.
+    /// its replicas alike, and they send it in turn with other hot chunks.
     pub is_hot: bool,
 }
 

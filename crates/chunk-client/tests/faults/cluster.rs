@@ -191,6 +191,7 @@ impl LaneHandler for Node {
             }
             Request::Peer
             | Request::Probe
+            | Request::Receipt
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {
@@ -263,6 +264,7 @@ impl Node {
             checksums,
             queue_depth: 0,
             was_cached: false,
+            wants_receipt: false,
         }))?;
         if mood == Mood::FreezesMidStream {
             lane.send_bytes(&bytes[..bytes.len() / 2])?;

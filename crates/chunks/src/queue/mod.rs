@@ -92,6 +92,11 @@ impl Queue {
         self.0.lock().oldest_arrival().map_or(Duration::ZERO, |arrival| arrival.elapsed())
     }
 
+    /// The requests of a class that are at the device.
+    pub fn started(&self, class: Class) -> usize {
+        self.0.lock().started(class)
+    }
+
     /// The requests of a class that have not been given to the device yet.
     pub fn waiting(&self, class: Class) -> usize {
         self.0.lock().waiting(class)

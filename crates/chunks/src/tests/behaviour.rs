@@ -9,7 +9,7 @@ use catena_types::{BLOCK_BYTES, CHUNK_BYTES};
 use super::model::{Contents, Workload, follow};
 use super::power::{Event, Recorder};
 use super::*;
-use crate::{Error, Span, THROTTLE_FILE};
+use crate::{Error, THROTTLE_FILE};
 
 fn open_with_capacity(path: &Path, bytes: u32) -> Drive {
     Drive::open(path, CLUSTER, Options { capacity_bytes: Some(bytes.into()), ..Options::default() }).unwrap()
@@ -17,7 +17,7 @@ fn open_with_capacity(path: &Path, bytes: u32) -> Drive {
 
 fn used_bytes(drive: &Drive) -> u64 {
     drive.engine.flush().unwrap();
-    drive.engine.reclaim(Instant::now());
+    drive.engine.reclaim();
     drive.space().0 - drive.space().1
 }
 
@@ -69,7 +69,7 @@ fn check_ranges(drive: &Drive, workload: &mut Workload) {
         let wanted = range.start..range.end.min(pinned.length());
         assert!(wanted.is_empty() || (start <= wanted.start && wanted.end <= end));
         assert!(end - start < wanted.len() as u32 + 2 * BLOCK_BYTES);
-        assert_eq!(follow(&pinned.plan(range).unwrap()), Some(read));
+        assert_eq!(follow(&pinned, range), Some(read));
         assert_eq!(pinned.scrub(), Ok(()));
     }
 }
@@ -220,7 +220,7 @@ fn readers_see_whole_versions_in_order_while_writers_reuse_space() {
     let writing = &AtomicUsize::new(CHUNKS as usize);
     let writer = |index| {
         let result = (1..=WRITES).try_for_each(|sequence| {
-            drive.engine.reclaim(Instant::now());
+            drive.engine.reclaim();
             write(drive, index, sequence, Patch::replace(length(sequence)))
         });
         writing.fetch_sub(1, Ordering::Relaxed);
@@ -279,7 +279,7 @@ fn the_throttle_stalls_data_but_not_lookups_and_shares_its_rate() {
     let drive = open_with_faults(directory.path()).unwrap();
     let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
     let released = thread::scope(|scope| {
-        scope.spawn(|| pinned.plan(0..CHUNK_BYTES).unwrap());
+        scope.spawn(|| follow(&pinned, 0..CHUNK_BYTES).unwrap());
         scope.spawn(|| pinned.scrub().unwrap());
         scope.spawn(|| write(&drive, 0, 2, Patch::replace(CHUNK_BYTES)).unwrap());
         eventually("all three wait", || drive.queue_depth() == 3);
@@ -307,57 +307,6 @@ fn a_probe_is_counted_and_leaves_nothing_behind() {
 }
 
 #[test]
-fn only_a_chunk_that_is_read_and_rewritten_is_served_from_memory() {
-    let directory = scratch();
-    let drive = open(directory.path()).unwrap();
-    let is_from_memory = |sequence| {
-        let pinned = drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap();
-        let plan = pinned.plan(0..CHUNK_BYTES).unwrap();
-        assert_eq!(follow(&plan), Some(pinned.read(0..CHUNK_BYTES).unwrap()), "version {sequence}");
-        plan.spans.iter().all(|span| matches!(span, Span::Memory(_)))
-    };
-    write(&drive, 0, 1, Patch::replace(1 << 20)).unwrap();
-    assert!((0..10).all(|_| !is_from_memory(1)));
-    for sequence in 2..100 {
-        // Reclaiming at once makes later versions reuse the addresses of earlier ones.
-        used_bytes(&drive);
-        let step = sequence as u32;
-        write(&drive, 0, sequence, Patch::overwrite(step * 77_777 % 700_000, step * 33_333 % 300_000 + 1))
-            .unwrap();
-        assert!((0..3).any(|_| is_from_memory(sequence)));
-    }
-}
-
-#[test]
-fn a_chunk_that_readers_call_hot_is_kept_before_its_first_overwrite() {
-    let directory = scratch();
-    let drive = open(directory.path()).unwrap();
-    write(&drive, 0, 1, Patch::replace(BLOCK_BYTES)).unwrap();
-    let pinned = drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap();
-    let is_kept = || (0..3).any(|_| matches!(pinned.plan(0..BLOCK_BYTES).unwrap().spans[0], Span::Memory(_)));
-    assert!(!is_kept());
-    pinned.expect_overwrites();
-    assert!(is_kept());
-}
-
-#[test]
-fn a_new_version_of_a_hot_chunk_is_read_without_the_device() {
-    let directory = scratch();
-    let drive = open(directory.path()).unwrap();
-    let plan = |sequence| {
-        drive.pin(CHAIN, chunk(0), version(sequence)).unwrap().unwrap().plan(0..CHUNK_BYTES).unwrap()
-    };
-    for sequence in 1..=3 {
-        write(&drive, 0, sequence, Patch::replace(BLOCK_BYTES)).unwrap();
-        (0..2).for_each(|_| drop(plan(sequence)));
-    }
-    write(&drive, 0, 4, Patch::replace(BLOCK_BYTES)).unwrap();
-    let data = fs::File::options().write(true).open(directory.path().join("data-0")).unwrap();
-    data.set_len(0).unwrap();
-    assert_eq!(follow(&plan(4)), Some(payload(4, 0, BLOCK_BYTES)));
-}
-
-#[test]
 fn a_drive_of_a_later_format_is_refused_and_never_taken_for_damaged() {
     let directory = scratch();
     drop(open(directory.path()).unwrap());
@@ -379,10 +328,14 @@ fn buffered_and_direct_writes_share_reused_space() {
             let drive = &drive;
             scope.spawn(move || {
                 for sequence in 1..12 {
-                    let length = CHUNK_BYTES / sequence as u32 - 5000 * index as u32;
+                    let is_buffered = u64::is_multiple_of(index + sequence, 2);
+                    let length = if is_buffered {
+                        16_000 - 1000 * sequence as u32
+                    } else {
+                        CHUNK_BYTES / sequence as u32 - 5000 * index as u32
+                    };
                     let reservation = drive.reserve(CHAIN, chunk(index), Patch::replace(length)).unwrap();
                     let bytes = payload(100 * index + sequence, 0, length);
-                    let reservation = reservation.at_home((index + sequence).is_multiple_of(2));
                     drive.stage(reservation, state(sequence, length), &bytes).unwrap();
                     let pinned = drive.pin(CHAIN, chunk(index), version(sequence)).unwrap().unwrap();
                     assert_eq!((pinned.read(0..length), pinned.scrub()), (Ok(bytes), Ok(())));

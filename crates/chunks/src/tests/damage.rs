@@ -12,7 +12,7 @@ use super::model::{Contents, Workload, follow};
 use super::power::{Image, Recorder};
 use super::*;
 use crate::sector::SECTOR_BYTES;
-use crate::{Error, Pinned, Scrubbed, Span};
+use crate::{Error, Pinned, Scrubbed};
 
 fn flip(file: &File, offset: u64, bit: u8) {
     let mut byte = [0];
@@ -25,9 +25,8 @@ fn writable(path: &Path) -> File {
 }
 
 fn flip_in_chunk(pinned: &Pinned, offset: u32) {
-    let plan = pinned.plan(offset..offset + 1).unwrap();
-    let Span::File { file, offset: start, .. } = &plan.spans[0] else { panic!("a hole") };
-    flip(file, start + u64::from(offset - plan.offset), 3);
+    let extent = pinned.record.extents_in(offset..offset + 1).next().expect("it is not in a hole");
+    flip(&writable(&pinned.engine.directory.path().join("data-0")), extent.address, 3);
 }
 
 /// A drive that was killed, with changes in both its index and its log, and one that was closed.
@@ -160,7 +159,7 @@ fn a_flipped_bit_in_data_is_never_returned_and_can_be_repaired() {
         assert_eq!(pinned.scrub(), Ok(()));
         flip_in_chunk(&pinned, offset);
         assert_eq!(pinned.read(offset..offset + 1), Err(Error::Corrupt));
-        assert_eq!(follow(&pinned.plan(0..length).unwrap()), None);
+        assert_eq!(follow(&pinned, 0..length), None);
         assert_eq!(pinned.scrub(), Err(Error::Corrupt));
         assert!(pinned.read(BLOCK_BYTES..2 * BLOCK_BYTES).is_ok(), "other blocks are still served");
         drive.repair(&pinned, &payload(1, 0, length)).unwrap();

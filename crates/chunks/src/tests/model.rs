@@ -1,8 +1,7 @@
 //! What a drive should hold, as plain maps of plain bytes, and a random workload that keeps the two in step.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::FileExt;
-use std::time::Instant;
+use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::heartbeat::Holding;
@@ -12,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::{chunk, payload, state, version};
 use crate::record::Key;
-use crate::{Drive, Plan, Result, Span};
+use crate::{Drive, Pinned, Result};
 
 const CHAINS: u32 = 2;
 
@@ -81,22 +80,21 @@ impl Contents {
     }
 }
 
-/// What a receiver makes of a plan.
-pub fn follow(plan: &Plan) -> Option<Payload> {
-    let mut bytes = Vec::new();
-    for span in &plan.spans {
-        let start = bytes.len();
-        match span {
-            Span::File { file, offset, length } => {
-                bytes.resize(start + *length as usize, 0);
-                file.read_exact_at(&mut bytes[start..], *offset).unwrap();
-            }
-            Span::Memory(kept) => bytes.extend_from_slice(kept),
-            Span::Zeros(length) => bytes.resize(start + *length as usize, 0),
+/// What a client makes of a read. Nothing, if it fails its checksums.
+pub fn follow(pinned: &Pinned, range: Range<u32>) -> Option<Payload> {
+    let (mut reader, mut bytes) = (pinned.reader(range).unwrap(), Vec::new());
+    loop {
+        let part = reader.part();
+        part.lendable.iter().for_each(|slice| bytes.extend_from_slice(slice));
+        bytes.extend_from_slice(part.copied);
+        if !reader.advance() {
+            break;
         }
     }
-    assert_eq!(bytes.len(), plan.length as usize);
-    Payload::verify(plan.offset, bytes.into(), &plan.checksums).ok()
+    assert_eq!(bytes.len(), reader.range().len());
+    let payload = Payload::verify(reader.range().start, bytes.into(), &reader.checksums()).ok();
+    reader.finish().repay();
+    payload
 }
 
 pub struct Workload {
@@ -195,7 +193,7 @@ impl Workload {
         let state = ChunkState { deleted: kind == 0, writers, ..state(self.sequence, bytes.len() as u32) };
         self.set(key, committed, Some(Copy { state: state.clone(), bytes: bytes.into() }));
         // Space is reused as early as the engine allows, which is when a mistake would show.
-        drive.engine.reclaim(Instant::now());
+        drive.engine.reclaim();
         drive.stage(
             drive.reserve(key.0, key.1, patch)?.at_home(key.1.index.is_multiple_of(2)),
             state,

@@ -32,6 +32,10 @@ impl Scope {
         self.read.contains(volume) || self.may_write(volume)
     }
 
+    pub fn may_read_everything(&self) -> bool {
+        self.read == Volumes::All || self.write == Volumes::All
+    }
+
     pub fn may_write(&self, volume: VolumeId) -> bool {
         self.write.contains(volume)
     }

@@ -4,7 +4,7 @@
 //! the memory may so change bytes that are still on their way, and only the peer's checksums will tell.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::{BorrowedFd, OwnedFd};
 
 use parking_lot::Mutex;
@@ -35,9 +35,9 @@ struct Pipe {
 }
 
 /// As a non-blocking `write`. Nothing, if the caller must copy instead.
-pub fn try_send(socket: BorrowedFd<'_>, bytes: &[u8]) -> Option<io::Result<usize>> {
+pub fn try_send(socket: BorrowedFd<'_>, parts: &[IoSlice<'_>]) -> Option<io::Result<usize>> {
     let pipe = PIPES.lock().take(std::process::id())?;
-    let lent = pipe.fill(&bytes[..bytes.len().min(PIPE_BYTES)]).ok()?;
+    let lent = pipe.fill(parts).ok()?;
     let sent = splice(&pipe.outlet, None, socket, None, lent, SpliceFlags::NONBLOCK);
     if pipe.discard(lent - sent.unwrap_or(0)).is_ok() {
         PIPES.lock().idle.push(pipe);
@@ -69,9 +69,11 @@ impl Pipe {
         Ok(Self { outlet, inlet, sink: File::options().write(true).open("/dev/null")? })
     }
 
-    fn fill(&self, bytes: &[u8]) -> io::Result<usize> {
+    /// Takes as much as the pipe holds.
+    fn fill(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        let parts: Vec<_> = parts.iter().map(|part| IoSliceRaw::from_slice(part)).collect();
         // SAFETY: at a pipe's writing end `vmsplice` only reads the memory, and it pins the pages itself.
-        Ok(unsafe { vmsplice(&self.inlet, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK) }?)
+        Ok(unsafe { vmsplice(&self.inlet, &parts, SpliceFlags::NONBLOCK) }?)
     }
 
     fn discard(&self, mut bytes: usize) -> io::Result<()> {

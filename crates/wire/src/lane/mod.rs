@@ -14,9 +14,9 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
-use catena_types::Buffer;
 pub use pool::{LanePool, Opening};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::LaneHandler;
@@ -30,8 +30,6 @@ use crate::{Credentials, Error, Peer};
 
 pub const MAX_HEADER_BYTES: usize = 4 << 20;
 const LENGTH_BYTES: usize = 4;
-/// How much of a file is encrypted at a time: little enough to stay in the processor's cache.
-const ENCRYPT_STEP_BYTES: usize = 256 << 10;
 /// How long a waiting lane may outlast the revocation of its peer's credentials.
 const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -123,60 +121,25 @@ impl Lane {
         Ok(())
     }
 
-    /// Sends the queued headers and a span of a file, which is not copied unless the lane is encrypted.
-    ///
-    /// The kernel reads the file's cached pages until the peer has received them, which may be after this
-    /// returns. If the span is overwritten meanwhile, only the peer's checksums will tell.
-    ///
-    /// Returns how many bytes were sent: fewer than `length` if the file could not be read further. `sendfile` does not
-    /// say which of its two descriptors failed, so an error of the socket may show only at the next send.
-    pub fn send_file(&mut self, file: impl AsFd, mut offset: u64, length: usize) -> io::Result<usize> {
-        if self.is_encrypted() || length == 0 {
-            return self.copy_file(file.as_fd(), offset, length);
-        }
-        while !self.queued.is_empty() {
-            match self.transport.try_send_before_file(&self.queued)? {
-                0 => self.wait(PollFlags::OUT)?,
-                sent => _ = self.queued.drain(..sent),
-            }
-        }
-        let end = offset + length as u64;
-        while offset < end {
-            let left = (end - offset) as usize;
-            match self.transport.try_send_file(file.as_fd(), &mut offset, left) {
-                Ok(0) => self.wait(PollFlags::OUT)?,
-                Ok(_) => {}
-                Err(error) if is_disconnection(&error) => return Err(error),
-                Err(_) => return Ok(length - left),
-            }
-        }
-        Ok(length)
-    }
-
-    fn copy_file(&mut self, file: BorrowedFd<'_>, offset: u64, length: usize) -> io::Result<usize> {
-        let mut buffer = Buffer::new(length.min(ENCRYPT_STEP_BYTES));
-        let mut done = 0;
-        while done < length {
-            let step = (length - done).min(buffer.len());
-            let Ok(read @ 1..) = rustix::io::pread(file, &mut buffer[..step], offset + done as u64) else {
-                break;
-            };
-            self.send_bytes(&buffer[..read])?;
-            done += read;
-        }
-        self.send_bytes(&[]).map(|()| done)
-    }
-
     /// Sends what fits of the queued headers and of `bytes`, which it advances. True once all has gone.
     pub fn try_send(&mut self, bytes: &mut &[u8]) -> io::Result<bool> {
-        while !self.queued.is_empty() || !bytes.is_empty() {
-            let sent = self.transport.try_send(&[IoSlice::new(&self.queued), IoSlice::new(bytes)])?;
+        as_slices(bytes, |slices| self.try_send_slices(slices))
+    }
+
+    /// As [`Self::try_send`], for bytes that lie in several places.
+    pub fn try_send_slices(&mut self, slices: &mut &mut [IoSlice<'_>]) -> io::Result<bool> {
+        IoSlice::advance_slices(slices, 0);
+        while !self.queued.is_empty() || !slices.is_empty() {
+            let sent = match self.queued.as_slice() {
+                [] => self.transport.try_send(slices)?,
+                headers => self.transport.try_send(&[&[IoSlice::new(headers)], &**slices].concat())?,
+            };
             if sent == 0 {
                 return Ok(false);
             }
             let of_headers = sent.min(self.queued.len());
             self.queued.drain(..of_headers);
-            *bytes = &bytes[sent - of_headers..];
+            IoSlice::advance_slices(slices, sent - of_headers);
         }
         self.transport.try_flush()
     }
@@ -184,16 +147,34 @@ impl Lane {
     /// As [`Self::try_send`], but large bytes are not copied. They must stay as they are until the peer has
     /// answered, and must come with checksums, which are what tells it if they did not.
     pub fn try_lend(&mut self, bytes: &mut &[u8]) -> io::Result<bool> {
-        while !self.is_encrypted() && bytes.len() >= lend::LEAST_BYTES {
-            if !self.try_send(&mut &[][..])? {
+        as_slices(bytes, |slices| self.try_lend_slices(slices))
+    }
+
+    /// As [`Self::try_lend`], for bytes that lie in several places.
+    pub fn try_lend_slices(&mut self, slices: &mut &mut [IoSlice<'_>]) -> io::Result<bool> {
+        while self.would_lend(slices.iter().map(|slice| slice.len()).sum()) {
+            let sent = if self.queued.is_empty() {
+                self.transport.try_lend(slices).inspect(|&sent| IoSlice::advance_slices(slices, sent))?
+            } else {
+                self.transport
+                    .try_send_before_more(&self.queued)
+                    .inspect(|&sent| _ = self.queued.drain(..sent))?
+            };
+            if sent == 0 {
                 return Ok(false);
             }
-            match self.transport.try_lend(bytes)? {
-                0 => return Ok(false),
-                sent => *bytes = &bytes[sent..],
-            }
         }
-        self.try_send(bytes)
+        self.try_send_slices(slices)
+    }
+
+    /// Whether [`Self::try_lend`] lends so many bytes, and does not copy them.
+    pub fn would_lend(&self, bytes: usize) -> bool {
+        !self.is_encrypted() && bytes >= lend::LEAST_BYTES
+    }
+
+    /// Waits until it is worth trying to send again.
+    pub fn wait_until_writable(&self) -> io::Result<()> {
+        self.wait(PollFlags::OUT)
     }
 
     pub fn receive<H: DeserializeOwned>(&mut self) -> io::Result<H> {
@@ -259,6 +240,12 @@ impl Lane {
         self.transport.holds_received_bytes() || ready_within(self.as_fd(), PollFlags::IN, limit)
     }
 
+    /// Whether bytes arrive within `limit` on a lane that is not encrypted. They are left for the next receive.
+    pub fn peer_speaks_within(&mut self, limit: Duration) -> bool {
+        let peek = |socket| recv(socket, &mut [0], RecvFlags::PEEK).is_ok_and(|(_, bytes)| bytes > 0);
+        self.readable_within(limit) && peek(self.as_fd())
+    }
+
     /// Whether the lane takes more bytes, or fails, within `limit`.
     pub fn writable_within(&self, limit: Duration) -> bool {
         ready_within(self.as_fd(), PollFlags::OUT, limit)
@@ -286,6 +273,10 @@ fn ready_within(descriptor: BorrowedFd<'_>, event: PollFlags, limit: Duration) -
     poll(&mut [PollFd::from_borrowed_fd(descriptor, event)], limit.as_ref()).is_ok_and(|ready| ready > 0)
 }
 
-fn is_disconnection(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+/// Lets `send` advance `bytes` as a list of one slice.
+fn as_slices<T>(bytes: &mut &[u8], send: impl FnOnce(&mut &mut [IoSlice<'_>]) -> T) -> T {
+    let mut slices = &mut [IoSlice::new(bytes)][..];
+    let outcome = send(&mut slices);
+    *bytes = &bytes[bytes.len() - slices.first().map_or(0, |left| left.len())..];
+    outcome
 }

@@ -73,28 +73,17 @@ impl Transport {
         Ok(true)
     }
 
-    /// Lets the kernel hold `bytes` for the file's first packet, which saves the peer a wake-up.
-    pub fn try_send_before_file(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    /// Lets the kernel hold `bytes` for the first packet of what follows, which saves the peer a wake-up.
+    pub fn try_send_before_more(&mut self, bytes: &[u8]) -> io::Result<usize> {
         assert!(!self.is_encrypted());
         let flags = SendFlags::MORE | SendFlags::NOSIGNAL;
         progress(rustix::net::send(&self.socket, bytes, flags).map_err(Into::into))
     }
 
-    pub fn try_lend(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    pub fn try_lend(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         assert!(!self.is_encrypted());
-        progress(
-            super::lend::try_send(self.socket.as_fd(), bytes).unwrap_or_else(|| self.socket.write(bytes)),
-        )
-    }
-
-    pub fn try_send_file(
-        &mut self,
-        file: BorrowedFd<'_>,
-        offset: &mut u64,
-        length: usize,
-    ) -> io::Result<usize> {
-        assert!(!self.is_encrypted());
-        progress(rustix::fs::sendfile(&self.socket, file, Some(offset), length).map_err(Into::into))
+        let lent = super::lend::try_send(self.socket.as_fd(), parts);
+        progress(lent.unwrap_or_else(|| self.socket.write_vectored(parts)))
     }
 
     pub fn try_receive(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {

@@ -75,18 +75,23 @@ impl Handler<Echo> for Node {
     }
 }
 
-/// Takes a length and that many bytes, and sends them back out of a file.
+/// Takes a length and that many bytes, and sends them back in two parts.
 impl LaneHandler for Node {
     fn serve(&self, lane: &mut Lane) -> io::Result<()> {
-        let mut bytes = vec![0; lane.receive()?];
+        let length = lane.receive()?;
+        let mut bytes = vec![0; length];
         self.most_lanes_in_service.fetch_max(self.lanes_in_service.fetch_add(1, SeqCst) + 1, SeqCst);
         let received = lane.receive_bytes(&mut bytes);
         self.lanes_in_service.fetch_sub(1, SeqCst);
         received?;
-        let mut file = tempfile::tempfile()?;
-        file.write_all(&[b"skip", &bytes[..]].concat())?;
         lane.queue(&lane.peer().role)?;
-        lane.send_file(&file, 4, bytes.len()).map(|sent| assert_eq!(sent, bytes.len()))
+        // The socket may hold the pages after this returns.
+        let (first, second) = bytes.leak().split_at(length / 3);
+        let mut parts = &mut [first, second].map(io::IoSlice::new)[..];
+        while !lane.try_lend_slices(&mut parts)? {
+            lane.wait_until_writable()?;
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,369 @@
+//! The storage server's cache of chunks' blocks, shared by all its drives. It does no I/O.
+//!
+//! A corpus is far larger than memory, so most blocks are not worth the copy that would cache them. While the cache has
+//! free room, it takes every block that is read. Once it is full, a block gets in only by replacing one that has been
+//! read clearly less often ([`frequency`]). So a scan, which reads each block once, evicts nothing that is in use.
+//!
+//! A written block is cached if its earlier versions were popular, so readers of a hot chunk need no device however
+//! often it is rewritten. Otherwise a write may take free room, which lets a newly loaded data set be read from memory.
+//! Until it has been read, any reader can evict it. So a checkpoint neither evicts nor keeps out anything.
+//!
+//! Blocks are found by their address on the drive. Versions of a chunk share the blocks that they have in common, and
+//! the chain alone decides which version a reader gets.
+//!
+//! Invariants:
+//! - A block is inserted only while its address is pinned or being written, and is removed before that address is
+//!   reused ([`DriveCache::forget`]). So a cached block is never stale.
+//! - A block is inserted only if it matches its checksum.
+
+mod frequency;
+mod memory;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use catena_types::{BLOCK_BYTES, ChunkId, checksum};
+use frequency::{Frequencies, Name};
+pub use memory::Block;
+use memory::{Memory, footprint};
+use parking_lot::{Condvar, Mutex};
+
+use crate::record::Record;
+use crate::runs::Run;
+
+/// How long a reader waits for a block that another reader is loading, before it goes to the device itself.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// A written block counts as popular if its earlier versions were read this often.
+const POPULAR_READS: u8 = 2;
+/// A search for room looks at this many blocks, and at two more for each block that needs room.
+const LEAST_SEARCHED: usize = 32;
+
+/// A bounded cache for any number of drives. Clones share it. The default one holds nothing.
+#[derive(Clone)]
+pub struct Cache(Arc<Shared>);
+
+/// What a [`Cache`] holds now, and what it has done since it was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CacheStatistics {
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Given to readers from memory.
+    pub hit_bytes: u64,
+    /// Given to readers from a drive.
+    pub miss_bytes: u64,
+    /// Copied into the cache, after a read or a write.
+    pub admitted_bytes: u64,
+}
+
+struct Shared {
+    memory: Arc<Memory>,
+    state: Mutex<State>,
+    loaded: Condvar,
+    drives: AtomicU64,
+    hit_bytes: AtomicU64,
+    miss_bytes: AtomicU64,
+    admitted_bytes: AtomicU64,
+}
+
+/// The number that the cache gave a drive, and an address on that drive.
+type Key = (u64, u64);
+
+struct State {
+    entries: BTreeMap<Key, Entry>,
+    frequencies: Frequencies,
+    /// Where the next search for room begins. Searches go round the entries in the order of their keys.
+    hand: Key,
+}
+
+struct Entry {
+    /// Nothing while a [`Fill`] is loading it.
+    block: Option<Arc<Block>>,
+    shape: Shape,
+    name: Name,
+    is_unread: bool,
+}
+
+/// Truncating a block, or extending it with zeros, changes this and leaves its address the same.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Shape {
+    length: u32,
+    stored_bytes: u32,
+}
+
+/// Describes one block of one version of a chunk.
+#[derive(Clone, Copy)]
+pub struct Place {
+    /// Of its first stored byte. A hole has none, and is never cached.
+    address: Option<u64>,
+    shape: Shape,
+    name: Name,
+    checksum: u32,
+}
+
+impl Place {
+    /// One for each block of `range`, which must be whole blocks of the record.
+    pub fn of_blocks(chunk: ChunkId, record: &Record, range: Range<u32>) -> Vec<Self> {
+        let name = Name::of_blocks(chunk);
+        let place = |start: u32| {
+            let (end, number) = (range.end.min(start + BLOCK_BYTES), start / BLOCK_BYTES);
+            let mut extents = record.extents_in(start..end).peekable();
+            let address = extents.peek().map(|extent| extent.address);
+            let shape = Shape { length: end - start, stored_bytes: extents.map(|it| it.length).sum() };
+            Self { address, shape, name: name(number), checksum: record.checksums[number as usize].0 }
+        };
+        range.clone().step_by(BLOCK_BYTES as usize).map(place).collect()
+    }
+}
+
+impl Cache {
+    /// Memory is taken from the operating system only as blocks are cached.
+    pub fn new(capacity_bytes: usize) -> Self {
+        let frequencies = Frequencies::new(capacity_bytes / BLOCK_BYTES as usize);
+        Self(Arc::new(Shared {
+            memory: Memory::new(capacity_bytes),
+            state: State { entries: BTreeMap::new(), frequencies, hand: (0, 0) }.into(),
+            loaded: Condvar::new(),
+            drives: 0.into(),
+            hit_bytes: 0.into(),
+            miss_bytes: 0.into(),
+            admitted_bytes: 0.into(),
+        }))
+    }
+
+    pub fn statistics(&self) -> CacheStatistics {
+        CacheStatistics {
+            capacity_bytes: self.0.memory.limit_bytes() as u64,
+            used_bytes: self.0.memory.used_bytes() as u64,
+            hit_bytes: self.0.hit_bytes.load(Relaxed),
+            miss_bytes: self.0.miss_bytes.load(Relaxed),
+            admitted_bytes: self.0.admitted_bytes.load(Relaxed),
+        }
+    }
+
+    pub(crate) fn add_drive(&self) -> DriveCache {
+        DriveCache { shared: self.0.clone(), drive: self.0.drives.fetch_add(1, Relaxed) }
+    }
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
+impl fmt::Debug for Cache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.statistics().fmt(formatter)
+    }
+}
+
+/// One opening of one drive's view of the cache. Dropping it removes the drive's blocks.
+pub struct DriveCache {
+    shared: Arc<Shared>,
+    drive: u64,
+}
+
+/// What the cache has of the first blocks that a reader wants.
+pub enum Lookup<'a> {
+    Hit(Vec<Arc<Block>>),
+    /// The reader must get so many blocks from the device, and pass them to the fill.
+    Miss {
+        blocks: usize,
+        fill: Fill<'a>,
+    },
+}
+
+impl DriveCache {
+    /// Counts a read towards its blocks' frequencies.
+    pub fn note_read(&self, places: &[Place]) {
+        let frequencies = &mut self.shared.state.lock().frequencies;
+        places.iter().for_each(|place| frequencies.note_read(place.name));
+    }
+
+    /// The cached blocks at the start of `places`, or else up to `most_missing` that are not cached. If another reader
+    /// is loading the first block, this waits for it, so that a crowd costs the device one read.
+    pub fn look_up(&self, places: &[Place], most_missing: usize) -> Lookup<'_> {
+        let mut state = self.shared.state.lock();
+        let is_loading =
+            |state: &mut State| self.entry(state, &places[0]).is_some_and(|it| it.block.is_none());
+        if is_loading(&mut state) {
+            self.shared.loaded.wait_while_until(&mut state, is_loading, Instant::now() + LONGEST_WAIT);
+        }
+        let found = self.leading_blocks(&mut state, places);
+        if !found.is_empty() {
+            self.shared.hit_bytes.fetch_add(length_of(&places[..found.len()]), Relaxed);
+            return Lookup::Hit(found);
+        }
+        let later = places.iter().take(most_missing).skip(1);
+        let missing = &places[..1 + later.take_while(|it| self.entry(&mut state, it).is_none()).count()];
+        let frequency = state.least_frequency(missing).max(1);
+        Lookup::Miss { blocks: missing.len(), fill: self.admit(&mut state, missing, frequency) }
+    }
+
+    pub fn note_miss(&self, bytes: u64) {
+        self.shared.miss_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// The block, if it is cached. This is not counted as a read.
+    pub fn peek(&self, place: &Place) -> Option<Arc<Block>> {
+        self.entry(&mut self.shared.state.lock(), place)?.block.clone()
+    }
+
+    /// Offers blocks that have just been written. Unless they are popular, they are cached only if `may_take_free_room`.
+    pub fn offer_written(&self, places: &[Place], bytes: &[u8], may_take_free_room: bool) {
+        let mut state = self.shared.state.lock();
+        let frequency = Some(state.least_frequency(places)).filter(|&reads| reads >= POPULAR_READS);
+        if frequency.is_some() || may_take_free_room {
+            let fill = self.admit(&mut state, places, frequency.unwrap_or(0));
+            drop(state);
+            fill.complete(bytes);
+        }
+    }
+
+    /// Removes the blocks that start in `run`. It must be called before those addresses are written again.
+    pub fn forget(&self, run: &Run) {
+        let keys = (self.drive, run.start)..(self.drive, run.end);
+        // An entry that is being loaded is pinned, so its address is not about to be reused.
+        let is_loaded = |_: &Key, entry: &mut Entry| entry.block.is_some();
+        let mut state = self.shared.state.lock();
+        let _freed_without_the_lock: Vec<_> = state.entries.extract_if(keys, is_loaded).collect();
+        drop(state);
+    }
+
+    fn key(&self, place: &Place) -> Option<Key> {
+        Some((self.drive, place.address?))
+    }
+
+    fn entry<'a>(&self, state: &'a mut State, place: &Place) -> Option<&'a mut Entry> {
+        state.entries.get_mut(&self.key(place)?).filter(|entry| entry.shape == place.shape)
+    }
+
+    fn leading_blocks(&self, state: &mut State, places: &[Place]) -> Vec<Arc<Block>> {
+        let take = |place| {
+            let entry = self.entry(state, place)?;
+            entry.is_unread = false;
+            entry.block.clone()
+        };
+        places.iter().map_while(take).collect()
+    }
+
+    /// Sets memory aside for the blocks, if they deserve it. A frequency of zero evicts nothing.
+    fn admit(&self, state: &mut State, places: &[Place], frequency: u8) -> Fill<'_> {
+        let memory = &self.shared.memory;
+        let stored = places.iter().enumerate().filter_map(|(index, it)| Some((index, self.key(it)?, it)));
+        let needed: usize = stored.clone().map(|(.., place)| footprint(place.shape.length as usize)).sum();
+        let shortage = (memory.used_bytes() + needed).saturating_sub(memory.limit_bytes());
+        let mut fill = Fill { shared: &self.shared, pending: Vec::new() };
+        if shortage > 0 && !state.evict(shortage, frequency, LEAST_SEARCHED + 2 * places.len()) {
+            return fill;
+        }
+        for (index, key, &Place { shape, name, checksum, .. }) in stored {
+            if state.entries.get(&key).is_some_and(|entry| entry.block.is_none()) {
+                continue;
+            }
+            let Some(block) = memory.allocate(shape.length as usize) else { break };
+            state.entries.insert(key, Entry { block: None, shape, name, is_unread: frequency == 0 });
+            fill.pending.push(Pending { key, index, checksum, block, is_filled: false });
+        }
+        fill
+    }
+}
+
+impl Drop for DriveCache {
+    fn drop(&mut self) {
+        self.forget(&(0..u64::MAX));
+    }
+}
+
+impl State {
+    fn least_frequency(&self, places: &[Place]) -> u8 {
+        places.iter().map(|place| self.frequencies.estimate(place.name)).min().unwrap_or(0)
+    }
+
+    /// Frees `bytes` for blocks of this frequency, or evicts nothing and returns false.
+    fn evict(&mut self, mut bytes: usize, frequency: u8, most_searched: usize) -> bool {
+        if frequency == 0 {
+            return false;
+        }
+        let mut victims = Vec::new();
+        let round = self.entries.range(self.hand..).chain(self.entries.range(..self.hand));
+        for (&key, entry) in round.take(most_searched) {
+            self.hand = (key.0, key.1 + 1);
+            let Some(block) = &entry.block else { continue };
+            let is_colder =
+                entry.is_unread || is_clearly_above(frequency, self.frequencies.estimate(entry.name));
+            // A block that is being sent would not give its memory back yet.
+            if is_colder && Arc::strong_count(block) == 1 {
+                victims.push(key);
+                bytes = bytes.saturating_sub(footprint(block.len()));
+            }
+            if bytes == 0 {
+                victims.iter().for_each(|key| drop(self.entries.remove(key)));
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// Without a margin, equally popular blocks would keep replacing each other, at the cost of a copy each time.
+fn is_clearly_above(candidate: u8, resident: u8) -> bool {
+    u16::from(candidate) > u16::from(resident) + u16::from(resident) / 4 + 1
+}
+
+fn length_of(places: &[Place]) -> u64 {
+    places.iter().map(|place| u64::from(place.shape.length)).sum()
+}
+
+/// Blocks that have been admitted and not loaded yet, if any. Other readers wait for them until it is dropped.
+#[must_use]
+pub struct Fill<'a> {
+    shared: &'a Shared,
+    pending: Vec<Pending>,
+}
+
+struct Pending {
+    key: Key,
+    /// Counted from the first block that was looked up or offered.
+    index: usize,
+    checksum: u32,
+    block: Block,
+    is_filled: bool,
+}
+
+impl Fill<'_> {
+    /// `bytes` start at the first block. Blocks that they do not reach, or that fail their checksums, are not cached.
+    pub fn complete(mut self, bytes: &[u8]) {
+        for Pending { index, checksum: expected, block, is_filled, .. } in &mut self.pending {
+            let start = *index * BLOCK_BYTES as usize;
+            let Some(source) = bytes.get(start..start + block.len()) else { break };
+            block.copy_from_slice(source);
+            *is_filled = checksum(block) == *expected;
+        }
+    }
+}
+
+impl Drop for Fill<'_> {
+    fn drop(&mut self) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let mut state = self.shared.state.lock();
+        for Pending { key, block, is_filled, .. } in self.pending.drain(..) {
+            if is_filled {
+                self.shared.admitted_bytes.fetch_add(block.len() as u64, Relaxed);
+                state.entries.get_mut(&key).expect("nothing removes a loading entry").block =
+                    Some(block.into());
+            } else {
+                state.entries.remove(&key);
+            }
+        }
+        self.shared.loaded.notify_all();
+    }
+}
