@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result, default_cache_mib};
+use catena_client::{Client, Config, InodeId, OpenOptions, RenameMode, Result, default_host_cache_mib};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -58,7 +58,8 @@ impl Settings {
 /// Makes this process the read proxy, on the listener that is its standard input, until nobody uses it.
 #[pyfunction]
 pub fn serve_proxy(python: Python<'_>, settings: Settings, wait_seconds: u32) -> PyResult<()> {
-    let config = Config { wait_seconds, ..settings.config(PROXY_CACHE_MIB.min(default_cache_mib()))? };
+    let cache_mib = PROXY_CACHE_MIB.min(default_host_cache_mib() as usize);
+    let config = Config { wait_seconds, ..settings.config(cache_mib)? };
     let listener = std::io::stdin().as_fd().try_clone_to_owned()?;
     python.detach(|| {
         let client = Client::connect(config);

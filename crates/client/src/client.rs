@@ -8,14 +8,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters, Patience};
-use catena_types::InodeId;
+use catena_types::{InodeId, default_host_cache_mib};
 use catena_wire::meta::{self, Reply, Request, Tenure, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope};
 use parking_lot::Mutex;
 
 use crate::budget::Budget;
 use crate::cache::Cache;
-use crate::data_cache::{DataCache, PREFETCH_THREADS, default_cache_mib};
+use crate::data_cache::{DataCache, PREFETCH_THREADS};
 use crate::file::Handles;
 use crate::inode::Inode;
 use crate::pool::Pool;
@@ -256,7 +256,7 @@ impl Core {
             append_budget: Budget::new(KEPT_BYTES_MAX),
             data: DataCache::new(
                 config.read_ahead_mib.saturating_mul(1 << 20),
-                config.cache_mib.unwrap_or_else(default_cache_mib).saturating_mul(1 << 20),
+                config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize).saturating_mul(1 << 20),
             ),
             hedging: Mutex::default(),
             senders: Pool::new("sender", SENDERS),

@@ -41,10 +41,10 @@ mod walk;
 mod write;
 
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
-pub use catena_types::InodeId;
+pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
 pub use client::{Client, Condition, Config, Usage};
-pub use data_cache::{Consumer, default_cache_mib};
+pub use data_cache::Consumer;
 pub use directory::DirectoryEntry;
 pub use error::{Error, Result};
 pub use file::{Handle, OpenOptions};

@@ -7,7 +7,7 @@ use std::process::Command;
 use catena_wire::Role;
 
 use crate::process::find_program;
-use crate::{Kind, Lab, Node, Plan, etcd, network};
+use crate::{Flag, Kind, Lab, Node, Plan, etcd, network};
 
 /// Long enough for a restart to count as an outage, and short enough to watch a rebuild.
 const REBUILD_AFTER_SECONDS: u32 = 10;
@@ -77,8 +77,18 @@ fn meta(lab: &Lab, plan: &Plan, node: Node) -> Command {
 fn mount(lab: &Lab, plan: &Plan, node: Node) -> Command {
     let mut command = catena(lab, node, Role::Client);
     command.args([managers(plan), format!("--source-ip={}", plan.address(node).ip())]);
+    let is_given = |flag: &Flag| flag.kind == Kind::Mount && flag.argument.starts_with("--cache-mib");
+    if !plan.flags.iter().any(is_given) {
+        command.arg(format!("--cache-mib={}", mount_cache_mib(plan)));
+    }
     command.arg(lab.directory.mount(node.index));
     command
+}
+
+/// As [`cache_mib`]: the mounts share one machine too, and must not hide throttled drives.
+fn mount_cache_mib(plan: &Plan) -> u32 {
+    let share = catena_types::default_host_cache_mib() / u32::from(plan.mounts.max(1));
+    plan.cache_mib.or(plan.drive_mibps.map(|_| share.min(64))).unwrap_or(share)
 }
 
 fn server(lab: &Lab, plan: &Plan, node: Node) -> Command {

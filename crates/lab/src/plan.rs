@@ -44,8 +44,8 @@ pub struct Options {
     /// Give every drive this size [default: whatever its file system has free]
     #[arg(long, value_name = "N")]
     pub drive_gib: Option<u32>,
-    /// Give every storage server this much memory for its cache [default: a quarter of the machine's among them all;
-    /// with --drive-mibps, 64 for each drive]
+    /// Give every storage server and every mount this much memory for its cache [default: the servers share a quarter
+    /// of the machine's and the mounts an eighth; with --drive-mibps, 64 for each drive and each mount]
     #[arg(long, value_name = "N")]
     pub cache_mib: Option<u32>,
     /// Run only the chains: no meta and no mounts

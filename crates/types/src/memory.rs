@@ -12,6 +12,12 @@ pub fn default_cache_mib() -> u32 {
     ((bytes / CACHE_SHARE) >> 20).try_into().unwrap_or(u32::MAX)
 }
 
+/// What a mount gives its cache of file data, unless it is told otherwise: an eighth of that memory, and at most 16 GiB.
+/// Most of a training host's memory is for the job.
+pub fn default_host_cache_mib() -> u32 {
+    (default_cache_mib() / 2).min(16 << 10)
+}
+
 fn usable_bytes(read: &dyn Fn(&Path) -> Option<String>) -> Option<u64> {
     let machine = read(Path::new("/proc/meminfo"))?;
     let machine_kib: u64 = machine.split_once("MemTotal:")?.1.split_whitespace().next()?.parse().ok()?;

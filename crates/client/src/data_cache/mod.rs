@@ -15,7 +15,6 @@
 mod extent;
 mod pattern;
 mod plan;
-mod size;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -30,7 +29,6 @@ use parking_lot::Mutex;
 use self::extent::Extent;
 use self::pattern::{FilePattern, HostPattern, Read};
 use self::plan::{Plan, Planner};
-pub use self::size::default_cache_mib;
 use self::store::{LeaseId, Retention, Store};
 use crate::client::Core;
 use crate::inode::{Guard, State};
