@@ -82,7 +82,9 @@ On ten virtual machines (eight servers, started by `scripts/machines`), one run 
 | The same | A cut between two servers | 3.9 s | Lost among the above |
 | 200 Mbit/s, with more demand than they carry | One server loses 30% of what it sends | **Never** | **7.0 s**, and 7.9 s once a second server was held to 10 Mbit/s |
 
-Nothing healthy was taken out by `scripts/full-links 8 12 80` with a 10 ms queue, or by `scripts/outages saturated` on four cores.
+Nothing healthy was taken out by `scripts/full-links` with [24 servers and 48 mounts](full-links.md), and `scripts/outages saturated` on four cores
+changed no chain in ten minutes. `scripts/slow-disks one-slow` gave 1.08 and 1.09, as before. With Prometheus scraping every 2 s, `CatenaPartFaulty`
+named a lossy link after 6.6 s and a hung drive after 5.9 s.
 
 The simulator has hung drives and bad links among its random faults. Some seeds instead have one fault that lasts, alone or beside a dead
 server, and check the 6 s limit, the replacement, and that nothing leaves when all drives slow down alike. They catch five planted bugs.
