@@ -3,6 +3,7 @@
 //! The cluster has to cope with these by itself. So a partial failure is not ended on a timer alone: it lasts until
 //! the status has named the faulty part and every chain has all its copies again.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -45,14 +46,21 @@ impl Injector<'_> {
             sleep(kill.delay);
         }
         self.note(partial.describe());
+        let left_over = partial.mentions(&self.lab.status().unwrap_or_default());
         partial.inflict()?;
-        let endured = self.endure(&partial, kill);
+        let endured = self.endure(&partial, kill, left_over);
         self.note(format!("end of {} {}", fault.action.name(), fault.node));
         partial.relieve()?;
         kill.map_or(Ok(()), |kill| self.relieve(kill)).and(endured)
     }
 
-    fn endure(&mut self, partial: &Partial, kill: Option<&Fault>) -> Result<()> {
+    /// What is `left_over` in the status from earlier faults does not count as naming this one.
+    fn endure(
+        &mut self,
+        partial: &Partial,
+        kill: Option<&Fault>,
+        mut left_over: BTreeSet<String>,
+    ) -> Result<()> {
         let (began, began_at) = (Instant::now(), now());
         let unaffected = self.lab.plan().servers - 1 - u16::from(kill.is_some());
         let mut kill = kill.filter(|kill| self.lab.process_id(kill.node).is_some());
@@ -64,7 +72,9 @@ impl Injector<'_> {
                 self.inflict(kill)?;
             }
             if let Ok(status) = self.lab.status() {
-                named_after = named_after.or_else(|| partial.is_named(&status).then(|| now() - began_at));
+                let mentions = partial.mentions(&status);
+                left_over.retain(|mention| mentions.contains(mention));
+                named_after = named_after.or_else(|| (mentions != left_over).then(|| now() - began_at));
                 is_rebuilt = unaffected < status.copies.into() || partial.is_rebuilt(&status);
             }
             sleep(STATUS_INTERVAL);
@@ -149,15 +159,25 @@ impl<'a> Partial<'a> {
             .filter(move |target| slot.is_none_or(|slot| slot == target.slot))
     }
 
-    fn is_named(&self, status: &Status) -> bool {
+    /// All that the status says against the faulty part.
+    fn mentions(&self, status: &Status) -> BTreeSet<String> {
         let Fault { action, node, .. } = *self.fault;
-        if action == Action::Strand {
-            return status.unreachable.iter().any(|server| server.address == self.lab.plan().address(node));
-        }
-        let part =
-            if self.cuts.is_empty() { format!("drive {} of {node}", self.drive) } else { node.to_string() };
-        status.warnings.iter().any(|warning| warning.contains(&part))
-            || self.drives(status).any(|target| target.state != TargetState::Up || target.reason.is_some())
+        let part = match action {
+            Action::Strand => self.lab.plan().address(node).to_string(),
+            _ if self.cuts.is_empty() => format!("drive {} of {node}", self.drive),
+            _ => node.to_string(),
+        };
+        // These leave the drive up, with a remark.
+        let is_mild = matches!(action, Action::MediaErrors | Action::FullDrive);
+        let troubled = self.drives(status).filter(|target| match target.state {
+            _ if action == Action::Strand => false,
+            TargetState::Up => is_mild && target.reason.is_some(),
+            _ => true,
+        });
+        let warnings = status.warnings.iter().filter(|warning| warning.contains(&part)).cloned();
+        warnings
+            .chain(troubled.map(|target| format!("{} {} {:?}", target.id, target.state, target.reason)))
+            .collect()
     }
 
     /// A drive that completes no I/O must not count as a copy.
