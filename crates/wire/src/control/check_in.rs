@@ -26,10 +26,10 @@ use crate::meta::Meta;
 
 /// A candidate that takes longer than this to answer a check-in counts as unreachable.
 pub const CHECK_IN_TIMEOUT: Duration = Duration::from_secs(1);
-/// TCP's shortest retransmission timeout. A slower answer may have lost a packet.
-const PROMPT: Duration = Duration::from_millis(200);
-/// After a slow answer, a link counts as lossy until this many in a row have been prompt.
-const PROMPT_ANSWERS_NEEDED: u8 = 12;
+/// The shortest retransmission timeout of our connections. A slower answer may have lost a packet.
+const PROMPT: Duration = Duration::from_millis(50);
+/// A link counts as lossy if more of its last sixteen answers were slow. A busy processor may delay a few.
+const SLOW_ANSWERS_EXCUSED: u32 = 2;
 /// Time for the first handshakes with new candidates.
 const SETTLING: Duration = Duration::from_secs(2);
 /// After a failure, and between two looks at the list of candidates.
@@ -92,7 +92,8 @@ pub struct Contacts {
 struct Contact {
     /// Nothing, unless the last check-in was answered.
     candidate: Option<CandidateId>,
-    prompt_answers_owed: u8,
+    /// One bit for each of the last check-ins.
+    slow_answers: u16,
 }
 
 impl Contacts {
@@ -107,7 +108,7 @@ impl Contacts {
     pub fn check_in(&self, address: SocketAddr, now: Moment) -> CheckIn {
         let link = match self.links.get(&address) {
             _ if now < self.settled_at => LinkQuality::New,
-            Some(contact) if contact.prompt_answers_owed == 0 => LinkQuality::Clean,
+            Some(contact) if contact.slow_answers.count_ones() <= SLOW_ANSWERS_EXCUSED => LinkQuality::Clean,
             _ => LinkQuality::Lossy,
         };
         CheckIn { reaches: self.links.values().filter_map(|contact| contact.candidate).collect(), link }
@@ -123,11 +124,8 @@ impl Contacts {
     ) -> bool {
         let Some(contact) = self.links.get_mut(&address) else { return false };
         // A refused connection is prompt too: a candidate that has restarted is as good as ever.
-        if now - sent < PROMPT {
-            contact.prompt_answers_owed = contact.prompt_answers_owed.saturating_sub(1);
-        } else if sent >= self.settled_at {
-            contact.prompt_answers_owed = PROMPT_ANSWERS_NEEDED;
-        }
+        let is_slow = now - sent >= PROMPT && sent >= self.settled_at;
+        contact.slow_answers = contact.slow_answers << 1 | u16::from(is_slow);
         std::mem::replace(&mut contact.candidate, answered) != answered
     }
 }
@@ -227,5 +225,35 @@ pub async fn check_in_with_metas(endpoint: &Endpoint, managers: &Leader<Manager>
     tokio::select! {
         never = discovery => never,
         never = metas.check_in_for_ever(managers) => never,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Moment {
+        Moment(Duration::from_millis(ms))
+    }
+
+    #[test]
+    fn a_link_is_new_at_first_and_lossy_while_three_recent_answers_were_slow() {
+        let [one, other] = [1, 2].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+        let (mut contacts, answer) = (Contacts::default(), Some(CandidateId(7)));
+        contacts.set_addresses(&[one, other], at(0));
+        assert!(contacts.note(one, answer, at(0), at(900)), "a slow first handshake is news, and no loss");
+        assert_eq!(contacts.check_in(one, at(1000)).link, LinkQuality::New);
+        contacts.note(other, None, at(2000), at(3000));
+        let expected = CheckIn { reaches: vec![CandidateId(7)], link: LinkQuality::Clean };
+        assert_eq!(contacts.check_in(one, at(3000)), expected);
+
+        let mut link_after = |took_ms: &[u64]| {
+            took_ms.iter().for_each(|ms| assert!(!contacts.note(one, answer, at(3000), at(3000 + ms))));
+            contacts.check_in(one, at(4000)).link
+        };
+        assert_eq!(link_after(&[60, 60]), LinkQuality::Clean);
+        assert_eq!(link_after(&[60]), LinkQuality::Lossy);
+        assert_eq!(link_after(&[1; 13]), LinkQuality::Lossy);
+        assert_eq!(link_after(&[1]), LinkQuality::Clean);
     }
 }
