@@ -94,7 +94,9 @@ impl Census {
     /// A user whose own link loses packets misses now one candidate and now another. So one user is believed only if
     /// its link to this standby is clean. Half of all servers, or of all clients, are believed in any case.
     pub fn bid(&self, leader: CandidateId, now: Moment) -> Option<u32> {
-        let is_stranded = |user: &&User| user.check_in.link != LinkQuality::New && !user.reaches(leader);
+        let is_stranded = |user: &&User| {
+            matches!(user.check_in.link, LinkQuality::Lossy | LinkQuality::Clean) && !user.reaches(leader)
+        };
         let stranded = || self.users(now).filter(is_stranded);
         let is_believed =
             |user: &User| user.check_in.link == LinkQuality::Clean && user.kind != UserKind::Guest;
@@ -107,9 +109,12 @@ impl Census {
             .then(|| stranded().count() as u32)
     }
 
-    /// For the leader: how many of its users would be left without a leader if `standby` took over.
+    /// For the leader: how many of its users would be left without a leader if `standby` took over. Users notice the
+    /// end of a partition at different moments, so those that have just noticed it still count.
     fn left_behind_by(&self, standby: CandidateId, now: Moment) -> u32 {
-        self.users(now).filter(|user| !user.reaches(standby)).count() as u32
+        self.users(now)
+            .filter(|user| !user.reaches(standby) || user.check_in.link == LinkQuality::Healing)
+            .count() as u32
     }
 
     /// The users that have checked in lately, and that receive this candidate's answers.
@@ -269,6 +274,7 @@ mod tests {
         assert_eq!(bid(&[stranded, served, served], Guest, Clean), None);
         assert_eq!(bid(&[stranded, stranded, served], Server, Lossy), Some(2));
         assert_eq!(bid(&[stranded, stranded], Client, New), None);
+        assert_eq!(bid(&[stranded, stranded], Client, Healing), None);
     }
 
     #[test]

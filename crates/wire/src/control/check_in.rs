@@ -60,6 +60,8 @@ pub struct CheckIn {
 pub enum LinkQuality {
     /// The sender has only just learnt of some candidate, and may still be connecting to it.
     New,
+    /// Some candidate has only just answered again. The partition may have ended for the others too.
+    Healing,
     /// Answers have been slow, so the fault may be in the sender's own link.
     Lossy,
     Clean,
@@ -86,6 +88,7 @@ pub trait Elected: Service {
 pub struct Contacts {
     links: BTreeMap<SocketAddr, Contact>,
     settled_at: Moment,
+    healed_at: Moment,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,6 +111,7 @@ impl Contacts {
     pub fn check_in(&self, address: SocketAddr, now: Moment) -> CheckIn {
         let link = match self.links.get(&address) {
             _ if now < self.settled_at => LinkQuality::New,
+            _ if now < self.healed_at => LinkQuality::Healing,
             Some(contact) if contact.slow_answers.count_ones() <= SLOW_ANSWERS_EXCUSED => LinkQuality::Clean,
             _ => LinkQuality::Lossy,
         };
@@ -126,6 +130,9 @@ impl Contacts {
         // A refused connection is prompt too: a candidate that has restarted is as good as ever.
         let is_slow = now - sent >= PROMPT && sent >= self.settled_at;
         contact.slow_answers = contact.slow_answers << 1 | u16::from(is_slow);
+        if contact.candidate.is_none() && answered.is_some() && sent >= self.settled_at {
+            self.healed_at = now + CHECK_IN_TIMEOUT + RETRY_INTERVAL;
+        }
         std::mem::replace(&mut contact.candidate, answered) != answered
     }
 }
@@ -237,7 +244,7 @@ mod tests {
     }
 
     #[test]
-    fn a_link_is_new_at_first_and_lossy_while_three_recent_answers_were_slow() {
+    fn a_link_is_new_at_first_lossy_after_three_slow_answers_and_healing_after_a_cut() {
         let [one, other] = [1, 2].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
         let (mut contacts, answer) = (Contacts::default(), Some(CandidateId(7)));
         contacts.set_addresses(&[one, other], at(0));
@@ -255,5 +262,11 @@ mod tests {
         assert_eq!(link_after(&[60]), LinkQuality::Lossy);
         assert_eq!(link_after(&[1; 13]), LinkQuality::Lossy);
         assert_eq!(link_after(&[1]), LinkQuality::Clean);
+
+        contacts.note(other, Some(CandidateId(8)), at(5000), at(5001));
+        assert_eq!(
+            [6000, 6300].map(|ms| contacts.check_in(one, at(ms)).link),
+            [LinkQuality::Healing, LinkQuality::Clean]
+        );
     }
 }
