@@ -76,20 +76,20 @@ SIGTERM, or `fsync` of another descriptor.
 ## Partial failures
 
 Chaos also [cuts leaders off from their users, and damages links and drives](../docs/promises.md), alone or beside one dead server. It judges three things: no call stalls
-for over 6 s, the status names the part within 10 s, and every chain is whole again while the fault lasts. These are the worst figures of about 60 such episodes,
+for over 6 s, the status names the part within 10 s, and every chain is whole again while the fault lasts. These are the worst figures of about 70 such episodes,
 on a shared machine at load averages of 20 to 340.
 
 | Fault | Longest call, alone | Beside a dead server | Named after |
 |---|---|---|---|
-| `strand` | 1.8 s | 3.7 s | 3.9 s |
+| `strand` | 1.9 s | 3.7 s | 3.9 s |
 | `lossy-link` | 4.2 s | 5.2 s | 3.6 s |
 | `slow-link` | 3.7 s | 4.3 s | 3.6 s |
-| `sever` | 1.8 s | 2.1 s | 1.8 s |
-| `hung-drive` | 2.4 s | 5.0 s | 2.7 s |
-| `hung-replacement` | 2.3 s | 2.5 s | 3.2 s |
+| `sever` | 1.8 s | 3.1 s | 1.8 s |
+| `hung-drive` | 2.7 s | 5.0 s | 2.7 s |
+| `hung-replacement` | 2.5 s | 2.5 s | 3.2 s |
 | `slow-drive` | 2.4 s | 2.6 s | 2.7 s |
-| `media-errors` | 0.2 s | 2.2 s | 0.4 s |
-| `dead-at-boot` | 0.4 s | 2.6 s | 0.4 s |
+| `media-errors` | 0.3 s | 2.2 s | 0.4 s |
+| `dead-at-boot` | 0.9 s | 2.6 s | 0.4 s |
 | `full-drive` | **Fails** | **Fails** | At once |
 
 When another program fills one drive's file system, appends and overwrites on that drive's chains give `ENOSPC`, although the other eleven drives have room. In one of two runs
