@@ -117,14 +117,17 @@ impl Client {
     /// [`Client::rmdir`] if `directory`, else [`Client::unlink`], on behalf of a user.
     pub fn remove_as(&self, by: Requester, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
-        let releases =
-            self.core.offer_doomed(parent, name).into_iter().chain(self.core.offer_directory(parent));
-        session
-            .call_releasing(
-                releases.collect(),
-                Operation::Remove { parent, name: name.to_vec(), directory, by },
-            )
-            .map(drop)
+        let (doomed, offer) = (self.core.offer_doomed(parent, name), self.core.offer_directory(parent));
+        // The kernel checks the directory's permissions again before the next removal.
+        let operation =
+            Operation::Remove { parent, name: name.to_vec(), directory, renew_parent: offer.is_some(), by };
+        if let (Reply::Node(node), ticket) =
+            session.call_releasing(doomed.into_iter().chain(offer).collect(), operation)?
+        {
+            let parent = self.core.cache.get_or_insert(parent, &session);
+            self.core.adopt(&parent, &mut parent.state.lock(), &node, ticket.sent);
+        }
+        Ok(())
     }
 
     /// Writes that this client has buffered for the file are made durable first. So a crash never leaves

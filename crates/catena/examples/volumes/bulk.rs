@@ -46,6 +46,7 @@ impl Rig {
                 let nodes = session.create(parent, numbers.clone(), false)?;
                 session.forget(&nodes)?;
                 session.call_all(numbers.map(|n| Operation::Remove {
+                    renew_parent: false,
                     by: catena_wire::meta::Requester::ROOT,
                     parent,
                     name: file_name(n),

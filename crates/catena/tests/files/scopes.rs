@@ -279,7 +279,13 @@ fn changes(inode: InodeId) -> Vec<Operation> {
         Operation::Lookup { parent, name: name(), want: Want::Own },
         Operation::Create { parent, name: b"new".into(), inode: new },
         Operation::Link { inode, parent, name: b"new".into() },
-        Operation::Remove { parent, name: name(), directory: false, by: meta::Requester::ROOT },
+        Operation::Remove {
+            parent,
+            name: name(),
+            directory: false,
+            renew_parent: false,
+            by: meta::Requester::ROOT,
+        },
         Operation::Rename {
             parent,
             name: name(),

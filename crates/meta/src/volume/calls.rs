@@ -187,8 +187,8 @@ impl Volume {
                 self.create(client, *parent, name, inode).map(Outcome::Created)
             }
             Operation::Link { inode, parent, name } => self.link(*inode, *parent, name).map(done),
-            Operation::Remove { parent, name, directory, by } => {
-                self.remove((*parent, name), *directory, by).map(done)
+            Operation::Remove { parent, name, directory, by, .. } => {
+                self.remove(client, (*parent, name), *directory, by).map(done)
             }
             Operation::Rename { parent, name, new_parent, new_name, how, by } => {
                 self.rename((*parent, name), (*new_parent, new_name), *how, by).map(done)
@@ -234,6 +234,9 @@ impl Volume {
             }
             (Operation::Link { inode, parent, name }, _) => {
                 self.new_entry(waiter.asker(), *parent, name, *inode).map(reply)
+            }
+            (Operation::Remove { parent, renew_parent: true, .. }, _) => {
+                Ok(self.acquire(waiter.asker(), *parent, Want::Name).map_or(Reply::Done, reply))
             }
             (Operation::SetAttributes { inode, .. }, _) => {
                 self.acquire(waiter.asker(), *inode, Want::Status).map(reply)

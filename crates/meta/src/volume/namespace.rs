@@ -19,6 +19,7 @@ use crate::tree::{Change, Detail, Link, Record};
 const LINKS_MAX: u32 = i32::MAX as u32;
 const LISTED_MAX: u32 = 4096;
 const WALKED_MAX: u32 = 256;
+const RECALLED_AHEAD_MAX: usize = 64;
 const DIRECTORY_SIZE: u64 = 4096;
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -193,14 +194,41 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn remove(&mut self, (parent, name): Path, directory: bool, by: &Requester) -> Attempt {
+    pub(super) fn remove(
+        &mut self,
+        client: ClientId,
+        (parent, name): Path,
+        directory: bool,
+        by: &Requester,
+    ) -> Attempt {
         let victim = self.movable((parent, name))?.ok_or(Error::NotFound)?;
         self.check_may_take(by, by.approved[0], parent, victim.0, false)?;
         self.check_replaceable(victim, directory)?;
+        if self.leases.holders_of(victim.0, Right::Names).next().is_some() {
+            self.recall_ahead(client, parent, victim.0);
+        }
         self.recall_for(&[parent], &[victim.0])?;
         self.set_entry((parent, name), None);
         self.drop_link(victim.0);
         Ok(())
+    }
+
+    /// If `directory` is being emptied from its oldest entry on, as by `rm -r`, recalls the next files' names from all but
+    /// the `remover`. Their removals then wait for no other host. A wrong guess only costs the holders a lookup.
+    fn recall_ahead(&mut self, remover: ClientId, directory: InodeId, victim: InodeId) {
+        let modified = self.tree.inodes[&directory].record.modified;
+        let mut entries = self.tree.entries_from(directory, 0).map(|(_, link)| link);
+        if self.now.wall.seconds.abs_diff(modified.seconds) > 1
+            || entries.next().is_none_or(|it| it.inode != victim)
+        {
+            return;
+        }
+        let files = entries.take(RECALLED_AHEAD_MAX).filter(|link| link.kind != Kind::Directory);
+        let holds = files.flat_map(|link| {
+            self.leases.holders_of(link.inode, Right::Names).map(|holder| (link.inode, holder))
+        });
+        let holds = Vec::from_iter(holds.filter(|&(_, holder)| holder != remover).take(RECALLED_AHEAD_MAX));
+        holds.into_iter().for_each(|(inode, holder)| self.send_recall(inode, holder, true, false));
     }
 
     pub(super) fn rename(&mut self, from: Path, to: Path, how: RenameMode, by: &Requester) -> Attempt {

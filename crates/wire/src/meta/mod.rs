@@ -253,11 +253,13 @@ pub enum Operation {
         parent: InodeId,
         name: Name,
     },
-    /// `rmdir` if `directory`, else `unlink`.
+    /// `rmdir` if `directory`, else `unlink`. With `renew_parent` the answer is the parent's [`Reply::Node`], unless the
+    /// parent has gone by the time of a retry.
     Remove {
         parent: InodeId,
         name: Name,
         directory: bool,
+        renew_parent: bool,
         by: Requester,
     },
     Rename {

@@ -86,7 +86,13 @@ fn create(parent: InodeId, name: &str, inode: NewInode) -> Operation {
 }
 
 fn unlink(name: &str) -> Operation {
-    Operation::Remove { parent: ROOT, name: name.into(), directory: false, by: Requester::ROOT }
+    Operation::Remove {
+        parent: ROOT,
+        name: name.into(),
+        directory: false,
+        renew_parent: false,
+        by: Requester::ROOT,
+    }
 }
 
 fn truncate(inode: InodeId, size: u64) -> Operation {

@@ -70,6 +70,7 @@ fn only_their_owners_take_entries_from_a_sticky_directory_or_move_an_unwritable_
         parent: sticky,
         name: name.into(),
         directory,
+        renew_parent: false,
         by: user.clone(),
     };
     for (operation, error) in [
@@ -146,7 +147,13 @@ fn nothing_can_be_created_in_a_removed_directory() {
     let directory = rig.make(ROOT, "gone", Kind::Directory);
     rig.call(
         A,
-        Operation::Remove { parent: ROOT, name: "gone".into(), directory: true, by: Requester::ROOT },
+        Operation::Remove {
+            parent: ROOT,
+            name: "gone".into(),
+            directory: true,
+            renew_parent: false,
+            by: Requester::ROOT,
+        },
     )
     .unwrap();
     assert_eq!(rig.call(B, create(directory, "x", new_inode(Kind::File))), Err(Error::NotFound));
@@ -210,5 +217,30 @@ fn a_survey_names_the_files_on_a_chain() {
     assert_eq!(
         rig.ask(Request::Survey { chains: vec![ChainId(2)], after: None }),
         Ok(Reply::Survey { paths, next: None })
+    );
+}
+
+#[test]
+fn emptying_a_directory_recalls_names_ahead_and_gives_its_lease_back() {
+    let mut rig = Rig::new();
+    let names = ["a", "b", "c", "d"];
+    for name in names {
+        rig.node(B, create(ROOT, name, new_inode(Kind::File)));
+    }
+    rig.call(A, unlink("c")).unwrap();
+    let names_recalled = |rig: &mut Rig| {
+        rig.notices(B).iter().filter(|notice| matches!(notice, Notice::Recall(it) if it.names)).count()
+    };
+    assert_eq!(names_recalled(&mut rig), 1);
+    rig.call(A, unlink("a")).unwrap();
+    assert_eq!(names_recalled(&mut rig), 3);
+
+    rig.peer(B).manner = Manner::Manual;
+    let (name, by) = ("b".into(), Requester::ROOT);
+    let parent =
+        rig.node(A, Operation::Remove { parent: ROOT, name, directory: false, renew_parent: true, by });
+    assert_eq!(
+        (parent.inode, mode(&parent), parent.attributes.modified),
+        (ROOT, Mode::Cached, rig.stat(ROOT).modified)
     );
 }
