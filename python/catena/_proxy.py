@@ -48,7 +48,11 @@ def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
         return None
     try:
         socket = _socket_path(settings)
-        if settings.read_proxy is None and not _is_worker() and _is_first_on_host(socket.with_suffix(".first")):
+        if (
+            settings.read_proxy is None
+            and not _is_worker()
+            and _is_first_on_host(socket.with_suffix(".first"))
+        ):
             return None
     except OSError:
         return None
