@@ -5,12 +5,12 @@
 //! `MOST_THREADS`. Receivers are few, because the kernel takes them in turn and each keeps a large
 //! buffer warm; other idle threads rest, and exit if they are not called.
 //!
-//! A path is several small requests in a row, and waking a receiver for each would cost more than serving it. So
+//! Using a small file by its path is a *run* of small requests, and waking a receiver for each would cost more than serving it. So
 //! after one of them a receiver *watches* for the next, without sleeping. That helps only if no receiver is
 //! asleep in the kernel, which would wake it all the same: during such a run, they are used up and not replaced.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use rustix::io::{Errno, Result};
 use crate::Ending;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::abi::{InHeader, InterruptIn, opcode};
+use crate::fuse::abi::{InHeader, InterruptIn, TransferIn, opcode};
 use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
 use crate::spin::{Spin, has_spare_cores};
@@ -30,6 +30,8 @@ const MOST_RECEIVERS: usize = 6;
 const REST_LIMIT: Duration = Duration::from_secs(10);
 /// Long enough for a caller to wake, and come back with its next request.
 const WATCH_LIMIT: Duration = Duration::from_micros(150);
+const WATCHED_TRANSFERS_MAX: u32 = 3;
+const WATCHED_TRANSFER_BYTES_MAX: u32 = 128 << 10;
 
 pub struct Workers {
     device: Arc<Device>,
@@ -40,8 +42,8 @@ pub struct Workers {
     called: Condvar,
     /// The receivers that are reading the device, or else the one that is looking at it.
     readers: AtomicUsize,
-    /// The last request was a step along a path, and there are cores to spare.
-    expects_more: AtomicBool,
+    /// Above zero while a run of small requests goes on, and there are cores to spare.
+    run_credit: AtomicU32,
     end: SyncSender<Ending>,
 }
 
@@ -61,9 +63,9 @@ impl Workers {
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
         let called = Condvar::new();
-        let (readers, expects_more) = Default::default();
+        let (readers, run_credit) = Default::default();
         let workers =
-            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, expects_more, end });
+            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, run_credit, end });
         workers.spawn().map(|()| workers)
     }
 
@@ -88,9 +90,9 @@ impl Workers {
             let received = self.device.receive(&mut inbox);
             self.readers.fetch_sub(1, SeqCst);
             let Some(length) = received? else { return Ok(Some(Ending::Unmounted)) };
-            let header = Request::parse(&inbox[..length])?.header;
-            let is_on_path = matches!(header.opcode, opcode::LOOKUP | opcode::GETATTR);
-            self.expects_more.store(is_on_path && has_spare_cores(), SeqCst);
+            let request = Request::parse(&inbox[..length])?;
+            let header = request.header;
+            self.note_request(request);
             let held = self.memory.hold(inbox, length);
             self.stop_receiving();
             self.serve(header, held);
@@ -101,9 +103,28 @@ impl Workers {
         Ok(None)
     }
 
+    /// A file's first few small reads or writes belong to the run that opened it. Streams of them are slower if watched.
+    fn note_request(&self, Request { header, mut arguments }: Request) {
+        use opcode::*;
+        let is_small = |transfer: TransferIn| transfer.size <= WATCHED_TRANSFER_BYTES_MAX;
+        let credit = match header.opcode {
+            LOOKUP | GETATTR | READLINK | OPEN | CREATE | IOCTL | FLUSH | RELEASE | UNLINK | FORGET
+            | OPENDIR | READDIR | RELEASEDIR
+                if has_spare_cores() =>
+            {
+                WATCHED_TRANSFERS_MAX + 1
+            }
+            READ | WRITE if arguments.take().is_ok_and(is_small) => {
+                self.run_credit.load(SeqCst).saturating_sub(1)
+            }
+            _ => 0,
+        };
+        self.run_credit.store(credit, SeqCst);
+    }
+
     /// Returns once this receiver is among the readers, or false if it has rested until it may exit.
     fn await_request(&self) -> bool {
-        while self.expects_more.load(SeqCst) {
+        while self.run_credit.load(SeqCst) > 0 {
             if self.watch() {
                 return true;
             }
