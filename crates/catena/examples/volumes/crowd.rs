@@ -171,7 +171,7 @@ impl Rig {
 }
 
 /// A rename of a file from before a failover waits until every session has reclaimed its leases.
-pub fn rename_until(client: &Client, parent: InodeId, over: &AtomicBool) -> Result<Duration> {
+fn rename_until(client: &Client, parent: InodeId, over: &AtomicBool) -> Result<Duration> {
     let mut names = [(); 2].map(|()| file_name(rand::random()));
     client.release(client.create(parent, &names[0], CREATOR, WRITE)?.1)?;
     let turns = std::iter::repeat_with(|| sleep(Duration::from_millis(10)));

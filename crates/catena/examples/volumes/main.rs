@@ -3,7 +3,6 @@
 mod bulk;
 mod clients;
 mod crowd;
-mod loaders;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -60,18 +59,6 @@ enum Measurement {
     /// Some of the clients of another measurement
     #[command(hide = true)]
     Hosts,
-    /// Each client is a host with 64 loaders, which are killed after every epoch; the leader is killed too
-    Loaders {
-        /// Opens a second, by all loaders together
-        #[arg(long, default_value_t = 20_000)]
-        rate: u32,
-    },
-    /// Some of the hosts of that measurement
-    #[command(hide = true)]
-    LoaderHosts {
-        #[arg(long)]
-        pause_us: u64,
-    },
 }
 
 struct Rig {
@@ -97,8 +84,6 @@ fn main() -> Result<()> {
         Measurement::RestartEtcd => rig.restart_etcd(),
         Measurement::Crowd => rig.crowd(),
         Measurement::Hosts => rig.serve_orders(),
-        Measurement::Loaders { rate } => rig.loaders(rate),
-        Measurement::LoaderHosts { pause_us } => rig.serve_epochs(Duration::from_micros(pause_us)),
     }
 }
 
