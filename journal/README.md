@@ -46,6 +46,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Backups](backup.md) | Restoring old metadata over chunks that have moved on, without a reused number or a false zero |
 | [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
 | [Ordered appends](ordered-appends.md) | Returning before any disk has the record, and surviving the leader that promised it a place |
+| [Large appends](large-appends.md) | Writing records of up to 16 MiB straight to the chains, with no hole when an appender dies |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
 | [Small files](small-files.md) | Making a size durable beside its bytes, and a `stat` that was slow for a second |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |

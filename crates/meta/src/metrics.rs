@@ -34,7 +34,9 @@ impl Metrics {
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
             Commit(_) | Propose { .. } | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,
-            Append { .. } | Order { .. } | AwaitAppends { .. } => 3,
+            Append { .. } | Order { .. } | PlaceAppend { .. } | FinishAppend { .. } | AwaitAppends { .. } => {
+                3
+            }
             _ => 1,
         };
         Some(self.calls[kind].time())

@@ -27,8 +27,8 @@ type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 pub fn perform(chunks: &ChunkClient, job: &Job, cancelled: Cancelled) -> Result<Layout, JobError> {
     let worker = Worker { chunks, job, cancelled };
     let result = match &job.work {
-        Work::Write { offset, records, holes, bound, stripe } => {
-            worker.write(pieces(*offset, records, holes), bound, stripe.as_ref())
+        Work::Write { offset, records, holes, bound, planned, stripe } => {
+            worker.write(pieces(*offset, records, holes), bound, planned, stripe.as_ref())
         }
         Work::Repair { fence, trim } => worker.repair(fence, *trim),
     };
@@ -96,10 +96,13 @@ impl Worker<'_> {
         &self,
         pieces: BTreeMap<u64, Payload>,
         bound: &Layout,
+        planned: &Layout,
         stripe: Option<&Stripe>,
     ) -> Result<Layout, JobError> {
-        let new: Vec<u64> = pieces.keys().copied().filter(|&index| bound.place(index).is_none()).collect();
-        let created = self.place(&new, stripe)?;
+        let new = pieces.keys().copied().filter(|&index| bound.place(index).is_none());
+        let (agreed, free): (Vec<_>, Vec<_>) = new.partition(|&index| planned.place(index).is_some());
+        let mut created = self.place(&free, stripe)?;
+        agreed.into_iter().for_each(|index| created.overlay(&planned.slice(index..index + 1)));
         let write = |(index, payload): &(u64, Payload)| {
             let place = bound.place(*index).or(created.place(*index)).expect("each piece has been placed");
             let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);

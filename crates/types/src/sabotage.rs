@@ -104,6 +104,16 @@ bugs! {
     MovedWithinEpoch,
     /// A sweep takes the chunks that an owner has yet to commit for garbage.
     UnpublishedSwept,
+    /// Meta gives the ranges of cancelled appends to other records, without fencing their writers.
+    CancelledAppendsUnfenced,
+    /// Meta takes a writer's report that it has given up on a record for a report that the record is written.
+    WithdrawnAppendPublished,
+}
+
+impl Bug {
+    /// Those that meta's own simulation must catch. `catena-sim` must catch the rest.
+    pub const FOR_META_SIMULATION: &[Self] =
+        &[Self::CancelledAppendsUnfenced, Self::WithdrawnAppendPublished];
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

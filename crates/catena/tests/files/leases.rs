@@ -77,7 +77,9 @@ fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_ma
     [&first, &second].into_iter().cycle().take(8).for_each(overwrite);
     while_watching(vec![Box::new(|| overwrite(&first)), Box::new(|| overwrite(&second))], || {
         append(b"has no chunk to go in").unwrap();
-        assert_eq!(errno(append(&pattern(2, CHUNK))), Some(libc::EIO));
+        // A write across the end needs ownership.
+        let written = appender.client.write(appender.handle, CHUNK as u64, &pattern(2, CHUNK));
+        assert_eq!(errno(written), Some(libc::EIO));
     });
 }
 

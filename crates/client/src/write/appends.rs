@@ -3,6 +3,7 @@
 //! Meta orders them, and an append returns once it has its place. From then until it is durable its record is
 //! *kept* here, to be handed to the next leader should this one die, and its call stays unsettled, so that meta
 //! remembers whether it was written. A kept record goes only with word that it is durable, or with a fault.
+//! A record that is too large to send to meta goes [straight to the chains](super::direct_appends).
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
@@ -55,7 +56,7 @@ impl Kept {
         self.0.extract_if(serials, |_, _| true).for_each(drop);
     }
 
-    fn oldest(&self) -> Option<Serial> {
+    pub(super) fn oldest(&self) -> Option<Serial> {
         self.0.keys().next().copied()
     }
 }
@@ -69,10 +70,10 @@ impl Core {
         bytes: &[u8],
         may_hurry: bool,
     ) -> Result<u64> {
-        if bytes.len() > meta::APPEND_BYTES_MAX {
-            return Err(meta::Error::NeedsOwnership.into());
-        }
         state.shared.last_used = Moment::now();
+        if bytes.len() > meta::APPEND_BYTES_MAX {
+            return self.append_directly(inode, state, bytes);
+        }
         match may_hurry.then(|| self.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
             Some(credit) => self.append_promptly(inode, state, bytes, Arc::new(credit)).map(|()| 0),
             None => self.append_durably(inode, state, bytes),

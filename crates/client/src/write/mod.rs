@@ -7,6 +7,7 @@
 mod allowance;
 mod appends;
 mod crossing;
+mod direct_appends;
 mod dirty;
 mod gift;
 mod holes;

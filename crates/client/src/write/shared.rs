@@ -144,7 +144,7 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
 }
 
 /// The last item, and so usually the only one, is done on this thread.
-fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
+pub(super) fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> Result<()> + Sync) -> Vec<Result<()>> {
     let Some((last, others)) = items.split_last() else { return Vec::new() };
     std::thread::scope(|scope| {
         let work = &work;

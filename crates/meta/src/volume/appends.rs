@@ -3,6 +3,7 @@
 //! An append tells its caller nothing, not even where it went. So it may return as soon as it has its place in
 //! the file's *backlog*, provided that nobody sees the file without it, and that only the loss of its writer's
 //! host can lose it. The writer therefore keeps its record until it is durable, and hands it to the next leader.
+//! A large record takes its turn in the same backlog, but [its writer writes it](super::direct_appends).
 //!
 //! Invariants:
 //! - Records are written in the order of their serials, each together with its call's outcome, and so once.
@@ -22,6 +23,7 @@ use catena_types::{CHUNK_BYTES, ClientId, FILE_BYTES_MAX, InodeId, Moment};
 use catena_wire::meta::{APPEND_BYTES_MAX, Error, Operation, Ordered, Reply, SHARED_IDLE, Serial, Unwritten};
 
 use super::calls::Waiter;
+use super::direct_appends::Placements;
 use super::journal::Gate;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Change, Loss, Outcome, Period};
@@ -45,16 +47,19 @@ pub struct Backlog {
     /// The first serial of each batch that has left `records`, while its outcomes may not be durable.
     committing: VecDeque<(Gate, Serial)>,
     last_used: Moment,
+    pub(super) placements: Placements,
 }
 
 #[derive(Debug)]
-struct Record {
+pub(super) struct Record {
     client: ClientId,
     sequence: u64,
     serial: Serial,
     bytes: Bytes,
     /// Its call may have returned already.
     is_promised: bool,
+    /// It has a placement, and `bytes` is empty.
+    is_direct: bool,
 }
 
 impl Record {
@@ -83,7 +88,7 @@ impl Volume {
     /// Takes a record that a joining client was told had its place. A client's records come in their order.
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: Unwritten) {
         let Unwritten { inode, sequence, serial, bytes } = unwritten;
-        let record = Record { client, sequence, serial, bytes, is_promised: true };
+        let record = Record { client, sequence, serial, bytes, is_promised: true, is_direct: false };
         let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode]
             && !self.session(client).lost_appends.contains_key(&inode)
@@ -116,19 +121,44 @@ impl Volume {
             return Err(Halt::Wait(inode));
         }
         self.check_none_lost(client, inode, oldest)?;
-        self.admit_append(client, inode, bytes.len())?;
-        let serial = self.next_serial();
-        if !self.backlogs.contains_key(&inode) {
-            self.mark(inode, serial);
+        if bytes.len() > APPEND_BYTES_MAX {
+            return Err(Error::Invalid.into());
         }
+        self.admit_append(client, inode, bytes.len() as u64)?;
+        let serial = self.next_record_serial(inode);
         let is_promised =
             matches!(waiter.operation, Operation::Order { .. }) && !self.is_end_overwritable(inode);
-        self.enqueue(inode, Record { client, sequence, serial, bytes: bytes.clone(), is_promised });
+        let bytes = bytes.clone();
+        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised, is_direct: false });
         self.unwritten.insert(inode);
         if !is_promised {
             return Err(Halt::Wait(inode));
         }
         Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
+    }
+
+    /// Puts a record that its writer will write at the end of the backlog.
+    pub(super) fn enqueue_direct(&mut self, inode: InodeId, waiter: &Waiter) -> Serial {
+        let Waiter { client, sequence, .. } = *waiter;
+        let (serial, bytes) = (self.next_record_serial(inode), Bytes::new());
+        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised: false, is_direct: true });
+        serial
+    }
+
+    /// The other records keep their order, and move up.
+    pub(super) fn drop_direct_records(&mut self, inode: InodeId) {
+        let records = &mut self.backlogs.get_mut(&inode).expect("a file with records is marked").records;
+        let dropped: VecDeque<_>;
+        (dropped, *records) = records.drain(..).partition(|record| record.is_direct);
+        dropped.iter().for_each(|record| self.uncount(inode, record));
+    }
+
+    /// The size that the file will have once its backlog is written.
+    pub(super) fn end_of_backlog(&self, inode: InodeId) -> u64 {
+        let length = |backlog: &Backlog| {
+            (backlog.cost_bytes - backlog.records.len() * OVERHEAD_BYTES) as u64 + backlog.placements.bytes()
+        };
+        self.tree.inodes[&inode].record.size + self.backlogs.get(&inode).map_or(0, length)
     }
 
     /// Succeeds once an overwrite that ends at `end` can overtake no append, now or later in the period.
@@ -217,17 +247,25 @@ impl Volume {
         !self.is_busy(inode) && self.backlogs.get(&inode).is_some_and(is_ready)
     }
 
-    /// Starts to write the file's next batch, if it has one and may.
+    /// Publishes what writers have written, and starts to write the file's next batch, if it has one and may.
     pub(super) fn write_backlog(&mut self, inode: InodeId) {
-        if !self.is_due(inode) {
-            return;
+        while self.is_due(inode) {
+            let Record { client, sequence, is_direct, .. } = self.backlogs[&inode].records[0];
+            if !is_direct {
+                return self.write_batch(inode);
+            } else if !self.decide_placement(inode, (client, sequence)) {
+                return;
+            }
         }
+    }
+
+    fn write_batch(&mut self, inode: InodeId) {
         match self.begin_sequencing(inode) {
             Ok(()) => {
                 let mut cost_bytes = 0;
                 let fits = |record: &&Record| {
                     cost_bytes += record.cost_bytes();
-                    cost_bytes <= BATCH_BYTES
+                    cost_bytes <= BATCH_BYTES && !record.is_direct
                 };
                 let batch = self.backlogs[&inode].records.iter().take_while(fits);
                 let records = batch.map(|record| record.bytes.clone()).collect();
@@ -279,6 +317,15 @@ impl Volume {
         }
     }
 
+    /// Marks the file if this is its first record.
+    fn next_record_serial(&mut self, inode: InodeId) -> Serial {
+        let serial = self.next_serial();
+        if !self.backlogs.contains_key(&inode) {
+            self.mark(inode, serial);
+        }
+        serial
+    }
+
     fn mark(&mut self, inode: InodeId, from: Serial) {
         self.change(Change::Appending { inode, from: Some(from) });
         self.backlogs.entry(inode).or_default().marked = self.journal.gate();
@@ -300,15 +347,14 @@ impl Volume {
         Ok(())
     }
 
-    fn admit_append(&mut self, client: ClientId, inode: InodeId, length: usize) -> Attempt {
+    pub(super) fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
         let size = self.file(inode)?.record.size;
         let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
-        if length > APPEND_BYTES_MAX {
-            return Err(Error::Invalid.into());
-        } else if size + (cost_bytes + length) as u64 > FILE_BYTES_MAX {
+        let end = self.end_of_backlog(inode) + length;
+        if end > FILE_BYTES_MAX {
             return Err(Error::FileTooLarge.into());
         }
-        self.check_room_to_grow(inode, &(size..size + (cost_bytes + length) as u64))?;
+        self.check_room_to_grow(inode, &(size..end))?;
         self.note_shared_use(inode, client);
         self.complete_backlog(inode)?;
         let all_bytes_max = if cost_bytes == 0 { ALL_BACKLOGS_BYTES_MAX } else { CROWDED_BYTES };
@@ -342,14 +388,16 @@ impl Volume {
         backlog.records.push_back(record);
     }
 
-    fn conclude_batch(&mut self, inode: InodeId, count: usize, mut conclude: impl FnMut(&mut Self, &Record)) {
+    pub(super) fn conclude_batch(
+        &mut self,
+        inode: InodeId,
+        count: usize,
+        mut conclude: impl FnMut(&mut Self, &Record),
+    ) {
         let backlog = self.backlogs.get_mut(&inode).expect("a file with records is marked");
         let batch = Vec::from_iter(backlog.records.drain(..count));
-        let cost_bytes = batch.iter().map(Record::cost_bytes).sum::<usize>();
-        backlog.cost_bytes -= cost_bytes;
-        self.backlog_bytes -= cost_bytes;
         for record in &batch {
-            self.sessions.entry(record.client).and_modify(|it| _ = it.backlogged.remove(&record.sequence));
+            self.uncount(inode, record);
             conclude(self, record);
         }
         let from = Some(self.first_unwritten(inode));
@@ -357,6 +405,13 @@ impl Volume {
         let committing = (self.journal.gate(), batch[0].serial);
         self.backlogs.entry(inode).or_default().committing.push_back(committing);
         self.woken.insert(inode);
+    }
+
+    /// For a record that has left the backlog.
+    fn uncount(&mut self, inode: InodeId, record: &Record) {
+        self.backlogs.entry(inode).or_default().cost_bytes -= record.cost_bytes();
+        self.backlog_bytes -= record.cost_bytes();
+        self.sessions.entry(record.client).and_modify(|it| _ = it.backlogged.remove(&record.sequence));
     }
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {

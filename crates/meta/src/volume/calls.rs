@@ -129,6 +129,7 @@ impl Volume {
             (_, Ok(Reply::Found(found))) => self.gate_of_node(&found.node),
             (Operation::Allow { .. }, Ok(_)) => Gate::default(),
             (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
+            (Operation::PlaceAppend { inode, .. }, Ok(_)) => self.journal.gate_of_period(*inode),
             _ => self.journal.gate(),
         }
     }
@@ -177,6 +178,12 @@ impl Volume {
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
             Operation::Order { inode, bytes, oldest } => return self.order(waiter, *inode, bytes, *oldest),
+            Operation::PlaceAppend { inode, length, stripe, oldest } => {
+                return self.place_append(waiter, *inode, *length, stripe, *oldest);
+            }
+            &Operation::FinishAppend { inode, placed_by, written, has_poor_chain } => {
+                return self.finish_append(waiter, inode, placed_by, written, has_poor_chain);
+            }
             Operation::AwaitAppends { inode, oldest } => {
                 self.await_appends(*inode, waiter.arrived)?;
                 self.check_none_lost(client, *inode, Some(*oldest))?;

@@ -24,8 +24,16 @@ pub struct Job {
 #[derive(Clone, Debug)]
 pub enum Work {
     /// Writes `records` one after another from `offset`, and makes sure that the chunks at `holes` exist.
-    /// A chunk that `bound` lacks is created with the epoch as its generation, on `stripe` if that is healthy.
-    Write { offset: u64, records: Vec<Bytes>, holes: BTreeSet<u64>, bound: Layout, stripe: Option<Stripe> },
+    /// A chunk that `bound` lacks is created with the epoch as its generation, where it is `planned`, or else on
+    /// `stripe` if that is healthy.
+    Write {
+        offset: u64,
+        records: Vec<Bytes>,
+        holes: BTreeSet<u64>,
+        bound: Layout,
+        planned: Layout,
+        stripe: Option<Stripe>,
+    },
     /// Fences the chains, then cuts the chunk at an index to a length. The result names that chunk unless it is absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
 }
@@ -95,12 +103,14 @@ impl Volume {
         let epoch = self.tree.periods[&inode].epoch;
         let file = &self.tree.inodes[&inode];
         let (offset, length) = (file.record.size, records.iter().map(Bytes::len).sum::<usize>());
-        let bound = file.layout.slice(indexes(&(offset..offset + length as u64)));
+        let written = indexes(&(offset..offset + length as u64));
+        let planned = self.backlogs.get(&inode).map(|it| it.placements.planned().slice(written.clone()));
+        let (bound, planned) = (file.layout.slice(written), planned.unwrap_or_default());
         let own_runs = file.layout.runs().iter().rev().filter(|run| run.generation == epoch.0);
         let stripe = own_runs.map(|run| run.stripe.clone()).next();
         let running = Running::Write { appends: records.len() };
         self.start(
-            Job { inode, epoch, work: Work::Write { offset, records, holes, bound, stripe } },
+            Job { inode, epoch, work: Work::Write { offset, records, holes, bound, planned, stripe } },
             running,
         );
     }

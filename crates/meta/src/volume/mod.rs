@@ -19,6 +19,7 @@ mod appends;
 mod attributes;
 mod calls;
 mod capacity;
+mod direct_appends;
 mod garbage;
 mod grants;
 mod holders;

@@ -63,6 +63,7 @@ impl Volume {
     }
 
     pub(super) fn add_taint(&mut self, inode: InodeId, taint: Taint) {
+        self.cancel_placements(inode);
         let period = self.tree.periods.get(&inode).copied().unwrap_or_default();
         if period.taint < taint {
             self.set_period(inode, Period { taint, ..period });

@@ -46,7 +46,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout, Place, Run};
+use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe};
 pub use error::Error;
 pub use inode::*;
 pub use lease::*;
@@ -62,8 +62,10 @@ pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the identity of a mount. Meta counts mounts' sessions apart, so that other clients cannot crowd them out.
 pub const MOUNT_BIT: u64 = 1 << 62;
-/// The most that [`Operation::Append`] takes. A longer append needs [`Want::Own`].
+/// The most that [`Operation::Append`] takes. A longer append needs [`Operation::PlaceAppend`].
 pub const APPEND_BYTES_MAX: usize = 1 << 20;
+/// The most that [`Operation::PlaceAppend`] takes.
+pub const DIRECT_APPEND_BYTES_MAX: u64 = 16 << 20;
 /// The most that one [`Operation::Reserve`] covers.
 pub const RESERVE_BYTES_MAX: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
@@ -348,6 +350,25 @@ pub enum Operation {
         bytes: Bytes,
         oldest: Option<Serial>,
     },
+    /// Begins an append whose bytes the client writes to the chains itself. It needs no lease, and the client must not
+    /// pin one until the append has ended. `stripe` offers healthy chains for new chunks, and `oldest` is as for `Order`.
+    /// Answered with [`Reply::Placed`]. `FinishAppend` must follow, even if the client gives up waiting for the answer.
+    PlaceAppend {
+        inode: InodeId,
+        length: u64,
+        stripe: Stripe,
+        oldest: Option<Serial>,
+    },
+    /// Ends the append that the call with the sequence number `placed_by` began. `written` names the placement whose
+    /// bytes are all on their chains, and is answered with [`Reply::Appended`]; `None` withdraws the record.
+    /// [`Error::Recalled`] means that the placement was cancelled: the record is not in the file, and may be sent again.
+    FinishAppend {
+        inode: InodeId,
+        placed_by: u64,
+        written: Option<Serial>,
+        /// One of the placement's chains looks unhealthy, so later chunks should go elsewhere.
+        has_poor_chain: bool,
+    },
     /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest` on,
     /// has been lost.
     AwaitAppends {
@@ -463,6 +484,7 @@ pub enum Reply {
         offset: u64,
     },
     Ordered(Ordered),
+    Placed(Placement),
     Conflict(Option<Lock>),
     Usage(Usage),
     Receipt(Receipt),
@@ -504,6 +526,20 @@ pub struct Ordered {
     pub serial: Serial,
     /// The client's records from `oldest` up to this one are durable.
     pub durable_below: Serial,
+}
+
+/// Where a client is to write a record that it appends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The record's place in the order. Once it is published, the client's records below this are durable.
+    pub serial: Serial,
+    /// To write under.
+    pub epoch: Epoch,
+    pub offset: u64,
+    /// Every chunk that the record touches.
+    pub chunks: Layout,
+    /// Those that exist for certain. The others are created by whichever writer comes first.
+    pub bound: Layout,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod access;
 mod appends;
 mod capacity;
+mod direct_appends;
 mod leases;
 mod namespace;
 mod proposals;

@@ -40,7 +40,7 @@ impl Chains {
     pub fn perform(&mut self, job: &Job) -> Option<Layout> {
         let Job { inode, epoch, .. } = *job;
         match &job.work {
-            Work::Write { offset, records, holes, bound, .. } => {
+            Work::Write { offset, records, holes, bound, planned, .. } => {
                 let bytes = (*offset..).zip(records.concat()).map(|(offset, byte)| (offset, vec![byte]));
                 let mut created = Layout::default();
                 for (offset, bytes) in holes.iter().map(|index| (index * CHUNK, vec![])).chain(bytes) {
@@ -48,6 +48,7 @@ impl Chains {
                     let create = bound.place(index).is_none();
                     if create {
                         created.overlay(&striped(index..index + 1, epoch.0));
+                        created.overlay(&planned.slice(index..index + 1));
                     }
                     let place = bound.place(index).or(created.place(index))?;
                     self.write(&ChunkWrite { inode, place, epoch, offset, bytes, create }).then_some(())?;

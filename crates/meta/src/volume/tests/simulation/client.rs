@@ -8,6 +8,7 @@ use catena_types::{Moment, Place};
 
 use super::chains::Contents;
 use super::closes::Closes;
+use super::direct_appends::DirectAppend;
 use super::directory::Directory;
 use super::*;
 
@@ -45,6 +46,8 @@ struct Writing {
 #[derive(Debug)]
 struct Appended {
     bytes: Bytes,
+    /// With the zeros that follow `bytes`.
+    length: u64,
     /// In steps, from the call to its answer.
     during: Range<u64>,
     offset: Option<u64>,
@@ -73,6 +76,7 @@ pub struct Client {
     pub closes: Closes,
     log: Option<InodeId>,
     writing: Option<Writing>,
+    direct_append: Option<DirectAppend>,
     /// Every append to the log that was acknowledged.
     appended: Vec<Appended>,
     /// Appends that have their places, by file and serial, each with its sequence number.
@@ -108,6 +112,7 @@ impl Client {
             closes: Closes::default(),
             log: None,
             writing: None,
+            direct_append: None,
             appended: Vec::new(),
             kept: BTreeMap::new(),
             began: BTreeMap::new(),
@@ -119,11 +124,11 @@ impl Client {
     }
 
     pub fn is_at_rest(&self) -> bool {
-        self.joined.is_some() && self.calls.is_empty() && self.writing.is_none() && self.kept.is_empty()
+        self.joined.is_some() && self.calls.is_empty() && !self.is_writing() && self.kept.is_empty()
     }
 
     pub fn is_writing(&self) -> bool {
-        self.writing.is_some()
+        self.writing.is_some() || self.direct_append.is_some()
     }
 
     pub fn act(&mut self, now: Moment, busy: bool) {
@@ -204,6 +209,10 @@ impl Client {
 
     fn append(&mut self, inode: InodeId) -> Operation {
         let bytes = self.record().into();
+        if self.direct_append.is_none() && self.random.random_ratio(1, 3) {
+            self.direct_append = Some(DirectAppend::new(inode, bytes, self.step, &mut self.random));
+            return self.ask_for_place();
+        }
         if self.random.random_ratio(1, 4) {
             return Operation::Append { inode, bytes };
         }
@@ -211,6 +220,40 @@ impl Client {
             inode,
             bytes,
             oldest: self.kept.keys().find(|key| key.0 == inode).map(|key| key.1),
+        }
+    }
+
+    fn ask_for_place(&mut self) -> Operation {
+        let append = self.direct_append.as_mut().unwrap();
+        let oldest = self.kept.keys().find(|key| key.0 == append.inode).map(|key| key.1);
+        append.ask_for_place(self.sequence + 1, oldest, &mut self.random)
+    }
+
+    pub fn append_written(&mut self, has_landed: bool) {
+        if let Some(report) = self.direct_append.as_mut().unwrap().written(has_landed) {
+            self.call(vec![], report);
+        }
+    }
+
+    fn continue_direct_append(&mut self, response: Response) {
+        match response {
+            Ok(Reply::Placed(placement)) => {
+                let writes = self.direct_append.as_mut().unwrap().placed(&placement);
+                self.outbox.extend(writes.into_iter().map(|write| Event::AppendWrite(self.index, write)));
+            }
+            Ok(Reply::Appended { offset }) => {
+                let DirectAppend { inode, label: bytes, length, began, .. } =
+                    self.direct_append.take().unwrap();
+                let (during, offset) = (began..self.step, Some(offset));
+                let appended = Appended { bytes, length, during, offset, is_doubted: false };
+                self.appended.extend((Some(inode) == self.log).then_some(appended));
+            }
+            Ok(Reply::Done) | Err(Error::Recalled) => {
+                let again = self.ask_for_place();
+                self.call(vec![], again);
+            }
+            Err(Error::Stale | Error::Revoked) => self.direct_append = None,
+            other => panic!("{other:?}"),
         }
     }
 
@@ -526,7 +569,8 @@ impl Client {
             && Some(*inode) == self.log
         {
             let offset = if let Reply::Appended { offset } = reply { Some(*offset) } else { None };
-            self.appended.push(Appended { bytes: bytes.clone(), during, offset, is_doubted: false });
+            let (bytes, length) = (bytes.clone(), bytes.len() as u64);
+            self.appended.push(Appended { bytes, length, during, offset, is_doubted: false });
         }
     }
 
@@ -549,6 +593,9 @@ impl Client {
                 if error == Error::NeedsOwnership {
                     self.call(vec![], acquire(inode, Want::Own));
                 }
+            }
+            (Operation::PlaceAppend { .. } | Operation::FinishAppend { .. }, response) => {
+                self.continue_direct_append(response)
             }
             (Operation::Propose { .. }, response) => self.written(response.is_ok()),
             (Operation::Wrote { .. }, response) => self.end_write(response.is_err()),
@@ -659,12 +706,14 @@ pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
     let file = &tree.inodes[&link.inode];
     let mut contents = chains.contents(link.inode, &file.layout);
     contents.retain(|&offset, _| offset < file.record.size);
-    assert_eq!(contents.len() as u64, file.record.size, "the log has a hole");
+    assert_eq!(file.layout.end(), file.layout.chunk_count(), "the log lacks a chunk");
     let appended = clients.iter().flat_map(|client| &client.appended);
     let mut missing = BTreeMap::from_iter(appended.map(|append| (&append.bytes[..], append)));
-    let (contents, mut latest_start) = (Vec::from_iter(contents.into_values()), 0);
-    for (offset, bytes) in (0..).step_by(RECORD_BYTES).zip(contents.chunks(RECORD_BYTES)) {
-        let append = missing.remove(bytes).expect("a record was acknowledged, and lands once");
+    let (mut offset, mut latest_start) = (0, 0);
+    while offset < file.record.size {
+        let take = |offset| contents.remove(&offset).expect("the log has no hole");
+        let bytes = Vec::from_iter((offset..).take(RECORD_BYTES).map(take));
+        let append = missing.remove(&bytes[..]).expect("a record was acknowledged, and lands once");
         assert!(append.offset.is_none_or(|told| told == offset));
         assert!(append.during.end >= latest_start, "{append:?} lies after a later append");
         latest_start = latest_start.max(append.during.start);
@@ -673,6 +722,8 @@ pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
             looks.all(|&(asked, size)| asked <= append.during.end || size > offset),
             "{append:?} was missed"
         );
+        offset += append.length;
     }
+    assert!(offset == file.record.size && contents.is_empty(), "the log has debris or part of a record");
     assert!(missing.values().all(|append| append.is_doubted), "lost in silence: {missing:?}");
 }

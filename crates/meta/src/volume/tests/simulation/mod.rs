@@ -8,6 +8,7 @@
 mod chains;
 mod client;
 mod closes;
+mod direct_appends;
 mod directory;
 
 use rand::rngs::StdRng;
@@ -30,6 +31,10 @@ enum Event {
     Echo(Request),
     Response(usize, Request, Response),
     Write(usize, ChunkWrite),
+    /// Part of a record that its writer appends directly.
+    AppendWrite(usize, ChunkWrite),
+    /// Such a part that its writer has given up on.
+    LateWrite(ChunkWrite),
     /// The term that started it.
     Job(u64, Job),
     /// What a job that was given up on may still do.
@@ -133,8 +138,10 @@ impl World {
         let event = self.events.swap_remove(self.random.random_range(0..self.events.len()));
         let held_up = match &event {
             Event::Response(client, ..) => !self.is_awake(*client),
-            Event::Write(client, _) => !self.is_awake(*client),
-            Event::Late(_) | Event::Echo(_) => self.faulty && !self.random.random_ratio(1, 20),
+            Event::Write(client, _) | Event::AppendWrite(client, _) => !self.is_awake(*client),
+            Event::Late(_) | Event::LateWrite(_) | Event::Echo(_) => {
+                self.faulty && !self.random.random_ratio(1, 20)
+            }
             Event::Request(..) | Event::Job(..) => false,
         };
         if self.traced && !held_up {
@@ -157,6 +164,14 @@ impl World {
                 let landed = self.chains.write(&write);
                 self.clients[client].written(landed);
             }
+            Event::AppendWrite(client, write) if self.fault(40) => {
+                self.clients[client].append_written(false);
+                self.events.push(Event::LateWrite(write));
+            }
+            Event::AppendWrite(client, write) => {
+                self.clients[client].append_written(self.chains.write(&write))
+            }
+            Event::LateWrite(write) => _ = self.chains.write(&write),
             Event::Job(term, job) if term != self.term => self.events.push(Event::Late(job)),
             Event::Job(_, job) if self.fault(10) => {
                 self.volume.finished(job.inode, Err(JobError::Stalled), self.now);
@@ -258,4 +273,17 @@ fn no_client_ever_believes_what_is_not_so() {
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err().then_some(seed);
     let failed: Vec<_> = crate::worker::in_parallel(&seeds, threads, fails).into_iter().flatten().collect();
     assert!(failed.is_empty(), "replay these with SEED=n: {failed:?}");
+}
+
+/// A release build has no way to plant a bug.
+#[cfg(debug_assertions)]
+#[test]
+fn some_seed_catches_each_planted_bug() {
+    for &bug in catena_types::sabotage::Bug::FOR_META_SIMULATION {
+        let search = move || {
+            bug.plant();
+            (0..1000).for_each(run);
+        };
+        assert!(std::thread::spawn(search).join().is_err(), "{bug:?} went unnoticed");
+    }
 }
