@@ -5,7 +5,7 @@ use crate::history::{Rest, Run, Stamp};
 pub const WORD: u64 = 8;
 /// A record begins with its stamp and its length.
 const HEADER: usize = 16;
-pub const LONGEST_RECORD: u64 = 1 << 20;
+pub const LONGEST_RECORD: u64 = 16 << 20;
 /// Garbage decodes to a run for each word. This many are enough to convict it.
 const MOST_RUNS: usize = 256;
 

@@ -6,7 +6,6 @@ use rustix::io::{self, Errno};
 use super::host::{Descriptor, Status};
 use super::{Begun, Outcome, Recorder};
 use crate::history::{Kind, Mode, Reply, Request, Stamp};
-use crate::pattern::LONGEST_RECORD;
 
 const PAGE: usize = 4096;
 
@@ -110,10 +109,10 @@ impl File<'_> {
         })
     }
 
-    pub fn scan(&self, offset: u64) -> Outcome<Reply> {
-        self.fetch(Request::Scan { offset }, offset, LONGEST_RECORD, |bytes| {
-            let (records, rest) =
-                self.recorder.pattern().records(bytes, bytes.len() < LONGEST_RECORD as usize);
+    /// `length` must be at least that of the file's longest record.
+    pub fn scan(&self, offset: u64, length: u64) -> Outcome<Reply> {
+        self.fetch(Request::Scan { offset }, offset, length, |bytes| {
+            let (records, rest) = self.recorder.pattern().records(bytes, bytes.len() < length as usize);
             Reply::Records(records, rest)
         })
     }

@@ -3,11 +3,15 @@
 //! All tail one of them. But a look makes appends durable, as a sync does, so the other is seldom looked at or
 //! synced: whenever a fault comes, some of its appends have returned and are on no disk.
 //!
+//! A third file gets small records too, and every two seconds one of 1 to 16 MiB from all hosts at once. Those go
+//! straight to the chains, so a fault finds records that are written behind others that are not. One host tails it.
+//!
 //! The audit's reading of the file is the reference. It must hold each record once, whole, and in an order that
 //! agrees with the clock. Every earlier reading must be a part of it, and must reach at least as far as the
 //! appends that had returned, and as the readings that had.
 
 use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use rand::RngExt;
 
@@ -23,16 +27,24 @@ pub const WORKLOAD: Workload = Workload { name: "append", start, audit, check };
 
 const TAILED: &str = "append/tailed";
 const UNWATCHED: &str = "append/unwatched";
+const LARGE: &str = "append/large";
+/// The longest record that goes through meta.
+const LONGEST_SMALL_RECORD: u64 = 1 << 20;
+const LARGE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 fn start(recorder: &'static Recorder) -> Outcome {
-    for (path, syncs, pause_ms) in [(TAILED, 0.1, 100), (UNWATCHED, 0.002, 20_000)] {
+    let began = Instant::now();
+    for (path, syncs, pause_ms) in [(TAILED, 0.1, 100), (UNWATCHED, 0.002, 20_000), (LARGE, 0.002, 500)] {
         recorder.open(0, path, plain(Access::Create))?;
         for host in recorder.hosts() {
-            recorder.spawn(move |random| keep_appending(recorder, host, path, syncs, random));
+            recorder.spawn(move |random| keep_appending(recorder, host, path, syncs, began, random));
+            if path == LARGE && host != 0 {
+                continue;
+            }
             recorder.spawn(move |random| {
                 let (file, mut offset) = (recorder.open(host, path, either(Access::Read, random))?, 0);
                 loop {
-                    offset = read_on(&file, offset)?;
+                    offset = read_on(&file, path, offset)?;
                     if random.random_bool(0.3) {
                         file.stat()?;
                     }
@@ -45,12 +57,22 @@ fn start(recorder: &'static Recorder) -> Outcome {
 }
 
 /// Closes the file now and then, and so learns of any append that was dropped.
-fn keep_appending(recorder: &Recorder, host: u16, path: &str, syncs: f64, random: &mut Random) -> Outcome {
+fn keep_appending(
+    recorder: &Recorder,
+    host: u16,
+    path: &str,
+    syncs: f64,
+    began: Instant,
+    random: &mut Random,
+) -> Outcome {
     let by_flag = recorder.mounts().contains(&host) && random.random_bool(0.3);
     let file =
         recorder.open(host, path, either(if by_flag { Access::Update } else { Access::Append }, random))?;
+    let mut last_interval = u128::MAX;
     for _ in 0..random.random_range(100..600) {
-        file.append(pick_length(random))?;
+        let interval = began.elapsed().as_millis() / LARGE_RECORD_INTERVAL.as_millis();
+        let is_large = path == LARGE && std::mem::replace(&mut last_interval, interval) < interval;
+        file.append(if is_large { pick_large_length(random) } else { pick_length(random) })?;
         if random.random_bool(syncs) {
             file.sync(random.random())?;
         }
@@ -61,17 +83,27 @@ fn keep_appending(recorder: &Recorder, host: u16, path: &str, syncs: f64, random
 
 fn pick_length(random: &mut Random) -> u64 {
     match random.random_range(0..200) {
-        0 => LONGEST_RECORD,
-        1..3 => random.random_range(100..LONGEST_RECORD),
+        0 => LONGEST_SMALL_RECORD,
+        1..3 => random.random_range(100..LONGEST_SMALL_RECORD),
         3..20 => random.random_range(100..64 << 10),
         20..40 => 100,
         _ => random.random_range(100..4096),
     }
 }
 
+fn pick_large_length(random: &mut Random) -> u64 {
+    match random.random_range(0..20) {
+        0 => LONGEST_RECORD,
+        1..4 => random.random_range(CHUNK..LONGEST_RECORD),
+        4..6 => LONGEST_SMALL_RECORD + 1,
+        _ => random.random_range(LONGEST_SMALL_RECORD..CHUNK),
+    }
+}
+
 /// Reads as far as there are whole records, and returns where that is.
-fn read_on(file: &File, mut offset: u64) -> Outcome<u64> {
-    while let Reply::Records(records, rest) = file.scan(offset)? {
+fn read_on(file: &File, path: &str, mut offset: u64) -> Outcome<u64> {
+    let length = if path == LARGE { LONGEST_RECORD } else { LONGEST_SMALL_RECORD };
+    while let Reply::Records(records, rest) = file.scan(offset, length)? {
         offset += total(&records);
         if rest != Rest::More {
             break;
@@ -85,8 +117,8 @@ fn total(records: &[Run]) -> u64 {
 }
 
 fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
-    let read = |path| read_on(&recorder.open(0, path, plain(Access::Read))?, 0).map(drop);
-    [TAILED, UNWATCHED].into_iter().try_for_each(read)
+    let read = |path| read_on(&recorder.open(0, path, plain(Access::Read))?, path, 0).map(drop);
+    [TAILED, UNWATCHED, LARGE].into_iter().try_for_each(read)
 }
 
 /// The file as the audit found it.
