@@ -6,9 +6,10 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use catena_lab::{Kind, poll};
 use memmap2::MmapMut;
 
-use crate::{MIB, eventually, lab, lacks, open};
+use crate::{LIMIT, MIB, eventually, lab, lacks, open};
 
 pub fn map(file: &File) -> Option<MmapMut> {
     // SAFETY: the tests change the file under the mapping on purpose, and look only through `peek`.
@@ -46,11 +47,33 @@ fn an_open_keeps_the_pages_of_an_unchanged_file() {
     eventually(|| {
         assert_eq!(peek(&map, 0), 1);
         File::open(&here).unwrap();
-        let mut residence = 0;
-        // SAFETY: one byte is written, for the one page.
-        assert_eq!(unsafe { libc::mincore(map.as_ptr().cast_mut().cast(), 1, &raw mut residence) }, 0);
-        residence & 1 == 1
+        is_resident(&map, 0)
     });
+}
+
+fn is_resident(map: &MmapMut, page_offset: usize) -> bool {
+    let (page, mut residence) = (map[page_offset..].as_ptr().cast_mut().cast(), 0);
+    // SAFETY: one byte is written, for the one page.
+    assert_eq!(unsafe { libc::mincore(page, 1, &raw mut residence) }, 0);
+    residence & 1 == 1
+}
+
+/// The kernel drops pages in order, and waits for each that is being read.
+#[test]
+fn a_stalled_page_fault_does_not_keep_later_pages_past_the_lease() {
+    let (lab, here, there) = lab();
+    fs::write(&there, vec![1; 9 * MIB]).unwrap();
+    let Some(map) = map(&open(&here)) else { return };
+    assert_eq!(peek(&map, 8 * MIB), 1);
+    let servers = [Kind::Meta, Kind::Storage].map(|kind| lab.plan().nodes(kind)).concat();
+    servers.iter().for_each(|&server| lab.pause(server).unwrap());
+    let is_dropped = std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(peek(&map, 0), 1));
+        let is_dropped = poll(LIMIT, || Ok(!is_resident(&map, 8 * MIB)));
+        servers.iter().for_each(|&server| lab.resume(server).unwrap());
+        is_dropped
+    });
+    assert!(is_dropped.unwrap());
 }
 
 /// The time is set back, or the kernel would notice the change by itself.

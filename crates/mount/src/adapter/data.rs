@@ -69,43 +69,39 @@ impl Adapter {
         call: &mut Call,
         memory: &'memory Memory,
     ) -> Result<Filled<'memory>> {
-        let is_for_pages = request.transfer_flags & abi::READ_LOCKOWNER == 0;
-        if is_for_pages {
-            self.files.note_pages(node);
-            self.client.note_pages(self.nodes.inode(node));
-            self.windows
-                .note_page_read(node, request.offset..request.offset.saturating_add(request.size.into()));
-        }
-        let consumer = match request.flags & libc::O_DIRECT {
-            _ if is_for_pages => Consumer::PageCache,
-            0 => Consumer::Buffered,
-            _ => Consumer::Direct,
-        };
         let (handle, length) = (Handle(request.handle), request.size as usize);
-        let fill = || self.client.read_parts(handle, request.offset, length, consumer).errno();
-        let filled = memory.read(length, call, fill)?;
-        if is_for_pages && filled.length() < length {
+        let mut read = |consumer| {
+            let fill = || self.client.read_parts(handle, request.offset, length, consumer).errno();
+            memory.read(length, call, fill)
+        };
+        if request.transfer_flags & abi::READ_LOCKOWNER != 0 {
+            return read(if request.flags & libc::O_DIRECT == 0 {
+                Consumer::Buffered
+            } else {
+                Consumer::Direct
+            });
+        }
+        let (inode, bytes) =
+            (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
+        self.client.note_pages(inode);
+        self.windows.note_page_read(node, bytes.clone());
+        let filled = self.files.read_pages(node, bytes, || read(Consumer::PageCache))?;
+        if filled.length() < length {
             self.files.note_end_of_pages(node, request.offset + filled.length() as u64);
         }
-        if is_for_pages && self.client.is_open_for_writing(self.nodes.inode(node)) {
-            self.record_baselines(node, request.offset, &filled.joined());
+        if self.client.is_open_for_writing(inode) {
+            self.baselines.record(inode, node, request.offset, &filled.joined());
         }
         Ok(filled)
     }
 
-    fn record_baselines(&self, node: u64, offset: u64, pages: &[u8]) {
-        let inode = self.nodes.inode(node);
-        if self.client.is_open_for_writing(inode) {
-            self.baselines.record(inode, node, offset, pages);
-        }
-    }
-
     /// Writes the bytes that mappings have changed in `pages`, and no others.
     fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
-        let known = self.baselines.of(self.nodes.inode(node), node, offset, pages.len());
+        let inode = self.nodes.inode(node);
+        let known = self.baselines.of(inode, node, offset, pages.len());
         let merge = |present: &mut [u8]| baselines::merge(&known, pages, present);
         self.client.write_back(handle, offset, pages.len(), &merge).errno()?;
-        self.record_baselines(node, offset, pages);
+        self.baselines.record(inode, node, offset, pages);
         Ok(())
     }
 

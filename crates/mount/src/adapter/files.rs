@@ -38,6 +38,8 @@ pub struct Files {
     /// By node. Locked before `nodes`.
     table: Mutex<HashMap<u64, Remembered>>,
     imposed: Condvar,
+    /// The page reads that are being served, each with its node.
+    page_reads: Mutex<Vec<(u64, Range<u64>)>>,
 }
 
 #[derive(Clone, Default)]
@@ -101,7 +103,7 @@ impl Remembered {
 
 impl Files {
     pub fn new(device: Arc<Device>, nodes: Arc<Nodes>) -> Self {
-        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new() }
+        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new(), page_reads: Mutex::default() }
     }
 
     /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
@@ -254,9 +256,15 @@ impl Files {
         });
     }
 
-    /// Must precede the read that fills the pages.
-    pub fn note_pages(&self, node: u64) {
+    /// Serves a request that fills the pages of `bytes`.
+    pub fn read_pages<T>(&self, node: u64, bytes: Range<u64>, read: impl FnOnce() -> T) -> T {
         self.change(node, |file| file.has_pages = true);
+        let entry = (node, bytes);
+        self.page_reads.lock().push(entry.clone());
+        let outcome = read();
+        let mut reads = self.page_reads.lock();
+        reads.iter().position(|other| *other == entry).map(|position| reads.swap_remove(position));
+        outcome
     }
 
     /// For a node of any kind.
@@ -268,7 +276,30 @@ impl Files {
     }
 
     pub fn drop_pages(&self, inode: InodeId) {
-        self.nodes.all(inode).into_iter().for_each(|node| self.drop_nodes_pages(node));
+        let nodes = self.nodes.all(inode);
+        let is_being_read = |node| self.page_reads.lock().iter().any(|read| read.0 == node);
+        if nodes.len() > 1 || nodes.iter().any(|&node| is_being_read(node)) {
+            nodes.iter().for_each(|&node| self.drop_idle_pages(node));
+        }
+        nodes.into_iter().for_each(|node| self.drop_nodes_pages(node));
+    }
+
+    /// The kernel drops pages in order, and waits for each that is being read. On a host that is cut off such a read
+    /// does not end, so the pages between the reads are dropped first.
+    fn drop_idle_pages(&self, node: u64) {
+        if !self.get(node).is_some_and(|file| file.has_pages) {
+            return;
+        }
+        let reads = self.page_reads.lock().clone().into_iter().filter(|read| read.0 == node);
+        let mut reads = Vec::from_iter(reads.map(|(_, bytes)| bytes));
+        reads.sort_by_key(|read| read.start);
+        let mut start = 0;
+        for read in reads.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
+            if start < read.start {
+                self.device.drop_some_pages(node, start..read.start);
+            }
+            start = start.max(read.end);
+        }
     }
 
     /// Serves a write through `node`. The kernel keeps that node's pages in step with it, but not those of the file's

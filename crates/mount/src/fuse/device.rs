@@ -1,6 +1,7 @@
 //! The connection to the kernel: one `read` for each request, one `writev` for each reply.
 
 use std::io::IoSlice;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use anyhow::{Context, ensure};
@@ -122,9 +123,16 @@ impl Device {
     /// Drops a file's cached pages. This waits for their reads and write-back, which are requests to
     /// this process, so the caller must hold nothing that a request could need.
     pub fn drop_pages(&self, node: u64) {
-        let whole_file = InvalInodeOut { node, offset: 0, length: 0 };
+        self.drop_some_pages(node, 0..u64::MAX);
+    }
+
+    /// As [`Self::drop_pages`], for the pages that touch `bytes`, which must not be empty.
+    pub fn drop_some_pages(&self, node: u64, bytes: Range<u64>) {
+        // A length of zero reaches to the end of the file.
+        let length = if bytes.end > i64::MAX as u64 { 0 } else { bytes.end - bytes.start };
+        let pages = InvalInodeOut { node, offset: bytes.start as i64, length: length as i64 };
         // It fails only if the kernel does not have the file, and then it has no pages of it either.
-        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, whole_file.as_bytes());
+        let _ = self.send(0, abi::NOTIFY_INVAL_INODE, pages.as_bytes());
     }
 
     /// Makes the size that the kernel remembers for a file at least `size`. The one message that does so whatever else
