@@ -1,53 +1,70 @@
-//! Every mount has a word of its own in each of two pages. It changes those, and watches the others' through a mapping.
+//! Every mount has a word of its own in each of two chunks. It changes those, and watches the others' through a mapping.
 //!
 //! Each word must be a linearizable register, as in [`overwrite`](super::overwrite). So a mapping must be current after
 //! an `open`, and a store must not undo a neighbour's in the same page. Mappings of the third file are never refreshed
-//! by an `open`. They may lag by [`LAG_MAX`], not counting the time for which their host was hit.
+//! by an `open`. They may lag by [`LAG_MAX`], not counting the time for which their host was hit. The fourth file is
+//! watched with plain reads, which the mount's cache answers.
+
+use std::ops::Range;
 
 use rand::RngExt;
 
 use super::{Workload, overwrite, plain};
+use crate::CHUNK;
 use crate::check::Violation;
 use crate::history::{Access, Call, Flush, History, Mapped, Mode, Request, SECOND, Time, now};
 use crate::pattern::WORD;
-use crate::recorder::{Outcome, Recorder, rest};
-use crate::{CHUNK, Random};
+use crate::recorder::{Outcome, Recorder, mount_beside, rest};
 
 pub const WORKLOAD: Workload = Workload { name: "mappings", start, audit, check };
 
 const LAGGING: &str = "mappings/lagging";
 /// With how each is changed, and how it is watched.
-const FILES: [(&str, Mapped, Mapped); 3] = [
+const FILES: [(&str, Mapped, Mapped); 4] = [
     ("mappings/stored", Mapped::Reopened, Mapped::Reopened),
     ("mappings/written", Mapped::No, Mapped::Reopened),
     (LAGGING, Mapped::No, Mapped::Kept),
+    ("mappings/cached", Mapped::No, Mapped::No),
 ];
-const PAGES: [u64; 2] = [0, CHUNK];
+const PAGE: u64 = 4096;
 /// The documents say a little over a second. Dropping a page can also wait for a read that a fault has stalled.
 const LAG_MAX: Time = 10 * SECOND;
+/// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's pause,
+/// after another host has been given the file.
+const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..20_000];
 
 fn start(recorder: &'static Recorder) -> Outcome {
     for (index, (path, changed, watched)) in (0..).zip(FILES) {
         recorder.open(0, path, plain(Access::Create))?.truncate(2 * CHUNK)?;
-        for host in recorder.mounts() {
+        // A host that writes gives up its cached lease, and would then have nothing to go stale when it is hit.
+        for host in recorder.mounts().filter(|host| changed != Mapped::No || recorder.spared().contains(host))
+        {
             recorder.spawn(move |random| {
-                let mode = Mode { mapped: changed, flush: Flush::Always, ..plain(Access::Update) };
+                // A store includes its `msync`. A synced write cannot be excused as lost if no watcher ever sees it. But
+                // a sync sets the file's time, and then the kernel drops the pages by itself at the next `open`.
+                let is_reopened = (changed, watched) == (Mapped::No, Mapped::Reopened);
+                let flush = if is_reopened { Flush::OnRequest } else { Flush::Always };
+                let mode = Mode { mapped: changed, flush, ..plain(Access::Update) };
                 let file = recorder.open(host, path, mode)?;
                 loop {
                     rest(random, 0..200);
                     if is_changing(recorder, index, host) {
-                        file.write(word_of(host, random), WORD, recorder.stamp())?;
+                        file.write(word_of(host, changed, random.random()), WORD, recorder.stamp())?;
                     }
                 }
             });
+        }
+        for (host, rest_ms) in recorder.mounts().flat_map(|host| RESTS_MS.map(|rest_ms| (host, rest_ms))) {
             recorder.spawn(move |random| {
                 let file = recorder.open(host, path, Mode { mapped: watched, ..plain(Access::Read) })?;
                 loop {
-                    rest(random, 0..60);
+                    rest(random, rest_ms.clone());
                     // A host sees its own stores before the others can.
-                    let other = random.random_range(recorder.mounts());
+                    let other = mount_beside(recorder.any_spared(random));
+                    let other =
+                        if changed == Mapped::No { other } else { random.random_range(recorder.mounts()) };
                     if other != host {
-                        file.read(word_of(other, random), WORD)?;
+                        file.read(word_of(other, changed, random.random()), WORD)?;
                     }
                 }
             });
@@ -58,7 +75,7 @@ fn start(recorder: &'static Recorder) -> Outcome {
 
 /// All hosts, one, or none. Pages last only while nobody changes the file.
 fn is_changing(recorder: &Recorder, file: u64, host: u16) -> bool {
-    let mut random = recorder.random_for(now() / (3 * SECOND) * 3 + file);
+    let mut random = recorder.random_for(now() / (3 * SECOND) * 4 + file);
     match random.random_range(0..4) {
         0 => true,
         1 => random.random_range(recorder.mounts()) == host,
@@ -66,15 +83,16 @@ fn is_changing(recorder: &Recorder, file: u64, host: u16) -> bool {
     }
 }
 
-fn word_of(host: u16, random: &mut Random) -> u64 {
-    PAGES[random.random_range(0..PAGES.len())] + u64::from(host) * WORD
+/// Stores share a page. Writes do not, because a host's own write would refresh its view of that page.
+fn word_of(host: u16, changed: Mapped, is_second: bool) -> u64 {
+    u64::from(is_second) * CHUNK + u64::from(host) * if changed == Mapped::No { PAGE } else { WORD }
 }
 
 fn audit(recorder: &Recorder, _: &[&Call]) -> Outcome {
-    for (path, ..) in FILES {
+    for (path, changed, _) in FILES {
         let file = recorder.open(0, path, plain(Access::Read))?;
-        for page in PAGES {
-            file.read(page, recorder.mounts().len() as u64 * WORD)?;
+        for (host, is_second) in recorder.mounts().flat_map(|host| [(host, false), (host, true)]) {
+            file.read(word_of(host, changed, is_second), WORD)?;
         }
     }
     Ok(())
@@ -90,9 +108,10 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
     (overwrite::WORKLOAD.check)(history, &Vec::from_iter(&calls))
 }
 
-/// The earliest state that a lagging mapping may show.
+/// The earliest state that a lagging mapping may show. One whose mount was killed keeps its pages for ever.
 fn earliest(history: &History, look: &Call) -> Time {
     let start = look.start.saturating_sub(LAG_MAX);
-    let hits = history.timeline.hits_during(look.host, start, look.end);
+    let hits = history.timeline.hits_during(look.host, history.opened(look), look.end);
+    let hits = hits.filter(|hit| hit.killed || hit.until >= start);
     hits.map(|hit| hit.from.saturating_sub(LAG_MAX)).fold(start, Time::min)
 }
