@@ -120,3 +120,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Separate machines: the first version of those probes parted dozens of healthy pairs of servers | Eight connections opened at one instant all fell into one burst of loss on a full link | [Forty attempts over two seconds](faulty-parts.md#what-full-links-did-to-the-first-version), and busy links are always excused | `on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_seconds` |
 | A test on a busy machine: an append waited for another host's batch | After two idle seconds its writer was offered ownership, which waits for the backlog | [The file stays shared while others' appends are unwritten](appends-on-full-links.md#a-second-way-to-wait) | `a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_idle` |
 | Meta's simulation and `catena lab races`, before large appends were merged: `EIO` after a truncate and an append | Meta remembered the planned chain of the last chunk after a truncate had discarded that chunk, and gave it to the next appender | [No plan outlives the last pending record](large-appends.md#checking-it) | `no_client_ever_believes_what_is_not_so` |
+| Simulator, seed 7574: **one rolled-back drive could make a chain serve old data** | An absentee of an earlier outage merged with the suspect member, whose rollback had hidden the writes since, and the two counted as holders that agree | [An absentee waits while its chain is suspect](two-rolled-back-drives.md#an-absentee-is-no-second-opinion) | `an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next` |

@@ -31,6 +31,15 @@ After a write, neither history contains the other. Taking each chunk's newest ve
 since been changed in part, and could land a write behind a fence. So the chain carries on, the copy is left alone, and `catena lost-writes`
 offers that merge. We did not stop such chains: that would turn a few lost chunks into an outage of every file on them.
 
+## An absentee is no second opinion
+
+The first version of this check opened a hole, which simulator seed 7574 found. A and B resume without C, and take writes. In a second outage A is
+rolled back to before those writes, and returns first, as a suspect. Then C returns with a version that it had staged before the first outage. By A's report
+the chain had taken no write since, so C merged. A and C then counted as two holders that agree, though neither had the writes.
+
+Had B been up, it would have joined next and restored them. With B down, the chain served old data and took new writes, after only one drive had lost anything.
+The simulator's audit was right. Now an absentee with newer versions waits until a holder or `catena trust` has ended the suspicion.
+
 ## What is still not noticed
 
 - Commits reach the disk up to 50 ms late. If the third drive has the lost writes only as staged versions, they look unfinished. They are

@@ -9,6 +9,9 @@
 //! - If the chain has taken no write since, it stops, and the absentee joins as a witness. The newer data wins.
 //! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
 //!
+//! A chain that is suspect after a further outage cannot say whether it has taken a write since: its one member may
+//! have lost just those. An absentee lacks them too, so it waits until a holder or the operator ends the suspicion.
+//!
 //! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the first
 //! case, and dropped in the second with a line in the log.
 
@@ -93,6 +96,9 @@ impl Planner {
         if is_proven && !std::mem::replace(&mut chain.has_lost_writes, true) {
             error!(chain = %chain.id, %target, ?resumed_at, ?committed, "a chain has lost committed writes");
         }
+        if chain.is_suspect {
+            return Some(Away);
+        }
         if !self.has_written_since(chain, absentee) && self.could_merge(chain, target) {
             return Some(Pausing);
         }
@@ -116,7 +122,7 @@ impl Planner {
         let witnesses = vec![self.fleet.seat(target)];
         let merging = ChainRecord { witnesses, absentees: Vec::new(), ..chain.clone() };
         let target = &self.fleet.targets[&target];
-        self.fleet.is_up(target) && self.is_welcome(&merging, target)
+        !chain.is_suspect && self.fleet.is_up(target) && self.is_welcome(&merging, target)
     }
 
     fn is_waiting_witness(&self, chain: &ChainRecord, target: TargetId) -> bool {

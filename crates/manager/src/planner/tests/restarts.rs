@@ -321,3 +321,21 @@ fn a_copy_with_lost_writes_is_kept_though_its_chain_was_rebuilt_until_the_operat
         assert!(cluster.takes_writes(CHAIN) && cluster.status().rolled_back.is_empty());
     }
 }
+
+#[test]
+fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
+    let (mut cluster, [head, middle, tail]) = head_returns_first(false);
+    cluster.restart(middle);
+    cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
+    cluster.set([head, middle], State::Killed);
+    // The head has lost all that was written since the first outage, so the chain looks as if it had been idle.
+    cluster.nodes[head].heartbeat.targets.iter_mut().for_each(|drive| drive.stamp += 1);
+    cluster.restart(head);
+    cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [head]);
+    cluster.nodes[tail].highest = Version { chain: ChainVersion(1), sequence: 9 };
+    cluster.restart(tail);
+    cluster.run(seconds(60));
+    assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN) == [head]);
+    cluster.restart(middle);
+    cluster.until_whole(seconds(30));
+}
