@@ -44,6 +44,14 @@ the others used to count as saying so, and no longer does. The manager needed no
 Two holders that agree are believed until the third returns, and [checked then](two-rolled-back-drives.md). Waiting for all three would stop
 thirty chains for each drive that a power cut kills.
 
+## Two holders on one server
+
+A move between two drives of one server briefly puts two copies there. If the chain's other server fails just then, those two may be the only holders.
+After an outage the second could not join, since it shared the first's failure domain, so the chain waited for `catena trust`. Three simulator seeds in 30,000 stuck there.
+
+Such a witness now joins, and a later move separates the copies. It is weaker evidence, as one snapshot of the server rolls both drives back. So while the chain has a witness
+in another domain, that one first gets the wait for a lost member (ten minutes) to return. Whoever is still away is [checked on its return](two-rolled-back-drives.md).
+
 ## How we know
 
 The simulator copies a drive, cuts the power up to 0.6 s later, and starts the copy first. With witnesses switched off (the planted bug

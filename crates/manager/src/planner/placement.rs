@@ -173,7 +173,8 @@ impl Planner {
         self.fleet.is_up(target)
             && !(is_on_trial && chain.has_enough_to_write())
             && !chain.has_member(id)
-            && staying.all(|seat| self.fleet.host(seat.target).record.domain != *domain)
+            && (staying.all(|seat| self.fleet.host(seat.target).record.domain != *domain)
+                || self.may_share_domain(chain, id))
             && self.is_welcome(chain, target)
     }
 

@@ -42,9 +42,17 @@ impl Planner {
         (chain.is_suspect && self.fleet.is_serving(survivor) && is_alone()).then_some(survivor.target)
     }
 
-    /// An outage in the middle of a move can leave a witness in a member's failure domain, where it cannot join.
     fn may_testify(&self, chain: &ChainRecord, witness: TargetId) -> bool {
-        !self.is_down(&self.fleet.targets[&witness]) && !self.shares_domain(witness, &chain.members)
+        !self.is_down(&self.fleet.targets[&witness])
+            && (!self.shares_domain(witness, &chain.members) || self.may_share_domain(chain, witness))
+    }
+
+    /// An outage in the middle of a move can leave a witness in the only member's failure domain. Two drives there are
+    /// likelier to have lost the same writes, so witnesses elsewhere get time to return first. Then it joins all the same,
+    /// and a later move separates the two copies.
+    pub(super) fn may_share_domain(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        let are_all_there = || chain.witnesses.iter().all(|it| self.shares_domain(it.target, &chain.members));
+        chain.members.len() == 1 && chain.has_witness(target) && (are_all_there() || self.is_wait_over(chain))
     }
 
     /// Call it once the members and the joiner are settled.
@@ -91,8 +99,12 @@ impl Planner {
 
     /// From now on the chain may take a spare.
     pub(super) fn has_waited_for_witnesses(&self, chain: &ChainRecord) -> bool {
+        !chain.is_suspect && self.is_wait_over(chain)
+    }
+
+    fn is_wait_over(&self, chain: &ChainRecord) -> bool {
         let wait = self.settings.rebuild_after.max(self.settings.lease * LEAST_WAIT);
         let since = self.table[chain.id].in_doubt_since;
-        !chain.is_suspect && since.is_some_and(|since| self.now - since >= wait)
+        since.is_some_and(|since| self.now - since >= wait)
     }
 }

@@ -339,3 +339,23 @@ fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     cluster.restart(middle);
     cluster.until_whole(seconds(30));
 }
+
+#[test]
+fn a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected() {
+    for is_third_wiped in [true, false] {
+        let mut cluster = Cluster::of(6);
+        let [head, middle, tail] = cluster.members(CHAIN).try_into().unwrap();
+        cluster.set([head, middle, tail], State::Killed);
+        for index in [head, middle] {
+            cluster.nodes[index].heartbeat.domain = "shared".into();
+            cluster.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.stamp += 1);
+            cluster.restart(index);
+        }
+        cluster.run(seconds(15));
+        assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN).len() == 1);
+        if is_third_wiped {
+            cluster.restart_with_empty_drives(tail);
+        }
+        cluster.until(seconds(if is_third_wiped { 2 } else { 15 }), |cluster| cluster.takes_writes(CHAIN));
+    }
+}
