@@ -101,7 +101,10 @@ impl Slot {
         let salvage = puzzle.finish();
         if !salvage.lost_blocks.is_empty() {
             tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
-            target.meter.unmendable.fetch_add(all_answered.into(), Relaxed);
+            if all_answered {
+                target.meter.unmendable.fetch_add(1, Relaxed);
+                target.lost_chunks.note(chain.id, chunk);
+            }
             return all_answered.then_some(salvage);
         }
         match target.drive.repair(pinned, &salvage.payload) {

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::admission::Shares;
 use crate::budget::Budget;
-use crate::condition::DamageClock;
+use crate::condition::{DamageClock, LostChunks};
 use crate::errands;
 use crate::lineage::Witness;
 use crate::meter::Meter;
@@ -46,6 +46,7 @@ pub struct Target {
     pub peers: Arc<Peers>,
     pub meter: Meter,
     pub damage_clock: DamageClock,
+    pub lost_chunks: LostChunks,
     /// Of the server's connection threads.
     pub shares: Shares,
     /// Held by the reader that is sending a hot chunk's bytes.
@@ -84,6 +85,7 @@ impl Target {
             peers,
             meter: Meter::default(),
             damage_clock: DamageClock::default(),
+            lost_chunks: LostChunks::default(),
             shares: Shares::default(),
             hot_turn: ().into(),
             tombstones: Tombstones::default(),
@@ -158,6 +160,7 @@ impl Target {
             capacity_bytes,
             free_bytes,
             is_host_full: self.drive.is_host_full(),
+            has_lost_blocks: self.lost_chunks.any(),
             failure: self.failure(),
             warning: self.warning(),
             counters: self.meter.counters(&self.drive),

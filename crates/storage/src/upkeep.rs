@@ -192,11 +192,12 @@ fn has_repairs_to_do(target: &Target) -> bool {
     chains.iter().any(|chain| chain.joiner.is_some() || chain.members.len() != chains[0].members.len())
 }
 
-/// Drops tombstones and records the lineage meanwhile. Nothing, if the target has failed.
+/// Drops tombstones, rechecks lost chunks and records the lineage meanwhile. Nothing, if the target has failed.
 fn rest(target: &Target, span: Duration) -> Option<()> {
     let until = Instant::now() + span;
     while !target.has_failed() {
         target.witness.record(&target.drive);
+        target.recheck_lost_chunks();
         while let Some((_, chain, chunk, version)) = target.tombstones.next_expired() {
             target.drive.purge(chain, chunk, version);
         }

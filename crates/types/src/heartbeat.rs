@@ -83,6 +83,8 @@ pub struct TargetReport {
     pub free_bytes: u64,
     /// Another program has filled the drive's file system, so the drive refuses every write but deletions.
     pub is_host_full: bool,
+    /// It holds a chunk with a block of which no member has a good copy.
+    pub has_lost_blocks: bool,
     /// Why the target has stopped for the rest of this opening, if it has.
     pub failure: Option<String>,
     /// What the operator should know about a target that still works.

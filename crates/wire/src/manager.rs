@@ -314,6 +314,8 @@ impl Status {
         match self.chains {
             chains if chains.total == 0 => Health::Forming,
             chains if chains.unavailable > 0 => Health::Unavailable,
+            _ if self.targets().any(|target| target.has_lost_blocks) => Health::DataLost,
+            _ if !self.rolled_back.is_empty() => Health::DataLost,
             _ if self.is_whole() => Health::Healthy,
             _ => Health::Degraded,
         }
@@ -355,6 +357,8 @@ pub enum Health {
     Forming,
     Healthy,
     Degraded,
+    /// A block is corrupt in every copy, or a chain has served without writes that it had committed.
+    DataLost,
     Unavailable,
 }
 
@@ -429,6 +433,8 @@ pub struct TargetStatus {
     pub state: TargetState,
     /// Why it is failed, slow or cut off; or what is wrong with a drive that is up.
     pub reason: Option<String>,
+    /// It holds a chunk with a block of which no member has a good copy.
+    pub has_lost_blocks: bool,
     /// The number of chains that it is a member of.
     pub chains: u32,
     /// The number of those that it is the head of.

@@ -62,6 +62,7 @@ pub fn vitals(Report { health, status, .. }: &Report) -> [String; 4] {
         Health::Forming => "forming: the chains have not been placed yet",
         Health::Healthy => "healthy",
         Health::Degraded => "DEGRADED: some chains are short of copies",
+        Health::DataLost => "DATA LOST: some blocks have no good copy, or some chains have lost writes",
         Health::Unavailable => "UNAVAILABLE: some chains serve nothing",
     };
     let (free, capacity) = (bytes(status.space.free_bytes), bytes(status.space.capacity_bytes));

@@ -128,7 +128,7 @@ impl Frame {
         let style = match view.report.health {
             Health::Healthy => Style::new().green(),
             Health::Forming | Health::Degraded => Style::new().yellow(),
-            Health::Unavailable => Style::new().red(),
+            Health::DataLost | Health::Unavailable => Style::new().red(),
         };
         let mut lines = render::vitals(&view.report).into_iter();
         self.add(lines.next(), style.bold());

@@ -6,7 +6,7 @@ use std::process::Command;
 use catena_client::ROOT;
 use catena_lab::{DriveFault, Goal};
 use catena_wire::Role;
-use catena_wire::manager::TargetState;
+use catena_wire::manager::{Health, TargetState};
 
 use crate::cluster::{Cluster, File, MIB, eventually, pattern, store};
 use crate::repair::{PATIENCE, populate, server, under_load};
@@ -38,6 +38,9 @@ fn media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_read
     (0..3).for_each(|index| cluster.inject(index, Some(DriveFault::unreadable_data())));
     assert_eq!(File::open(&cluster.client(), "0").try_read(0, MIB), Err(libc::EIO));
     eventually("the status reports the loss", || cluster.status_says("DATA IS LOST"));
+    assert_eq!(cluster.now().health(), Health::DataLost);
+    store(&client, "0", &files[0]);
+    eventually("the loss ends with the file's replacement", || cluster.now().health() == Health::Healthy);
 }
 
 #[test]

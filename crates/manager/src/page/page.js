@@ -8,6 +8,7 @@ const VERDICTS = {
   forming: ["idle", "Forming", "The chains have not been placed yet."],
   healthy: ["good", "Healthy", "Every chain has all its copies."],
   degraded: ["warn", "Degraded", "Some chains are short of copies."],
+  data_lost: ["bad", "Data lost", "Some blocks have no good copy, or some chains have lost writes. See `catena status`."],
   unavailable: ["bad", "Unavailable", "Some chains serve nothing. `catena status` names the files."],
 };
 const TONES = { up: "good", down: "bad", failed: "bad", laggard: "warn", "cut off": "warn" };

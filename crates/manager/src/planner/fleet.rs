@@ -112,6 +112,7 @@ pub(super) struct Report {
     pub free_bytes: u64,
     pub failure: Option<String>,
     pub is_host_full: bool,
+    pub has_lost_blocks: bool,
     pub warning: Option<String>,
     pub holdings: Option<BTreeMap<ChainId, Holding>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
@@ -129,6 +130,7 @@ impl Report {
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
         self.is_host_full = report.is_host_full;
+        self.has_lost_blocks = report.has_lost_blocks;
         self.warning.clone_from(&report.warning);
         self.stuck_us = report.stuck_us;
         self.counters_at_measure.get_or_insert(report.counters);

@@ -230,6 +230,7 @@ impl Planner {
             slot: target.record.slot,
             state,
             reason,
+            has_lost_blocks: target.report.has_lost_blocks && target.usage.memberships > 0,
             chains: target.usage.memberships as u32,
             heads: target.usage.heads as u32,
             joining: target.usage.inbound.all as u32,
