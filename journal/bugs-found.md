@@ -123,3 +123,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Simulator, seed 7574: **one rolled-back drive could make a chain serve old data** | An absentee of an earlier outage merged with the suspect member, whose rollback had hidden the writes since, and the two counted as holders that agree | [An absentee waits while its chain is suspect](two-rolled-back-drives.md#an-absentee-is-no-second-opinion) | `an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next` |
 | Simulator, seeds 11966, 24646 and 28642: a chain waited for `catena trust` although a second holder was up | An outage during a move had left both holders on one server, and no target may join in a member's failure domain | [Such a witness joins once no other is to be expected](rolled-back-drives.md#two-holders-on-one-server) | `a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected` |
 | Review: `catena status` said "healthy" while blocks were lost on every copy | The verdict counted only members, and a drive's remark about the loss expired after an hour | The verdict is `DATA LOST` until those chunks are deleted, overwritten or repaired, and also while a chain has lost writes | `media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_readable` |
+| Chaos: **one full file system failed writes, and then some reads, while eleven drives had room** | The full drive stayed in its chains. A descriptor whose buffered writes are dropped then refuses reads with `EIO`, as it should | [The drive leaves its chains](drive-lifecycle.md) | `overwrites_see_no_error_when_one_file_system_fills_and_others_have_room` |
+| Review: the same `ENOSPC` while the manager was away | A writer's wait for the full drive to leave ran out while nobody could remove it | The wait is longer, and starts again after the chain was unavailable | `overwrites_see_no_error_when_a_file_system_fills_while_the_manager_is_frozen` |

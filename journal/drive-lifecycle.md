@@ -43,7 +43,10 @@ On a real ext4 file system of 1 GiB, with a loop that kept taking every free blo
 The previous release failed on its index, and was still out after the space was freed.
 
 At first we thought that was enough. Chaos then counted 1,170 `ENOSPC` errors on overwrites, while eleven other drives had room: the full drive stayed in its chains, and every member must take a write.
-Now the manager removes such a member if another drive can take its place, and a writer retries `ENOSPC` for up to 3 s unless the whole cluster is nearly full.
+Now the manager removes such a member if another drive can take its place, and a writer retries `ENOSPC` for up to 6 s unless the whole cluster is nearly full.
+
+That wait was 3 s at first, counted from the first refusal. Beside a dead server chaos measured calls of up to 2.65 s, which left little slack, and with the manager frozen
+the wait ran out before the manager could act. Now it starts again whenever the chain changes or its head has no lease. The price is that a true `ENOSPC` can come 6 s late.
 
 We repeated this on five virtual machines (`scripts/machines`: four servers with one ext4 drive each, two mounts), filling with `fallocate` and a loop of `cat /dev/zero`.
 

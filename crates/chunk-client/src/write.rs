@@ -25,8 +25,9 @@ const RETRIES_WHEN_CORRUPT: u32 = 30;
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 /// The manager needs longer than this to notice a slow drive, so there is no point in asking it sooner.
 const WATCHFUL_AFTER: Duration = Duration::from_millis(150);
-/// The manager takes a member whose file system is full out of its chains well within this time.
-const RETRY_WHEN_FULL_FOR: Duration = Duration::from_secs(3);
+/// The manager takes a member whose file system is full out of its chains well within this time, even if it must
+/// first wait out the lease of a dead member.
+const RETRY_WHEN_FULL_FOR: Duration = Duration::from_secs(6);
 const BUSY_PAUSE_FOR_A_CHUNK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -189,6 +190,10 @@ impl Writing<'_> {
     fn refused(&mut self, refusal: Refusal) -> Result<(), Error> {
         let Change { chain, chunk, .. } = self.change;
         self.head_was_unavailable = refusal == Refusal::Unavailable;
+        if matches!(refusal, Refusal::Unavailable | Refusal::NewerChain(_)) {
+            // The manager was away or has only now acted, so it has not yet had its time to replace a full member.
+            self.first_found_full = None;
+        }
         match refusal {
             Refusal::NewerChain(newer) => {
                 self.in_doubt = true;

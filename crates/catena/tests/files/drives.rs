@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use catena_client::ROOT;
-use catena_lab::{DriveFault, Goal};
+use catena_lab::{DriveFault, Goal, Kind};
 use catena_wire::Role;
 use catena_wire::manager::{Health, TargetState};
 
@@ -184,6 +184,21 @@ fn overwrites_see_no_error_when_one_file_system_fills_and_others_have_room() {
         cluster.whole();
         cluster.inject(0, None);
         eventually("it is filled again", || cluster.drives(0)[0].chains > 0);
+    });
+    cluster.assert_holds(&files);
+}
+
+#[test]
+fn overwrites_see_no_error_when_a_file_system_fills_while_the_manager_is_frozen() {
+    let (cluster, manager) = (Cluster::of(4, 1), Kind::Manager.node(0));
+    let client = cluster.client();
+    let mut files = populate(&client, 1);
+    under_load(&client, &mut files, || {
+        cluster.pause(manager).unwrap();
+        cluster.inject(0, Some(DriveFault::Full));
+        std::thread::sleep(std::time::Duration::from_secs(7));
+        cluster.resume(manager).unwrap();
+        eventually("it has left its chains", || cluster.drives(0)[0].chains == 0);
     });
     cluster.assert_holds(&files);
 }
