@@ -32,7 +32,7 @@ pub struct Config {
     /// Gives the same faults in the same order; the threads' timing still differs [default: random]
     #[arg(long, value_name = "S")]
     pub seed: Option<u64>,
-    /// Inject only these [default: all but full-drive, which Catena does not yet ride out]
+    /// Inject only these [default: all]
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     pub faults: Vec<Action>,
     /// Leave out the partial failures, from strand on, each of which takes 15 s or more
@@ -70,8 +70,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     };
     let (plan, lab) = (lab.plan(), Arc::new(lab));
     ensure!(plan.mounts >= 2, "chaos needs two mounts, and a third to hit; use 'catena lab up --mounts 4'");
-    let faults =
-        if config.faults.is_empty() { Action::defaults(!config.no_partial) } else { config.faults.clone() };
+    let faults = if config.no_partial { Action::all_but_partial() } else { config.faults.clone() };
     let menu = Menu::new(&plan, &faults, &config.on, config.overlap.into());
     ensure!(config.overlap == 0 || !menu.is_empty(), "this lab has no node that could survive those faults");
     let was_down = plan.all_nodes().into_iter().all(|node| lab.process_id(node).is_none());

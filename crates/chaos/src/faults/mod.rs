@@ -100,10 +100,9 @@ impl Action {
         matches!(self, Self::Wipe | Self::Rewind | Self::Flip | Self::Rollback)
     }
 
-    /// `FullDrive` is left out, since it is known to fail: writes to that drive's chains give `ENOSPC`.
-    pub fn defaults(with_partial: bool) -> Vec<Self> {
+    pub fn all_but_partial() -> Vec<Self> {
         let all = <Self as clap::ValueEnum>::value_variants().iter().copied();
-        all.filter(|&action| action != Self::FullDrive && (with_partial || !action.is_partial())).collect()
+        all.filter(|action| !action.is_partial()).collect()
     }
 
     fn is_partial(self) -> bool {
