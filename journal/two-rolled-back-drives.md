@@ -40,10 +40,14 @@ the chain had taken no write since, so C merged. A and C then counted as two hol
 Had B been up, it would have joined next and restored them. With B down, the chain served old data and took new writes, after only one drive had lost anything.
 The simulator's audit was right. Now an absentee with newer versions waits until a holder or `catena trust` has ended the suspicion.
 
+## Writes that were only staged
+
+Commits reach the disk up to 50 ms late. If the third drive has the lost writes only as staged versions, they look unfinished. They are restored if the chain has not been
+written since. Otherwise they are dropped. At first only the manager's log said so, which made a real loss silent. Now the chain's record remembers it until the operator
+responds, and the status and an alert say that writes *may* have been lost. An honest power cut can raise that alert too, so it has the lowest severity.
+
 ## What is still not noticed
 
-- Commits reach the disk up to 50 ms late. If the third drive has the lost writes only as staged versions, they look unfinished. They are
-  restored if the chain has not been written since. Otherwise they are dropped, with a warning in the manager's log and no alert.
 - Writes to different chunks reach a disk in any order. Two drives may lack version 9 and hold version 11. If the chain had committed nothing after
   11, the comparison of versions finds nothing.
 - A chain table that is restored from the drives has no absentees.

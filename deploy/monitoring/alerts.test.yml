@@ -17,6 +17,7 @@ tests:
       - {series: 'catena_cluster_chains{state="unavailable"}', values: 0x5 3 0x60}
       - {series: 'catena_cluster_chains{state="read_only"}', values: 0x5 3x5 0x60}
       - {series: 'catena_cluster_rolled_back_chains{state="diverged"}', values: 0x70}
+      - {series: 'catena_cluster_possibly_rolled_back_chains', values: 0x70}
       - {series: 'catena_cluster_work_chains{kind="repair"}', values: 50x70}
       - {series: 'catena_drive_copied_bytes_total', values: 0+1000x70}
       - {series: 'catena_cluster_drive_state{state="draining"}', values: 1x70}
@@ -49,6 +50,7 @@ tests:
       - {series: 'catena_cluster_chains{state="unavailable"}', values: 3x40}
       - {series: 'catena_cluster_chains{state="read_only"}', values: 3x40}
       - {series: 'catena_cluster_rolled_back_chains{state="diverged"}', values: 0x39 2}
+      - {series: 'catena_cluster_possibly_rolled_back_chains', values: 0x39 2}
       - {series: 'catena_cluster_work_chains{kind="repair"}', values: 50x40}
       - {series: 'catena_drive_copied_bytes_total', values: 1000x40}
       - {series: 'catena_cluster_drive_state{state="laggard"}', values: 1x40}
@@ -79,6 +81,7 @@ tests:
           - {labels: '{alertname="CatenaChainsReadOnly"}', value: 1}
           - {labels: '{alertname="CatenaPartFaulty"}', value: 1}
           - {labels: '{alertname="CatenaWritesLost"}', value: 1}
+          - {labels: '{alertname="CatenaWritesPossiblyLost"}', value: 1}
           - {labels: '{alertname="CatenaNoManagerLeads"}', value: 1}
           - {labels: '{alertname="CatenaNoMetaLeads"}', value: 1}
           - {labels: '{alertname="CatenaLeaderOrStandbyUnreachable"}', value: 1}

@@ -29,6 +29,13 @@ groups:
           summary: "{{ $value }} chains ({{ $labels.state }}) served without writes that they had committed"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenawriteslost
 
+      - alert: CatenaWritesPossiblyLost
+        expr: max without (instance) (catena_cluster_possibly_rolled_back_chains) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "Writes MAY have been lost on {{ $value }} chains, which `catena lost-writes` lists. Check that the drives honour flushes"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenawritespossiblylost
+
       - alert: CatenaNoManagerLeads
         expr: absent(catena_manager_leads == 1)
         for: 1m

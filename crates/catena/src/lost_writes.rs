@@ -1,11 +1,17 @@
-//! `catena lost-writes`: lists the chains that served without writes they had committed, and settles them.
+//! `catena lost-writes`: lists the chains that served without writes they had committed, or may have, and settles them.
 
-use anyhow::{Result, bail};
-use catena_wire::manager::{Admin, Resolution, RolledBackChain};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use catena_types::ChainId;
+use catena_wire::manager::{Admin, Resolution, RolledBackChain, Status};
 use serde_json::json;
 
 use crate::cluster::Address;
 use crate::terminal::{Output, plural};
+
+const CHECKS: &str = "Check that the drives honour flushes and were not restored from snapshots, or else check the \
+    files that were written just before the outage. Then add --acknowledge";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -20,7 +26,7 @@ pub struct Options {
     /// Keep the chains as they are. The lost writes are then gone for good
     #[arg(long, group = "resolution")]
     discard: bool,
-    /// End the alert for chains that have got their writes back by themselves
+    /// End the alert for chains that have got their writes back by themselves, or only may have lost some
     #[arg(long, group = "resolution")]
     acknowledge: bool,
     #[command(flatten)]
@@ -29,12 +35,16 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
-    let mut chains = cluster.status()?.rolled_back;
-    chains.retain(|it| options.chains.is_empty() || options.chains.contains(&it.chain.0));
+    let Status { rolled_back: mut chains, possibly_rolled_back: mut possible, .. } = cluster.status()?;
+    let is_chosen = |chain: &ChainId| options.chains.is_empty() || options.chains.contains(&chain.0);
+    chains.retain(|it| is_chosen(&it.chain));
+    possible.retain(is_chosen);
     let report = |resolved: bool, text: &str| {
-        options.output.report(&json!({ "resolved": resolved, "chains": chains }), text)
+        options
+            .output
+            .report(&json!({ "resolved": resolved, "chains": chains, "possibly_lost": possible }), text)
     };
-    if chains.is_empty() {
+    if chains.is_empty() && possible.is_empty() {
         return report(false, "No chain is known to have lost writes.");
     }
     let (resolution, outcome) = match options {
@@ -44,14 +54,24 @@ pub fn run(options: &Options) -> Result<()> {
         Options { discard: true, .. } => (Resolution::Discard, "left as they are"),
         Options { acknowledge: true, .. } => (Resolution::Acknowledge, "acknowledged"),
         _ => {
-            report(false, &Vec::from_iter(chains.iter().map(describe)).join("\n"))?;
+            let lines = chains.iter().map(describe).chain(possible.iter().map(describe_possible));
+            report(false, &Vec::from_iter(lines).join("\n"))?;
+            ensure!(!chains.is_empty(), "nothing was changed. {CHECKS}");
             bail!(
                 "nothing was changed. Stop the jobs that use these chains, then add --merge, --discard or --acknowledge"
             );
         }
     };
-    cluster.order(Admin::Resolve(chains.iter().map(|it| it.chain).collect(), resolution))?;
-    report(true, &format!("{}: {outcome}.", plural(chains.len() as u64, "chain")))
+    // There is nothing to merge or discard on a chain that only may have lost writes.
+    let acknowledged = possible.iter().copied().filter(|_| options.acknowledge);
+    let settled = BTreeSet::from_iter(chains.iter().map(|it| it.chain).chain(acknowledged));
+    ensure!(!settled.is_empty(), "no copy is waiting for a decision. {CHECKS}");
+    cluster.order(Admin::Resolve(settled.iter().copied().collect(), resolution))?;
+    report(true, &format!("{}: {outcome}.", plural(settled.len() as u64, "chain")))
+}
+
+fn describe_possible(chain: &ChainId) -> String {
+    format!("Chain {chain} MAY have lost writes. It dropped some that only one drive had after an outage.")
 }
 
 fn describe(RolledBackChain { chain, kept_on }: &RolledBackChain) -> String {

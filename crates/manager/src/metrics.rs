@@ -22,6 +22,7 @@ pub fn measure(office: &Office, status: Option<&Status>, sheet: &mut Sheet) {
     for (state, count) in [("diverged", diverged), ("restored", status.rolled_back.len() - diverged)] {
         sheet.gauge("catena_cluster_rolled_back_chains", &[("state", &state)], count, "Chains that served without writes they had committed.");
     }
+    sheet.gauge("catena_cluster_possibly_rolled_back_chains", &[], status.possibly_rolled_back.len(), "Chains that dropped writes which may have been acknowledged.");
     let chains = status.chains;
     for (state, count) in [
         ("whole", chains.whole),

@@ -239,7 +239,7 @@ pub enum Resolution {
     Merge,
     /// The chain stays as it is, and the copy that was kept is overwritten.
     Discard,
-    /// The chain has already got the writes back, and the operator knows that it served without them.
+    /// No copy waits for a decision, and the operator knows that the chain lost writes for a time, or may have.
     Acknowledge,
 }
 
@@ -290,6 +290,8 @@ pub struct Status {
     pub unavailable: Vec<UnavailableChain>,
     pub unproven: Vec<UnprovenChain>,
     pub rolled_back: Vec<RolledBackChain>,
+    /// Chains that dropped writes which only one drive had after an outage, and which may have been acknowledged.
+    pub possibly_rolled_back: Vec<ChainId>,
     /// Chains that have been given up for lost. They count nowhere else.
     pub abandoned: Vec<ChainId>,
     pub activities: Vec<Activity>,

@@ -13,7 +13,7 @@
 //! have lost just those. An absentee lacks them too, so it waits until a holder or the operator ends the suspicion.
 //!
 //! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the first
-//! case, and dropped in the second with a line in the log.
+//! case, and dropped in the second. It may have been acknowledged all the same, so the chain then raises a warning.
 
 use catena_types::heartbeat::Note;
 use catena_types::{ChainId, JoinStage, TargetId, Version};
@@ -23,6 +23,9 @@ use tracing::{error, warn};
 use super::Planner;
 use super::record::AbsenteeStage::{Away, Diverged, Merging, Pausing};
 use super::record::{Absentee, AbsenteeStage, ChainRecord};
+
+/// The most chains that a warning names.
+const NAMED_CHAINS: usize = 10;
 
 impl Planner {
     /// The newest version that a member has staged or committed. Nothing, if no member has reported yet.
@@ -52,6 +55,7 @@ impl Planner {
     pub(super) fn settle_absentees(&mut self, chain: &mut ChainRecord) {
         let resolution = self.resolving.remove(&chain.id);
         chain.has_lost_writes &= resolution.is_none();
+        chain.may_have_lost_writes &= resolution.is_none();
         for absentee in std::mem::take(&mut chain.absentees) {
             let stage = self.next_stage(chain, absentee, resolution);
             if stage != Some(absentee.stage) || stage == Some(Merging) {
@@ -103,6 +107,7 @@ impl Planner {
             return Some(Pausing);
         }
         if !is_proven {
+            chain.may_have_lost_writes = true;
             warn!(chain = %chain.id, %target, ?newest, "dropping a write that only this drive had staged");
         }
         is_proven.then_some(Diverged)
@@ -151,7 +156,8 @@ impl Planner {
         resolution: Resolution,
     ) -> Result<Response, String> {
         let records = chains.iter().filter_map(|&id| self.table.get(id)).map(|entry| &entry.record);
-        let left: Vec<_> = records.filter(|chain| chain.has_lost_writes).collect();
+        let left: Vec<_> =
+            records.filter(|chain| chain.has_lost_writes || chain.may_have_lost_writes).collect();
         for (chain, target) in left.iter().flat_map(|chain| diverged(chain).map(move |it| (chain, it))) {
             let obstacle = match resolution {
                 Resolution::Acknowledge => "holds writes that the chain lacks; merge or discard them",
@@ -182,6 +188,23 @@ impl Planner {
             format!(
                 "DATA LOSS: {count} chains served without writes that they had committed, because their drives lost \
                  them in an outage. {diverged} have been written since, and wait for you. Run `catena lost-writes`."
+            )
+        })
+    }
+
+    pub(super) fn possibly_rolled_back(&self) -> impl Iterator<Item = ChainId> {
+        self.table.records().filter(|chain| chain.may_have_lost_writes).map(|chain| chain.id)
+    }
+
+    pub(super) fn possible_rollback_warning(&self) -> Option<String> {
+        let count = self.possibly_rolled_back().count();
+        let named = Vec::from_iter(self.possibly_rolled_back().take(NAMED_CHAINS).map(|id| id.to_string()));
+        let names = named.join(", ") + if count > NAMED_CHAINS { " and others" } else { "" };
+        (count > 0).then(|| {
+            format!(
+                "Writes MAY have been lost on {count} chains ({names}): a drive that returned late from an outage held \
+                 writes that the others lacked. They were unfinished, unless those drives ignore flushes or were \
+                 restored from snapshots. Check that, and the files written just before the outage. Run `catena lost-writes`."
             )
         })
     }

@@ -172,6 +172,9 @@ pub struct ChainRecord {
     pub absentees: Vec<Absentee>,
     /// It has served without writes that it had committed, and the operator has not yet responded.
     pub has_lost_writes: bool,
+    /// An absentee's newer versions were dropped, as nothing showed that they were ever committed. The operator has not
+    /// yet responded.
+    pub may_have_lost_writes: bool,
 }
 
 /// A former member that was away when its chain resumed after an outage. It may hold writes that the others lost.

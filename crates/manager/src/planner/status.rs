@@ -72,6 +72,7 @@ impl Planner {
             unavailable,
             unproven: self.unproven().collect(),
             rolled_back: self.rolled_back().collect(),
+            possibly_rolled_back: self.possibly_rolled_back().collect(),
             abandoned: self.table.abandoned.iter().copied().collect(),
             activities: self.work().into_iter().map(|(kind, work)| self.activity(kind, work)).collect(),
             servers: self
@@ -270,6 +271,7 @@ impl Planner {
 
     fn warnings(&self) -> Vec<String> {
         let mut warnings = Vec::from_iter(self.rollback_warning());
+        warnings.extend(self.possible_rollback_warning());
         if self.table.len() == 0 {
             warnings.extend(
                 self.obstacle_to_growth().map(|reason| format!("The cluster has not formed: {reason}.")),

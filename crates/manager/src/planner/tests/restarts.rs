@@ -359,3 +359,25 @@ fn a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected
         cluster.until(seconds(if is_third_wiped { 2 } else { 15 }), |cluster| cluster.takes_writes(CHAIN));
     }
 }
+
+#[test]
+fn dropping_what_only_an_absentee_had_staged_leaves_a_warning_until_it_is_acknowledged() {
+    let (mut cluster, [_, middle, tail]) = head_returns_first(false);
+    cluster.restart(middle);
+    cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
+    let staged = Version { chain: ChainVersion(1), sequence: 9 };
+    cluster.nodes.iter_mut().for_each(|node| node.highest = Version { chain: ChainVersion(9), ..staged });
+    cluster.run(seconds(2));
+    assert_eq!(cluster.status().possibly_rolled_back, []);
+    cluster.nodes[tail].highest = staged;
+    cluster.restart(tail);
+    cluster.until_whole(seconds(30));
+    cluster.fail_over(true);
+    cluster.run(seconds(5));
+    let status = cluster.status();
+    assert!(status.possibly_rolled_back.contains(&CHAIN) && status.rolled_back.is_empty());
+    assert!(status.warnings.iter().any(|it| it.contains("MAY have been lost") && it.contains("(c0")));
+
+    cluster.planner.admin(&Admin::Resolve(status.possibly_rolled_back, Resolution::Acknowledge), cluster.now);
+    cluster.until(seconds(1), |cluster| cluster.status().warnings.is_empty());
+}
