@@ -255,7 +255,7 @@ impl Core {
         Ok(stored_end)
     }
 
-    /// For a shared file only: the page cache of the servers is enough for one that nobody is writing.
+    /// For a shared file only: the servers' caches are enough for one that nobody is writing.
     fn fetch_together(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
         let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
         let outcome = self.patiently(|patience| self.chunks.read_together(&mut request, patience))?;

@@ -7,4 +7,5 @@ mod hung_drive;
 mod intruders;
 mod lanes;
 mod replicas;
+mod slow_readers;
 mod workload;
