@@ -9,7 +9,8 @@ use std::ops::Range;
 use catena_types::ChunkId;
 
 const REMEMBERED_READS: usize = 32;
-const HOT_READS: usize = 3;
+/// With three, merely popular chunks were cached three times, which cost 3 points of hit rate under Zipf 0.99.
+const HOT_READS: usize = 6;
 
 /// This client's latest reads.
 #[derive(Default)]
@@ -56,10 +57,9 @@ mod tests {
     #[test]
     fn a_chunk_is_hot_only_while_it_is_read_often() {
         let mut recent = Recent::default();
-        assert_eq!(
-            [7, 8, 7, 9, 7].map(|index| recent.note(chunk(index), 0..9)),
-            [false, false, false, false, true]
-        );
+        let mut read = |index| recent.note(chunk(index), 0..9);
+        assert!((1..HOT_READS as u64).all(|other| !read(7) && !read(10 + other)));
+        assert!(read(7));
         assert!((100..200).all(|index| !recent.note(chunk(index), 0..9)));
         assert!((0..9).all(|part| !recent.note(chunk(7), part..part + 1)));
     }
