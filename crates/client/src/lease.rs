@@ -13,6 +13,7 @@ use catena_wire::meta::{
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::session::Session;
+use crate::write::finish_turn;
 use crate::{Error, Result};
 
 /// How long a recall waits for a read in progress, or for the grant that it overtook. Either could simply
@@ -141,6 +142,7 @@ impl Core {
         if recall.mode {
             let is_early = |state: &mut State| state.mode == Mode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            finish_turn(&mut state);
             let was_owner = state.owner.is_some();
             if self.surrender(inode, &mut state, Tenure::Release).is_err() {
                 return;

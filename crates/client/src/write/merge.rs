@@ -11,7 +11,7 @@ use catena_types::{Buffer, Moment};
 use catena_wire::meta::Want;
 use rustix::io::Errno;
 
-use super::{STEP_BYTES_MAX, allowance, owner, range_of};
+use super::{Owner, STEP_BYTES_MAX, allowance, owner, range_of};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::file::OpenFile;
@@ -22,6 +22,12 @@ use crate::{Client, Error, Handle, Result};
 /// How long a write-back leaves the file to the host that recalled it. Without this, a stream of write-backs would take
 /// the file back before that host could finish one read.
 const YIELD: Duration = Duration::from_millis(10);
+
+/// How long a recall lets a stream of write-backs go on. The kernel sends dropped pages one at a time, and a handover for
+/// each would cost a hundred times the page.
+const TURN: Duration = Duration::from_millis(25);
+/// A stream has ended once it has paused for this long.
+const PAUSE: Duration = Duration::from_millis(1);
 
 /// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than once.
 type Merge<'caller> = &'caller dyn Fn(&mut [u8]) -> Result<(), &'static str>;
@@ -42,6 +48,15 @@ impl Client {
             owner::note_dropped_writes(&file.inode, state, error.clone());
             state.drop_pages();
         })
+    }
+}
+
+/// Call before obeying a recall.
+pub(crate) fn finish_turn(state: &mut Guard<'_>) {
+    let deadline = Moment::now() + TURN;
+    let is_streaming = |owner: &Owner| Moment::now() < deadline.min(owner.merged + PAUSE);
+    while state.owner.as_deref().is_some_and(is_streaming) {
+        Guard::unlocked(state, || std::thread::sleep(PAUSE));
     }
 }
 
@@ -97,6 +112,7 @@ impl Core {
         let (inode, tenure) = (&file.inode, state.tenure);
         let owner = state.owner.as_mut().expect("the caller owns the file");
         (owner.is_committing, owner.is_draining) = (true, true);
+        owner.merged = Moment::now();
         let epoch = owner.epoch;
         let mut bytes = Buffer::new((range.end - range.start) as usize);
         let outcome = self
@@ -104,6 +120,7 @@ impl Core {
             .and_then(|()| Guard::unlocked(state, || merge(&mut bytes)).map_err(Error::io));
         if let Some(owner) = state.owner_at(epoch) {
             (owner.is_committing, owner.is_draining) = (false, false);
+            owner.merged = Moment::now();
         }
         inode.changed.notify_all();
         let is_current = state.tenure == tenure && inode.session.is_valid();

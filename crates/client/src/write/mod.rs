@@ -28,6 +28,7 @@ pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX};
 use catena_wire::meta::{self, Want};
 pub use gift::Gift;
+pub(crate) use merge::finish_turn;
 pub(crate) use owner::Owner;
 pub use placement::{Excuse, Hedging};
 use rustix::io::Errno;

@@ -41,6 +41,8 @@ pub(crate) struct Owner {
     pub(super) is_committing: bool,
     pub(super) is_draining: bool,
     pub has_failed: bool,
+    /// When a mapping's pages were last [merged](super::merge).
+    pub(super) merged: Moment,
     /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
     pub(super) clearings: u64,
     /// The sizes inside a chunk that the file may be [cut back to](super::crossing): two while a commit is on its way.
@@ -75,6 +77,7 @@ impl Owner {
             is_committing: false,
             is_draining: false,
             has_failed: false,
+            merged: Moment::ZERO,
             clearings: 0,
             endings: Vec::new(),
         }
