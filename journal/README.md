@@ -79,6 +79,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Dropped writes](dropped-writes.md) | Keeping a write-back error with the file until a sync has reported it, and why `close` cannot clear it |
 | [Page invalidation](page-invalidation.md) | Dropping the kernel's pages wherever a lease ends, in place of five chosen call sites |
 | [Mapped stores](mapped-stores.md) | Writing back only the bytes that a mapping changed, and failing where that cannot be known |
+| [Mapped reads](mapped-reads.md) | Keeping pages across `open`, a read-ahead window for each file, and why pages are not pushed |
 
 ## Running it
 

@@ -126,3 +126,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Chaos: **one full file system failed writes, and then some reads, while eleven drives had room** | The full drive stayed in its chains. A descriptor whose buffered writes are dropped then refuses reads with `EIO`, as it should | [The drive leaves its chains](drive-lifecycle.md) | `overwrites_see_no_error_when_one_file_system_fills_and_others_have_room` |
 | Review: the same `ENOSPC` while the manager was away | A writer's wait for the full drive to leave ran out while nobody could remove it | The wait is longer, and starts again after the chain was unavailable | `overwrites_see_no_error_when_a_file_system_fills_while_the_manager_is_frozen` |
 | Review: lost writes that the third replica had only staged were dropped with just a line in the log | They cannot be told from unfinished writes | [A warning and an alert say that writes may have been lost](two-rolled-back-drives.md#writes-that-were-only-staged) | `dropping_what_only_an_absentee_had_staged_leaves_a_warning_until_it_is_acknowledged` |
+| Review: a host that was cut off kept mapped pages past its lease | The kernel drops pages in order, and waited for one whose read was stalled | [The pages between reads are dropped first](page-invalidation.md) | `a_stalled_page_fault_does_not_keep_later_pages_past_the_lease` |

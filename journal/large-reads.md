@@ -112,7 +112,7 @@ A fault reads 128 KiB around itself. One thread on a busy machine, three runs ea
 | 4,096 | 2.1, 2.0, 2.2 | 0.48, 0.55, 0.50 | 893, 1,003, 987 |
 
 What loading weights gains, sampling tokens loses, so the default stays. Keeping pages from one `open` to the next while the lease lasts would not help:
-the kernel drops them at each `mmap` of a file that is open for direct I/O.
+the kernel drops them at each `mmap` of a file that is open for direct I/O. [Both decisions have since been revised](mapped-reads.md).
 
 A kernel since 6.9 can pass a mapping alone through to another file, which could be a cached twin on a second FUSE connection. We dropped that on paper: every open of the inode must then be passed through,
 stores would no longer be seen by `read` on the same host, and it wins only where the data set fits one host's memory.

@@ -34,15 +34,18 @@ So a page fails if both changed one byte to different values, and the merge woul
 
 ## Cost
 
-Each write-back reads the file's present bytes, and needs ownership where a shared lease was enough. Seconds to fill and `msync` a new array, one run each, from memory, on a machine with a load average of 100:
+Each write-back reads the file's present bytes, and needs ownership where a shared lease was enough. Seconds to fill and `msync` a new array, from memory, one run each. The first two
+columns are from a quiet machine of eight cores, and the last two from a busy one of 32:
 
-| | Hosts | c411024 | Wrong values | Now | Wrong values |
+| | Hosts | c411024 | A handover at every recall | The same, busy machine | **Turns of 25 ms**, busy machine |
 |---|---|---|---|---|---|
-| 256 MiB, one unaligned slice for each host | 1 | 1.7 | 0 | 1.1 | 0 |
-| | 2 | 1.5 | 0 | 2.4 | 0 |
-| | 4 | 1.2 | 6 | 2.6 | 0 |
-| 32 MiB, interleaved rows of 4,000 bytes | 2 | 0.3 | 4,194,000 | 0.2 | 0 |
-| | 4 | 6.6 | 3,594,408 | 4.7 | 0 |
+| 256 MiB, one unaligned slice for each host | 1 | 1.2 | 1.4 | 1.1 | 0.8 |
+| | 2 | 0.9 | 3.2 | 1.6 | 1.2 |
+| | 4 | 0.5 | 6.3 | 1.4 | 0.9 |
+| 32 MiB, interleaved rows of 4,000 bytes | 2 | 0.2, half of the values wrong | 0.2 | 0.2 | 0.2 |
+| | 4 | 4.6, half wrong | 3.4 | 8.4 | 3.7 |
+
+When a lease ends, the kernel writes the dirty pages back one at a time, and each could cost a handover. So a recall now waits up to 25 ms for a stream of write-backs. We did not repeat the quiet run after that change.
 
 Our first version asked for the file back as soon as it had lost it. A host that read the end of the file then rarely finished a read in between, and a test
 of 80 such reads took 237 s. A write-back now leaves the file to the other host for 10 ms.

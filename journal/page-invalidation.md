@@ -21,7 +21,8 @@ an idle shared lease and a failed write-back. We listed the other ways in which 
 - **Drop pages when a lease is granted, if the file has changed.** A mapping makes no calls, so a host may never ask for another lease.
 - **Drop them when a lease ends.** Chosen. A page can only be filled by a read, and a read takes a lease, so no page outlives its lease by more than the time that the kernel takes to drop it.
 
-An owner that steps down to a cached lease in its last commit keeps its pages, because no other host can write in between.
+The kernel drops pages in order, and waits for each that is being read. On a host that was cut off, one stalled page fault therefore kept every later page past the lease. The mount now drops
+the pages between such reads first. A page with unwritten stores still holds up those after it.
 
 ## Costs
 
@@ -29,4 +30,4 @@ A host that has mapped a file and then first writes to it hands back its cached 
 writing in turns is refilled every second. When meta is out of reach for ten seconds, page faults wait as reads do, where they used to be served from pages that might be stale.
 We did not measure these costs.
 
-Files that are not open are skipped, because the kernel drops their pages at the next `open`. If pages are ever kept across opens, that test in `State::drop_pages` must go.
+Pages [outlast an `open`](mapped-reads.md), so those of closed files are dropped too.
