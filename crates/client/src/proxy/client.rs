@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::Reader;
-use super::message::{Channel, FileId, Reply, Request, WINDOW_BYTES};
+use super::message::{Channel, FileId, Reply, Request};
+use super::window::{WINDOW_BYTES, Window};
 use crate::{Attributes, Error, Handle, ROOT, Result, interrupt};
 
 /// A call fails once this many new connections have broken before answering it.
@@ -34,6 +35,7 @@ pub struct ProxyClient {
 
 struct Connection {
     channel: Channel,
+    window: Option<Window>,
     /// The last call was interrupted, and its reply must be discarded.
     is_owed_reply: bool,
 }
@@ -58,7 +60,11 @@ impl ProxyClient {
     }
 
     /// A new proxy gives up on a cluster that it cannot reach. To a process that has been served, that is an outage.
-    fn call<T>(&self, request: &Request, mut take: impl FnMut(Reply, &Channel) -> Result<T>) -> Result<T> {
+    fn call<T>(
+        &self,
+        request: &Request,
+        mut take: impl FnMut(Reply, &mut Connection) -> Result<T>,
+    ) -> Result<T> {
         loop {
             match self.call_once(request, &mut take) {
                 Err(error) if error.is_errno(Errno::TIMEDOUT) => {
@@ -74,7 +80,7 @@ impl ProxyClient {
     fn call_once<T>(
         &self,
         request: &Request,
-        take: &mut impl FnMut(Reply, &Channel) -> Result<T>,
+        take: &mut impl FnMut(Reply, &mut Connection) -> Result<T>,
     ) -> Result<T> {
         let mut broken = 0;
         loop {
@@ -82,13 +88,13 @@ impl ProxyClient {
             broken += u32::from(idle.is_none());
             let exchange = |mut connection: Connection| Ok((connection.exchange(request)?, connection));
             match idle.map_or_else(|| self.dial(), Ok).and_then(exchange) {
-                Ok((reply, connection)) => {
+                Ok((reply, mut connection)) => {
                     let outcome = match reply {
                         None => Err(Errno::INTR.into()),
                         Some(Reply::Failed { errno, reason }) => {
                             Err(Error::new(Errno::from_raw_os_error(errno), reason))
                         }
-                        Some(reply) => take(reply, &connection.channel),
+                        Some(reply) => take(reply, &mut connection),
                     };
                     if let Some(idle) = &mut *self.idle.lock() {
                         idle.push(connection);
@@ -115,7 +121,7 @@ impl ProxyClient {
     fn dial(&self) -> io::Result<Connection> {
         let stream = UnixStream::connect(&self.socket).or_else(|_| self.start_proxy())?;
         close_at_fork(stream.as_fd());
-        Ok(Connection { channel: Channel::new(stream), is_owed_reply: false })
+        Ok(Connection { channel: Channel::new(stream), window: None, is_owed_reply: false })
     }
 
     /// Of the processes that find no proxy, the first to get the lock starts one. The rest queue at its listener.
@@ -147,6 +153,19 @@ impl ProxyClient {
 }
 
 impl Connection {
+    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8]) -> Option<usize> {
+        if let Some(descriptor) = self.channel.take_descriptor() {
+            self.window = Window::map(&descriptor).ok();
+        }
+        let bytes = match &reply {
+            Reply::Bytes(bytes) => &bytes[..],
+            &Reply::InWindow(length) => self.window.as_mut()?.bytes().get(..length as usize)?,
+            _ => return None,
+        };
+        into.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        Some(bytes.len())
+    }
+
     /// `None` if the caller was interrupted.
     fn exchange(&mut self, request: &Request) -> io::Result<Option<Reply>> {
         if std::mem::replace(&mut self.is_owed_reply, true) {
@@ -199,7 +218,9 @@ impl Reader for ProxyClient {
             return Err(Errno::INVAL.into());
         }
         let request = Request::Read { file: self.file(handle)?, offset, length: into.len() as u32 };
-        self.call(&request, |reply, channel| copy_bytes(reply, channel, into).ok_or_else(unexpected_reply))
+        self.call(&request, |reply, connection| {
+            connection.copy_bytes(reply, into).ok_or_else(unexpected_reply)
+        })
     }
 
     fn release(&self, handle: Handle) -> Result<()> {
@@ -208,21 +229,6 @@ impl Reader for ProxyClient {
     }
 }
 
-fn copy_bytes(reply: Reply, channel: &Channel, into: &mut [u8]) -> Option<usize> {
-    match reply {
-        Reply::Bytes(bytes) => {
-            into.get_mut(..bytes.len())?.copy_from_slice(&bytes);
-            Some(bytes.len())
-        }
-        Reply::InWindow(length) => {
-            let copied =
-                rustix::io::pread(channel.descriptor()?, into.get_mut(..length as usize)?, 0).ok()?;
-            (copied == length as usize).then_some(copied)
-        }
-        _ => None,
-    }
-}
-
 fn unexpected_reply() -> Error {
-    Error::io("cannot take the reply of this host's read proxy; check the limit on open files")
+    Error::io("cannot take the reply of this host's read proxy; check the limits on open files and memory")
 }

@@ -22,8 +22,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
-/// The longest read. Each connection has a *window* of shared memory of this size, through which the bytes pass.
-pub const WINDOW_BYTES: usize = 16 << 20;
 /// A read of up to this length is answered in the reply itself.
 pub const INLINE_BYTES_MAX: usize = 16 << 10;
 /// Enough for all but listings and inline reads, so that most frames take one system call.
@@ -53,7 +51,7 @@ pub enum Reply {
     Attributes(InodeId, meta::Attributes),
     Names(Vec<Vec<u8>>),
     Bytes(Bytes),
-    /// This many bytes are at the start of the window. The first such reply brings the window's descriptor.
+    /// This many bytes are at the start of the [window](super::window). The first such reply brings the window's descriptor.
     InWindow(u32),
     Failed {
         errno: i32,
@@ -97,9 +95,9 @@ impl Channel {
         self.0.get_ref().stream.as_fd()
     }
 
-    /// The last descriptor that the other end has sent.
-    pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.0.get_ref().descriptor.as_ref().map(AsFd::as_fd)
+    /// The descriptor that the other end has sent, if any.
+    pub fn take_descriptor(&mut self) -> Option<OwnedFd> {
+        self.0.get_mut().descriptor.take()
     }
 
     pub fn send(&self, message: &impl Serialize, mut descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {

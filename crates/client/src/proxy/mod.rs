@@ -12,6 +12,7 @@
 mod client;
 mod message;
 mod server;
+mod window;
 
 use catena_types::InodeId;
 pub use client::ProxyClient;

@@ -4,22 +4,20 @@ use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixListener;
-use std::ptr::NonNull;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catena_wire::runtime;
 use parking_lot::Mutex;
-use rustix::fs::MemfdFlags;
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, ProtFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::Reader;
-use super::message::{Channel, FileId, INLINE_BYTES_MAX, Reply, Request, WINDOW_BYTES};
+use super::message::{Channel, FileId, INLINE_BYTES_MAX, Reply, Request};
+use super::window::Window;
 use crate::{Attributes, Client, Error, Handle, Result};
 
 /// How long a thread waits for a connection's next request.
@@ -61,13 +59,16 @@ struct Connection {
     number: u64,
     channel: Channel,
     window: Option<Window>,
+    /// The window's descriptor, until it goes out with the next reply.
+    unsent: Option<OwnedFd>,
 }
 
 impl Connection {
     async fn run(proxy: Arc<Proxy>, number: u64, stream: tokio::net::UnixStream) -> io::Result<()> {
         let stream = stream.into_std()?;
         stream.set_nonblocking(false)?;
-        let mut connection = Self { proxy, number, channel: Channel::new(stream), window: None };
+        let mut connection =
+            Self { proxy, number, channel: Channel::new(stream), window: None, unsent: None };
         loop {
             connection.await_request().await?;
             connection = spawn_blocking(|| connection.serve_requests()).await??;
@@ -85,7 +86,7 @@ impl Connection {
         for _ in 0..REQUESTS_IN_A_ROW_MAX {
             let request = self.channel.receive()?;
             let reply = self.answer(request).unwrap_or_else(Reply::from);
-            let descriptor = self.window.as_mut().and_then(|window| window.unsent.take());
+            let descriptor = self.unsent.take();
             self.channel.send(&reply, descriptor.as_ref().map(AsFd::as_fd))?;
             if !self.channel.is_readable_within(LINGER) {
                 break;
@@ -135,7 +136,11 @@ impl Connection {
         }
         let window = match &mut self.window {
             Some(window) => window,
-            none => none.insert(Window::new()?),
+            none => {
+                let (window, descriptor) = Window::create()?;
+                self.unsent = Some(descriptor);
+                none.insert(window)
+            }
         };
         let into = window.bytes().get_mut(..length).ok_or(Errno::INVAL)?;
         Ok(Reply::InWindow(client.read(handle, offset, into)? as u32))
@@ -152,41 +157,5 @@ impl Drop for Connection {
         let Ok(client) = &self.proxy.client else { return };
         let left_open = Vec::from_iter(self.proxy.files.lock().extract_if(|_, open| open.1 == self.number));
         left_open.into_iter().for_each(|(_, (handle, _))| drop(client.release(handle)));
-    }
-}
-
-/// Shared memory that the proxy fills and the connection's process copies from. Only the pages in use take memory.
-struct Window {
-    start: NonNull<u8>,
-    /// Its descriptor, until that goes out with the next reply.
-    unsent: Option<OwnedFd>,
-}
-
-// SAFETY: the mapping belongs to the window, and to no thread.
-unsafe impl Send for Window {}
-// SAFETY: a shared reference gives no access to the mapping.
-unsafe impl Sync for Window {}
-
-impl Window {
-    fn new() -> Result<Self, Errno> {
-        let memory = rustix::fs::memfd_create("catena-window", MemfdFlags::CLOEXEC)?;
-        rustix::fs::ftruncate(&memory, WINDOW_BYTES as u64)?;
-        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
-        // SAFETY: the kernel chooses the address, so the mapping replaces nothing.
-        let start =
-            unsafe { rustix::mm::mmap(anywhere, WINDOW_BYTES, access, MapFlags::SHARED, &memory, 0)? };
-        Ok(Self { start: NonNull::new(start.cast()).ok_or(Errno::NOMEM)?, unsent: Some(memory) })
-    }
-
-    fn bytes(&mut self) -> &mut [u8] {
-        // SAFETY: the mapping is this long, and the other process only reads it, between requests.
-        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), WINDOW_BYTES) }
-    }
-}
-
-impl Drop for Window {
-    fn drop(&mut self) {
-        // SAFETY: this is the mapping that `new` made, and nothing borrows it any more.
-        let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), WINDOW_BYTES) };
     }
 }
