@@ -39,6 +39,9 @@ def sessions(lab):
 
 def test_loaders_open_no_sessions_and_killed_ones_delay_nobody(lab, client, home, mounted):
     client.stat("/")
+    # The status lags behind the joins.
+    eventually(lambda: sessions(lab) > len(mounted))
+    time.sleep(1)
     before = sessions(lab)
     for epoch in range(2):
         began = time.monotonic()
