@@ -1,5 +1,5 @@
-//! Loads meta with hosts as the Python package makes them: a first process with a client of its own, a read proxy, and 64
-//! loaders that are killed after every epoch. `journal/read-proxy.md` has the recipe.
+//! Loads meta with hosts as the Python package makes them: a read proxy, and 64 loaders that are killed after every epoch.
+//! `journal/read-proxy.md` has the recipe.
 //!
 //! A loader here is a real [`ProxyClient`] on a real socket, but not a process. Dropping one with a file open is all that
 //! its proxy would see of a SIGKILL. One thread for each host makes its loaders' calls in turn.
@@ -47,6 +47,9 @@ enum Part {
         /// The mean time between two opens on one host
         #[arg(long, default_value_t = 150)]
         pause_ms: u64,
+        /// Give each host a first process with an idle client of its own, too
+        #[arg(long)]
+        first_process: bool,
     },
     /// Rename a file and join as a new mount, over and over, and print each epoch's longest times
     Probe,
@@ -56,7 +59,9 @@ fn main() -> Result<()> {
     let rig = Rig::parse();
     match rig.part {
         Part::Fill => rig.fill(),
-        Part::Hosts { count, pause_ms } => rig.run_hosts(count, Duration::from_millis(pause_ms)),
+        Part::Hosts { count, pause_ms, first_process } => {
+            rig.run_hosts(count, first_process, Duration::from_millis(pause_ms))
+        }
         Part::Probe => rig.probe(),
     }
 }
@@ -136,10 +141,11 @@ impl Rig {
         Ok(client.shutdown()?)
     }
 
-    fn run_hosts(&self, count: usize, pause: Duration) -> Result<()> {
+    fn run_hosts(&self, count: usize, first_process: bool, pause: Duration) -> Result<()> {
         let sockets = tempfile::tempdir()?;
-        let clients: Vec<_> = (0..2 * count).map(|_| self.connect()).collect::<Result<_>>()?;
-        let (_first_processes, proxies) = clients.split_at(count);
+        let clients: Vec<_> =
+            (0..count * (1 + usize::from(first_process))).map(|_| self.connect()).collect::<Result<_>>()?;
+        let proxies = &clients[..count];
         for (epoch, end) in self.epochs()? {
             let run = |(host, proxy): (usize, _)| {
                 run_epoch(&sockets.path().join(host.to_string()), proxy, pause, end)
