@@ -49,6 +49,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Large appends](large-appends.md) | Writing records of up to 16 MiB straight to the chains, with no hole when an appender dies |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
 | [Small files](small-files.md) | Making a size durable beside its bytes, and a `stat` that was slow for a second |
+| [Paths](path-requests.md) | Why the kernel cannot safely cache names or attributes, and the round trips that `rm -r` no longer makes |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
 | [Unmarked appends](unmarked-appends.md) | Finding `RWF_APPEND` in a caller's ring, refusing when that fails, and the one case that FUSE leaves open |
@@ -97,6 +98,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | | |
 |---|---|
 | [The package](python.md) | Reads for half of the mount's CPU, files without buffers, and Ctrl-C without a second thread |
+| [The read proxy](read-proxy.md) | 192,000 loader processes behind one session for each host, and sessions that are kept for mounts |
 | [Fork](fork.md) | Resetting a child's state hung in every run, so each child loads the library again |
 
 ## How we know

@@ -127,3 +127,5 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: the same `ENOSPC` while the manager was away | A writer's wait for the full drive to leave ran out while nobody could remove it | The wait is longer, and starts again after the chain was unavailable | `overwrites_see_no_error_when_a_file_system_fills_while_the_manager_is_frozen` |
 | Review: lost writes that the third replica had only staged were dropped with just a line in the log | They cannot be told from unfinished writes | [A warning and an alert say that writes may have been lost](two-rolled-back-drives.md#writes-that-were-only-staged) | `dropping_what_only_an_absentee_had_staged_leaves_a_warning_until_it_is_acknowledged` |
 | Review: a host that was cut off kept mapped pages past its lease | The kernel drops pages in order, and waited for one whose read was stalled | [The pages between reads are dropped first](page-invalidation.md) | `a_stalled_page_fault_does_not_keep_later_pages_past_the_lease` |
+| Review: **killed Python loaders kept every mount out for an hour** | Each process had a session, a dead one's lasted an hour, and all shared one limit | [A proxy for each host, a limit for each class, and few lapsed sessions](read-proxy.md) | `killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others`, `test_loaders_open_no_sessions_and_killed_ones_delay_nobody` |
+| Review: a manager outage during a meta failover could cost a client its lease | The client forgot a standby as soon as the manager stopped listing it | It keeps an address while the server answers, and for five minutes more | `an_unlisted_server_is_kept_until_it_has_long_been_silent_or_serves_another_volume` checks the rule; the outage was not reproduced |

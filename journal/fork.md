@@ -30,7 +30,7 @@ of 300 forks passed with it.
 
 So the child copies the library's 5 MB into a `memfd` and imports that. The dynamic loader sees a new file, and gives it new statics and new thread-local
 storage. The old copy is told by `pthread_atfork`, before any Python code can run a finaliser, and from then on refuses calls and drops nothing.
-It costs a child 6-12 ms at its first call, beside 14-27 ms to connect and read (five forks, on a machine with a load of 110), and 5 MB.
+A child that only reads now uses [the read proxy](read-proxy.md) and does not connect to the cluster. The copy costs a child 6-12 ms at its first call, beside 14-27 ms to connect and read (five forks, on a machine with a load of 110), and 5 MB.
 
 ## The rest
 

@@ -1,0 +1,75 @@
+# Paths: why the kernel still caches no names, and what was saved without that
+
+**Summary.** Programs that use many small files spend most of their time on paths. The kernel sends `LOOKUP` and `GETATTR` for every component on every
+call, because the mount lets it cache neither. We looked again for a safe way to let it, and found none: FUSE can only give a timeout relative to a moment that
+the mount does not control. We removed two of the three round trips to meta from each removal, and some wake-ups from each open.
+The aim was to halve the time of four real programs, and **we missed it**: ImageFolder's second epoch fell by a quarter, and the others did not measurably change on a busy machine.
+
+## Where the time goes
+
+A log of every request, for files four components deep:
+
+| For each file | FUSE requests | Of those, `LOOKUP` and `GETATTR` | Waits for the network |
+|---|---|---|---|
+| `cp -r` | 15 | 11 | A commit for the name; the chain's write beside a commit for the size |
+| `rm -rf`, after another host has read the tree | 5 | 3 | The directory's attributes; a recall from the other host; a commit |
+| Python's `open`, `read` and `close` | 16 | 10 | The read, unless the host's cache has the bytes |
+| `import torch`, for each file that it opens | 54 | 48 | The same |
+
+## Why ordinary directories cannot be cached in the kernel
+
+A cache in the kernel must end when its lease does, even if the mount is paused and can invalidate nothing. So it needs a timeout. But a reply carries a
+*duration*, and the kernel starts counting when the calling thread next runs. Any delay between the mount's look at the clock and that moment extends the cache.
+
+| Design | How it gives a stale answer |
+|---|---|
+| A timeout that ends before the lease, and invalidation before a recall is acknowledged | The mount is paused after it has chosen the timeout and before it writes the reply. The lease runs out, and another host renames or calls `chmod`. The reply then starts a fresh timeout, and other threads use it before the mount can invalidate |
+| The same, with a signal that cancels a reply that is late | That covers SIGSTOP. It does not cover a caller that gets no processor, or a whole machine that is paused, between the reply and the start of the timeout |
+| Cache only directories, and answer `ESTALE` to the next request of a call that may have used stale ones | Some calls make no further request: `stat` of the working directory, `fstat`, `access`, `chdir` |
+| Cache names but not attributes, and check the name at each `GETATTR` | The mount cannot tell a path through a moved directory from a call inside it, for which `ESTALE` is wrong. An `O_PATH` open sends nothing |
+
+Cached names have a second problem. Invalidating one takes its directory's lock, which a rename can hold while it waits for that very recall. They would also bypass the
+check at each lookup that keeps [a rename from having two winners](rename-races.md).
+
+The windows are short, but a pause may cost time and never an answer. What FUSE lacks is an absolute deadline. Trees that cannot change need none, and could be cached in full.
+
+Checking permissions in the mount would remove every `GETATTR` on a path without any cache. FUSE does not report a caller's groups or capabilities, though, and
+`/proc` does not show callers in other PID namespaces.
+
+## What changed
+
+- **A removal's answer returns the directory's lease**, as a create's already did. The kernel's next permission check then needs no call.
+- **Meta recalls ahead.** When a directory is being emptied from its oldest entry on, a removal that must recall a name also recalls up to 64 of the next.
+  The removals of those files then wait for no other host.
+- **The mount watches for the next request** throughout the use of a small file. Before, it did so only along the path.
+
+`scripts/real-programs A B --only image-folder import-torch copy-and-remove --scale 0.1`, on labs of three servers, old and new in turn. The machine had a load of 50 to 110,
+at which the mount does not watch at all, and the new build also has the host's data cache. Seconds:
+
+| | c411024 | After |
+|---|---|---|
+| ImageFolder's second epoch | 1.97, 2.08, 2.03 | 1.61, 1.61, 1.49 |
+| A second `import torch` | 9.12, 8.59, 7.65 | 9.40, 6.30, 9.06 |
+| `cp -r` | 28.3, 10.6, 23.3 | 23.5, 20.3, 16.9 |
+| `rm -rf` | 6.50, 7.77, 11.62 | 6.30, 9.66, 4.51 |
+
+The last two are mostly the noise of a shared disk. We have no figure from a quiet machine for the changes to removals alone. `cp -r` still waits for two durable steps in a row for
+each file, and `rm -rf` for one.
+
+## What we tried for cheaper requests
+
+One build with switches, on a quiet 32-core VM with the lab on its disk, two rounds. Microseconds for each of 1,500 files of 3 kB; lower is better. Every row has the
+two changes to removals. Each of the last four adds to the second. The prototypes were not kept.
+
+| | `cp -r` | Open, read, close | The same in four processes, with 200 µs of work | `stat` | `rm -rf` |
+|---|---|---|---|---|---|
+| Watch only along paths | 2,983, 2,394 | 942, 810 | 1,446, 1,253 | 274, 216 | 1,013, 693 |
+| **Watch throughout** | 2,731, 2,134 | 894, 680 | 1,216, 988 | 291, 196 | 921, 646 |
+| Keep the caller's core from halting, with a `SCHED_IDLE` thread | 2,942, 2,164 | 986, 682 | 1,238, 1,024 | 359, 264 | 1,011, 692 |
+| One thread serves a lone caller's whole run, and a timer brings help if it blocks | 2,347, 2,156 | 577, 553 | 1,085, 980 | 230, 226 | 655, 643 |
+| Spin while waiting for meta | 2,370, 2,366 | 746, 724 | 1,062, 1,030 | 243, 236 | 759, 684 |
+| That, and meta's commit thread spins too | 2,448, 2,265 | 719, 737 | 1,146, 981 | 273, 250 | 659, 657 |
+
+The first round seems to have begun in a slow spell of the machine, so trust the second figure of each pair more. We expected the caller's wake-up from a halted core to be
+most of a request's cost, and were wrong: keeping the core awake gained nothing. Serving a run on one thread saves a further fifth for a lone reader and nothing for four. It
+lets a blocked request delay every other caller by up to 2 ms, so we left it out, but it is the first thing to try again.
