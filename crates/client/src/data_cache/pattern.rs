@@ -65,18 +65,20 @@ pub(super) struct Stride {
     pub likely_reads: u64,
 }
 
-/// Where a handle's latest read started, how far that was from the one before, and how often that distance has recurred.
+/// A handle's latest read, how far it started from the one before, and how often that distance has recurred.
 #[derive(Clone, Copy, Default)]
 struct Steps {
     start: u64,
+    length: u64,
     distance: i64,
     repeats: u64,
 }
 
 impl Steps {
-    fn next(self, start: u64) -> Self {
-        let distance = start.wrapping_sub(self.start) as i64;
-        Self { start, distance, repeats: if distance == self.distance { self.repeats + 1 } else { 0 } }
+    fn next(self, read: &Range<u64>) -> Self {
+        let distance = read.start.wrapping_sub(self.start) as i64;
+        let repeats = if distance == self.distance { self.repeats + 1 } else { 0 };
+        Self { start: read.start, length: read.end - read.start, distance, repeats }
     }
 
     fn stride(self) -> Option<Stride> {
@@ -208,10 +210,14 @@ impl FilePattern {
     pub fn observe(&mut self, read: &Read, host: &mut HostPattern) -> Forecast {
         let steps = self.runs.iter().rfind(|run| run.handle == read.handle).map(|run| run.steps);
         let mut run = self.take_run(read, host);
-        run.steps = steps.unwrap_or_default().next(read.range.start);
+        let length_before = run.steps.length;
+        run.steps = steps.unwrap_or_default().next(&read.range);
+        // A sample that is cut into equal calls, by its program or by the kernel, ends with a shorter one.
+        let looks_last = run.steps.length < length_before && read.handle.is_some();
         let is_at_front = read.range.end == run.span.end && run.is_dense();
         let stride = run.steps.stride().filter(|stride| stride.bytes < 0 || !is_at_front || run.length == 0);
-        let ahead = if is_at_front && stride.is_none() { self.likely_rest(&run, host) } else { 0 };
+        let ahead =
+            if is_at_front && stride.is_none() && !looks_last { self.likely_rest(&run, host) } else { 0 };
         let is_behind = |other: &Run| {
             (run.span.start + 1..=read.range.start).contains(&other.span.end)
                 && other.length > 0
