@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
@@ -23,7 +24,7 @@ use crate::calls::Calls;
 use crate::fuse::abi::{InHeader, InterruptIn, TransferIn, opcode};
 use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
-use crate::spin::{Spin, has_spare_cores};
+use crate::spin::Spin;
 
 pub const MOST_THREADS: usize = 4096;
 const MOST_RECEIVERS: usize = 6;

@@ -1,7 +1,8 @@
 //! Turns a read and its forecast into extents: those that hold the read, and those to fetch in the background.
 //!
 //! Handing a fetch to another thread costs two wake-ups. So a reader that misses fetches the first part of its read-ahead
-//! in the same request as its own bytes, and only large steps go to background threads.
+//! in the same request as its own bytes, and only large steps go to background threads. On a busy host, where a fifth more
+//! processor time would cost more than the waiting saves, only long streams are fetched in the background.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -46,15 +47,20 @@ struct Window {
 impl Window {
     fn new(read: &Read, ahead: u64) -> Self {
         let (start, size, length) = (read.range.end, read.file_size, read.range.end - read.range.start);
+        // The kernel reads ahead of page faults in the background itself.
+        let is_hand_off_cheap = read.has_spare_cores && read.handle.is_some();
+        let least_step = if is_hand_off_cheap { LEAST_BACKGROUND_BYTES } else { LARGEST_STEP_BYTES };
         if length >= LARGE_READ_BYTES && ahead < 4 * length {
             // Fetching only a part of the next read would make two requests of one, and the reader would still wait.
-            let end = size.min(start + (ahead + length / 2) / length * length);
+            let reads =
+                if is_hand_off_cheap || ahead >= 2 * least_step { (ahead + length / 2) / length } else { 0 };
+            let end = size.min(start + reads * length);
             return Self { end, step: CHUNK, own_end: start };
         }
         let step = (1 << (ahead / 2).max(1).ilog2()).min(LARGEST_STEP_BYTES);
-        if step < LEAST_BACKGROUND_BYTES {
+        if step < least_step {
             let end = if ahead == 0 { start } else { (start + ahead).next_multiple_of(BLOCK).min(size) };
-            return Self { end: start, step: LEAST_BACKGROUND_BYTES, own_end: end };
+            return Self { end: start, step: least_step, own_end: end };
         }
         let end = if start + ahead >= size { size } else { (start + ahead) / step * step };
         Self {

@@ -16,6 +16,7 @@ struct Host {
     cache_bytes: usize,
     now: Moment,
     consumer: Consumer,
+    has_spare_cores: bool,
     used: u64,
     fetched: u64,
     /// Reads that had to fetch something themselves.
@@ -36,7 +37,7 @@ impl Host {
     fn new(cache_mib: usize) -> Self {
         let (cache_bytes, now, consumer) = (cache_mib << 20, Moment::ZERO, Consumer::Buffered);
         let cache = DataCache::new(READ_AHEAD_BYTES, cache_bytes);
-        Self { cache, cache_bytes, now, consumer, used: 0, fetched: 0, misses: 0 }
+        Self { cache, cache_bytes, now, consumer, has_spare_cores: true, used: 0, fetched: 0, misses: 0 }
     }
 
     /// Also checks that the extents hold exactly the read, and that the limits are kept.
@@ -44,7 +45,7 @@ impl Host {
         self.now = self.now + Duration::from_nanos(20_000 + range.end - range.start);
         let (lease, handle) = (file.data.lease(&self.cache, file.tenure), Handle(handle));
         let wanted = CachedRead { handle, range: range.clone(), consumer: self.consumer, is_copied: false };
-        let read = Read::new(&wanted, file.size, self.now);
+        let read = Read::new(&wanted, file.size, self.now, self.has_spare_cores);
         let (plan, retention) = self.cache.plan(&mut file.data.pattern, lease, &wanted, &read);
         let (before, mut covered) = (self.fetched, range.start);
         for extent in &plan.sources {
@@ -87,13 +88,15 @@ impl Host {
 
 #[test]
 fn samples_of_any_size_are_read_ahead_with_little_waste() {
-    for (sample, call) in [
-        (MIB..8 * MIB, 32 * KIB..256 * KIB),
-        (MIB..8 * MIB, MIB..MIB + 1),
-        (400 * KIB..900 * KIB, 4 * KIB..8 * KIB),
-        (20 * MIB..21 * MIB, 64 * KIB..65 * KIB),
+    for (sample, call, has_spare_cores) in [
+        (MIB..8 * MIB, 32 * KIB..256 * KIB, true),
+        (MIB..8 * MIB, 32 * KIB..256 * KIB, false),
+        (MIB..8 * MIB, MIB..MIB + 1, true),
+        (400 * KIB..900 * KIB, 4 * KIB..8 * KIB, true),
+        (20 * MIB..21 * MIB, 64 * KIB..65 * KIB, false),
     ] {
         let (mut host, mut random) = (Host::new(0), SmallRng::seed_from_u64(1));
+        host.has_spare_cores = has_spare_cores;
         let mut shards = Vec::from_iter((0..50).map(|_| file(1 << 40)));
         for number in 0..400 {
             let start = random.random_range(0..1 << 39);
