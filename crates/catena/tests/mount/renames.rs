@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Barrier;
 
 use io_uring::{IoUring, opcode, types};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::page_cache::{map, peek};
 use crate::{lab, lacks, open};
@@ -138,4 +139,24 @@ fn a_mapped_file_keeps_one_set_of_pages_through_hard_links_and_renames_by_any_ho
         after.write_all_at(&[value], 5001).unwrap();
         assert_eq!([peek(&mapping, 5000), peek(&mapping, 5001)], [value; 2]);
     }
+}
+
+/// The mount has the kernel repeat an `open` to give it the node with the pages, and the kernel repeats only once.
+#[test]
+fn an_open_of_mapped_files_that_another_host_keeps_exchanging_never_fails() {
+    let (_lab, here, there) = lab();
+    let paths = [here.clone(), here.with_file_name("other")];
+    paths.iter().for_each(|path| fs::write(path, [7; 4096]).unwrap());
+    let mappings = paths.each_ref().map(|path| map(&open(path)));
+    mappings.iter().flatten().for_each(|mapping| assert_eq!(peek(mapping, 0), 7));
+    let exchange = || renameat_with(CWD, &there, CWD, there.with_file_name("other"), RenameFlags::EXCHANGE);
+    // A long path leaves time for an exchange between the first attempt and the second.
+    fs::create_dir(here.with_file_name("d")).unwrap();
+    let long_way = |path: &Path| here.with_file_name("d/../".repeat(20)).join(path.file_name().unwrap());
+    std::thread::scope(|scope| {
+        let exchanger = scope.spawn(|| (0..500).try_for_each(|_| exchange()).unwrap());
+        while !exchanger.is_finished() {
+            paths.iter().for_each(|path| drop(fs::File::open(long_way(path)).unwrap()));
+        }
+    });
 }

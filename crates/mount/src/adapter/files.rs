@@ -29,9 +29,6 @@ use crate::fuse::{Device, caller, with_deadline};
 /// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
 const LONGEST_WAKING: Duration = Duration::from_secs(1);
 
-/// How long a repeated `open` is expected. It may also never come, if its lookup fails.
-const LONGEST_RETRY: Duration = Duration::from_secs(10);
-
 pub struct Files {
     device: Arc<Device>,
     nodes: Arc<Nodes>,
@@ -62,8 +59,6 @@ struct Remembered {
     access: Access,
     written_at: Option<Instant>,
     has_pages: bool,
-    /// The thread that was told to repeat its `open` and find this node, and when, until it has.
-    awaited_thread: Option<(u32, Instant)>,
 }
 
 impl Remembered {
@@ -128,23 +123,13 @@ impl Files {
         node
     }
 
-    /// Whether `thread` should repeat its `open` of `node`, because an older node that has the file's pages has now taken
+    /// Whether the `open` of `node` should be repeated, because an older node that has the file's pages has now taken
     /// over the name. Mappings from before and after another host's rename then share their pages.
-    pub fn hands_over(&self, inode: InodeId, node: u64, user: u32, thread: u32) -> bool {
-        let files = &mut *self.table.lock();
-        let Some(opened) = files.get_mut(&node) else { return false };
-        opened.awaited_thread.take_if(|awaited| awaited.0 == thread);
-        if opened.has_pages {
-            return false;
-        }
-        // The kernel repeats a call only once, so nobody is sent back while a repeated call may be on its way.
-        let is_awaiting =
-            |file: &Remembered| file.awaited_thread.is_some_and(|(_, since)| since.elapsed() < LONGEST_RETRY);
-        let is_heir = |file: &Remembered| file.has_pages && file.suits(user) && !is_awaiting(file);
-        let heir = self.nodes.hand_over(inode, node, |node| files.get(&node).is_some_and(is_heir));
-        heir.and_then(|heir| files.get_mut(&heir))
-            .map(|heir| heir.awaited_thread = Some((thread, Instant::now())))
-            .is_some()
+    pub fn hands_over(&self, inode: InodeId, node: u64, user: u32) -> bool {
+        let files = self.table.lock();
+        let is_heir = |node| files.get(&node).is_some_and(|file| file.has_pages && file.suits(user));
+        files.get(&node).is_some_and(|opened| !opened.has_pages)
+            && self.nodes.hand_over(inode, node, is_heir).is_some()
     }
 
     /// Whether writes have begun since `user` was shown this mapped node, and may have kept its new mode from the kernel.

@@ -15,6 +15,7 @@ mod locks;
 mod names;
 mod nodes;
 mod privileges;
+mod retries;
 mod sizes;
 mod truncate;
 mod windows;
@@ -33,6 +34,7 @@ use self::baselines::Baselines;
 use self::files::Files;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
+use self::retries::Retries;
 use self::windows::Windows;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
@@ -50,6 +52,7 @@ pub struct Adapter {
     baselines: Arc<Baselines>,
     windows: Windows,
     approvals: Approvals,
+    retries: Retries,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
 }
@@ -87,6 +90,7 @@ impl Adapter {
             baselines,
             windows: Windows::new(read_ahead),
             approvals: Approvals::default(),
+            retries: Retries::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
         }
