@@ -23,7 +23,7 @@ use crate::locks::HeldLocks;
 use crate::pages::Invalidator;
 use crate::session::Session;
 use crate::walk::Walk;
-use crate::write::{Kept, Owner};
+use crate::write::{Kept, Owner, RangeLeases, Streams};
 use crate::{Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
@@ -126,6 +126,9 @@ pub(crate) struct SharedUse {
     pub overwritable: Option<(Epoch, u64)>,
     /// A write failed, and may still land.
     pub in_doubt: bool,
+    pub streams: Streams,
+    /// Present from the first range lease on.
+    pub ranges: Option<Box<RangeLeases>>,
 }
 
 impl State {
@@ -195,7 +198,9 @@ impl State {
 
     /// The mode is about to end, and must not be used.
     pub fn is_in_flux(&self) -> bool {
-        self.surrendering || self.owner.as_ref().is_some_and(|owner| owner.has_failed)
+        self.surrendering
+            || self.owner.as_ref().is_some_and(|owner| owner.has_failed)
+            || self.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_failed)
     }
 
     pub fn allows(&self, want: Want) -> bool {
@@ -287,7 +292,7 @@ impl State {
         if self.surrendering
             || self.owner.is_some()
             || mode == Mode::Owned(self.retired)
-            || (self.shared_writers > 0 && mode != self.mode)
+            || ((self.shared_writers > 0 || self.shared.ranges.is_some()) && mode != self.mode)
         {
             return;
         }

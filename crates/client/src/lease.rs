@@ -47,7 +47,17 @@ impl Core {
         want: Want,
         release: Option<Release>,
     ) -> Result<Box<Node>> {
-        let operation = Operation::Acquire { inode: inode.id, want };
+        self.ask_for_node(inode, state, Operation::Acquire { inode: inode.id, want }, release)
+    }
+
+    /// As [`Self::acquire`], for any operation that is answered with the inode's node.
+    pub fn ask_for_node(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        operation: Operation,
+        release: Option<Release>,
+    ) -> Result<Box<Node>> {
         state.acquirers += 1;
         let answer =
             Guard::unlocked(state, || inode.session.call_releasing(Vec::from_iter(release), operation));
@@ -96,6 +106,7 @@ impl Core {
         if state.owner.is_some() {
             return self.give_up_ownership(inode, state, then);
         }
+        self.publish(inode, state, 0..u64::MAX)?;
         self.report_overwrites(inode, state);
         if state.shared.in_doubt {
             // Meta must fence the file, so it must hear of this before any ordinary release.
@@ -122,10 +133,15 @@ impl Core {
     }
 
     pub fn heed(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
-        let (Notice::Recall(Recall { inode, .. }) | Notice::Query { inode, .. }) = notice;
+        let (Notice::Recall(Recall { inode, .. })
+        | Notice::Query { inode, .. }
+        | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.cache.get_or_insert(inode, session));
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
+            Notice::RecallRange { first, end, .. } => {
+                _ = core.publish(&inode, &mut inode.state.lock(), first..end)
+            }
             Notice::Query { serial, .. } => {
                 let state = inode.state.lock();
                 let is_newer =
@@ -197,7 +213,9 @@ impl Core {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.faults.lose();
         }
-        if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk()) {
+        if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
+            || state.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
+        {
             state.faults.note_dropped_writes();
         }
         if state.mode.epoch().is_some() {

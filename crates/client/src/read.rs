@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use catena_chunk_client::{Outcome, Piece as Request};
 use catena_types::{Buffer, InodeId, Layout, Moment, Place};
-use catena_wire::meta::{Mode, Want};
+use catena_wire::meta::{Mode, Operation, Want};
 
 use crate::client::Core;
 use crate::data_cache::{CachedRead, Consumer};
@@ -172,7 +172,12 @@ impl Core {
             return Ok(Some(state.attributes.size));
         }
         let tenure = state.tenure;
-        let node = self.acquire(inode, state, Want::Read, None)?;
+        let node = self.ask_for_node(
+            inode,
+            state,
+            Operation::Locate { inode: inode.id, bytes: wanted.clone() },
+            None,
+        )?;
         match &node.grant {
             // Another thread's newer node may have come first, but it need not have had a layout.
             Some((Mode::SharedRead | Mode::SharedWrite(_), layout)) if state.tenure == tenure => {

@@ -105,7 +105,9 @@ fn due_chore(state: &State, now: Moment) -> Option<Chore> {
         }
         None if state.is_shared() => {
             let is_idle = state.shared_writers == 0 && now - state.shared.last_used > meta::SHARED_IDLE;
-            (is_idle || state.shared.in_doubt).then_some(Chore::LeaveSharing)
+            let since = state.shared.ranges.as_ref().and_then(|ranges| ranges.held_since);
+            let sync = since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Chore::Sync);
+            (is_idle || state.shared.in_doubt).then_some(Chore::LeaveSharing).or(sync)
         }
         None => (state.unlinked && state.held && !state.is_in_use()).then_some(Chore::Forget),
     }

@@ -108,12 +108,23 @@ bugs! {
     CancelledAppendsUnfenced,
     /// Meta takes a writer's report that it has given up on a record for a report that the record is written.
     WithdrawnAppendPublished,
+    /// Meta tells a shared file's size, or appends to it, without recalling the range leases that reach past its end.
+    SizeIgnoresRangeLeases,
+    /// Meta tells a reader that a chunk is a hole, without recalling the range lease on it.
+    ReadIgnoresRangeLeases,
+    /// Meta leases a hole that one of its own jobs is filling.
+    LeasedWhileCreated,
 }
 
 impl Bug {
     /// Those that meta's own simulation must catch. `catena-sim` must catch the rest.
-    pub const FOR_META_SIMULATION: &[Self] =
-        &[Self::CancelledAppendsUnfenced, Self::WithdrawnAppendPublished];
+    pub const FOR_META_SIMULATION: &[Self] = &[
+        Self::CancelledAppendsUnfenced,
+        Self::WithdrawnAppendPublished,
+        Self::SizeIgnoresRangeLeases,
+        Self::ReadIgnoresRangeLeases,
+        Self::LeasedWhileCreated,
+    ];
 }
 
 #[cfg(all(feature = "sabotage", debug_assertions))]

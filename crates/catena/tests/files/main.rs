@@ -19,5 +19,6 @@ mod quotas;
 mod repair;
 mod scopes;
 mod sharing;
+mod slices;
 mod slow;
 mod stores;

@@ -2,8 +2,12 @@
 //!
 //! Each slice is written once, made durable in one of the five ways, and read back through another host. The
 //! audit reads every slice again: neither a neighbour's write nor the crash may have disturbed it.
+//!
+//! Short slices are written through. Long ones are written in several calls, which a host buffers under range leases,
+//! and another host often reads one of those back before anything has been synced.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -18,6 +22,8 @@ use crate::recorder::{Outcome, Recorder, rest};
 pub const WORKLOAD: Workload = Workload { name: "slices", start, audit, check };
 
 const SLICES_IN_A_FILE: u64 = 96;
+const LONG_SLICES_IN_A_FILE: u64 = 16;
+const MIB: u64 = 1 << 20;
 
 fn start(recorder: &'static Recorder) -> Outcome {
     let next = Arc::new(AtomicU64::new(0));
@@ -50,7 +56,40 @@ fn start(recorder: &'static Recorder) -> Outcome {
             Ok(())
         });
     }
+    start_long(recorder);
     Ok(())
+}
+
+fn start_long(recorder: &'static Recorder) {
+    let next = Arc::new(AtomicU64::new(0));
+    for host in recorder.hosts() {
+        let next = next.clone();
+        recorder.spawn(move |random| {
+            // Ever longer rests keep a long run from filling the drives.
+            rest(random, 0..300 + 100 * next.load(Ordering::Relaxed));
+            let (path, Range { mut start, end }) =
+                locate_long(recorder, next.fetch_add(1, Ordering::Relaxed));
+            let file = recorder.open(host, &path, either(Access::Create, random))?;
+            let reader = recorder.open(recorder.any_spared(random), &path, either(Access::Read, random))?;
+            while start < end {
+                let (length, stamp) = (random.random_range(MIB..4 * MIB).min(end - start), recorder.stamp());
+                file.write(start, length, stamp)?;
+                if random.random_bool(0.3) {
+                    reader.compare(start, length, stamp)?;
+                }
+                start += length;
+                rest(random, 0..200);
+            }
+            if random.random() { file.sync(random.random()) } else { file.close() }
+        });
+    }
+}
+
+/// A long slice's file and bytes.
+fn locate_long(recorder: &Recorder, slice: u64) -> (String, Range<u64>) {
+    let (file, position) = (slice / LONG_SLICES_IN_A_FILE, slice % LONG_SLICES_IN_A_FILE);
+    let length = recorder.random_for(!file).random_range(3 * MIB..9 * MIB);
+    (format!("slices/long-{file}"), position * length..(position + 1) * length)
 }
 
 /// A slice's file, offset and length.

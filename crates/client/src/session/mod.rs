@@ -243,6 +243,7 @@ fn changes_nothing(operation: &Operation) -> bool {
         Lookup { .. }
             | Walk { .. }
             | Acquire { .. }
+            | Locate { .. }
             | Allow { .. }
             | List { .. }
             | CheckNames { .. }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use catena_types::CHUNK_BYTES;
 
+use super::send::WriteBehind;
 use crate::budget::Credit;
 use crate::inode::State;
 use crate::piece::CHUNK;
@@ -27,11 +28,11 @@ pub(super) struct Uncopied<'gift> {
 }
 
 impl Gift {
-    /// For an owner. Nothing unless all the whole chunks in `range` are new, and fill at least half of the memory.
-    pub(super) fn uncopied(&self, state: &State, range: &Range<u64>) -> Option<Uncopied<'_>> {
-        let (outbox, indexes) =
-            (&state.owner.as_ref()?.outbox, range.start.div_ceil(CHUNK)..range.end / CHUNK);
-        let is_new = |index| state.layout.place(index).is_none() && !outbox.slots.contains_key(&index);
+    /// For a writer that buffers. Nothing unless all the whole chunks in `range` are new, and fill at least half of the memory.
+    pub(super) fn uncopied(&self, state: &mut State, range: &Range<u64>) -> Option<Uncopied<'_>> {
+        let WriteBehind { outbox, layout, .. } = state.write_behind()?;
+        let indexes = range.start.div_ceil(CHUNK)..range.end / CHUNK;
+        let is_new = |index| layout.place(index).is_none() && !outbox.slots.contains_key(&index);
         let uncopied = Uncopied { gift: self, indexes };
         (2 * uncopied.bytes() >= self.memory_bytes && uncopied.indexes.clone().all(is_new))
             .then_some(uncopied)

@@ -1,8 +1,8 @@
 //! Writes: which way they go, and the calls that are made of them.
 //!
 //! An [`owner`] buffers a write in [`dirty`] chunks, which are [sent](send) in the background and published
-//! by a commit. A [`shared`] file is written through. Meta decides which, and may change its mind between
-//! any two calls.
+//! by a commit. A [`shared`] file is written through, except in the [`ranges`] that a writer has leased. Meta decides
+//! which, and may change its mind between any two calls.
 
 mod allowance;
 mod appends;
@@ -17,9 +17,11 @@ mod owner;
 mod placement;
 mod proposal;
 pub mod race;
+mod ranges;
 mod send;
 mod shared;
 mod stalls;
+mod streams;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,10 +33,13 @@ pub use gift::Gift;
 pub(crate) use merge::finish_turn;
 pub(crate) use owner::Owner;
 pub use placement::{Excuse, Hedging};
+pub(crate) use ranges::RangeLeases;
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};
+pub(crate) use streams::Streams;
 
 use self::gift::Uncopied;
+use self::ranges::LeaseRequests;
 use self::shared::Progress;
 use crate::budget::Credit;
 use crate::client::Core;
@@ -55,7 +60,7 @@ enum Position<'caller> {
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
     Aimed(Aim<'caller>),
-    /// Only for an owner, and only over a gap or past the end. That was last `checked` at this tenure and this size of the file.
+    /// Only over a gap or past the end. An owner last `checked` that at this tenure and this size of the file.
     Blank {
         offset: u64,
         checked: Option<(u64, u64)>,
@@ -185,10 +190,20 @@ struct Write<'caller> {
     want: Want,
     credit: Option<Credit>,
     progress: Progress,
+    /// `None` until the write has been attempted on a shared file.
+    lease_requests: Option<LeaseRequests>,
+}
+
+impl Write<'_> {
+    /// Moves past the first `length` bytes, which have been written. Returns the offset if they were the last.
+    fn advance(&mut self, offset: u64, length: usize) -> Option<u64> {
+        (self.position, self.bytes) = (Position::At(offset + length as u64), &self.bytes[length..]);
+        self.bytes.is_empty().then_some(offset)
+    }
 }
 
 impl Core {
-    /// Returns where the bytes went, except at [`Position::AnyEnd`]. The lease may change during any wait, so
+    /// Returns where the bytes went, if the position is [`Position::End`]. The lease may change during any wait, so
     /// an attempt that has waited returns `None`, and the next begins by looking at it again.
     fn write(
         self: &Arc<Self>,
@@ -199,11 +214,21 @@ impl Core {
     ) -> Result<u64> {
         let state = &mut file.inode.state.lock();
         let progress = Progress::default();
-        let mut write = Write { file, position, bytes, shortcuts, want: Want::Write, credit: None, progress };
+        let mut write = Write {
+            file,
+            position,
+            bytes,
+            shortcuts,
+            want: Want::Write,
+            credit: None,
+            progress,
+            lease_requests: None,
+        };
         loop {
             self.lease(&file.inode, state, write.want)?;
             file.check_writes(state)?;
-            let offset = match write.position {
+            let position = write.position;
+            let offset = match position {
                 Position::Aimed(aim) if !aim.is_certain(state) => {
                     write.position = match Guard::unlocked(state, aim.meaning) {
                         Meaning::Offset => Position::At(aim.offset),
@@ -211,6 +236,9 @@ impl Core {
                         Meaning::Unknown => Position::Blank { offset: aim.offset, checked: None },
                     };
                     None
+                }
+                Position::Blank { offset, .. } if write.may_stay_shared(state, offset) => {
+                    self.attempt_as_sharer(state, &mut write)?
                 }
                 Position::Blank { offset, checked }
                     if checked != Some((state.tenure, state.attributes.size)) || state.owner.is_none() =>
@@ -250,17 +278,18 @@ impl Core {
 
     fn attempt_as_sharer(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<Option<u64>> {
         let (inode, bytes) = (&write.file.inode, write.bytes);
-        let outcome = match write.position.offset() {
-            Some(offset) => self.write_shared(inode, state, offset, bytes, &mut write.progress),
-            None => {
+        let outcome = match (write.position, write.position.offset()) {
+            (Position::Blank { offset, .. }, _) => self.attempt_blank_shared(state, write, offset),
+            (_, Some(offset)) => self.attempt_shared(state, write, offset),
+            (_, None) => {
                 let may_hurry = matches!(write.position, Position::AnyEnd) && !write.file.options.sync;
-                self.append_shared(inode, state, bytes, may_hurry)
+                self.append_shared(inode, state, bytes, may_hurry).map(Some)
             }
         };
         match outcome {
             Err(error) if error.is(meta::Error::NeedsOwnership) => write.want = Want::Own,
             Err(error) if error.is(meta::Error::Recalled) => self.leave_sharing(inode, state)?,
-            outcome => return outcome.map(Some),
+            outcome => return outcome,
         }
         Ok(None)
     }
@@ -342,8 +371,9 @@ impl Core {
 
 /// Whether the file will still have little buffered after this write. A checkpoint that is written in small pieces
 /// soon has more.
-fn is_small_write(state: &State, range: &Range<u64>) -> bool {
-    let slots = state.owner.iter().flat_map(|owner| owner.outbox.slots.values());
+fn is_small_write(state: &mut State, range: &Range<u64>) -> bool {
+    let behind = state.write_behind();
+    let slots = behind.iter().flat_map(|behind| behind.outbox.slots.values());
     let buffered = slots.map(|slot| {
         slot.dirty.as_ref().map_or(0, |it| it.memory_bytes())
             + slot.sending.as_ref().map_or(0, |it| it.memory_bytes())

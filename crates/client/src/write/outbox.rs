@@ -1,4 +1,4 @@
-//! When an owner may send each dirty chunk, and what its next commit must say, as a pure state machine. It
+//! When a writer may send each dirty chunk, and what its next commit must say, as a pure state machine. It
 //! never looks into the bytes, which are `Dirty` while they can change and `Frozen` while they are sent.
 //!
 //! Invariants:
@@ -8,6 +8,7 @@
 //! - A commit names every chunk that was placed, and every loser, since the commit before.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, Epoch, Layout, Place};
@@ -80,8 +81,15 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
 
     /// Returns the chunks whose sends should now be begun.
     pub fn make_all_due(&mut self) -> Vec<u64> {
-        self.slots.values_mut().for_each(|slot| slot.is_due = slot.dirty.is_some());
-        self.slots.keys().copied().collect()
+        self.make_due(0..u64::MAX)
+    }
+
+    pub fn make_due(&mut self, indexes: Range<u64>) -> Vec<u64> {
+        let make_due = |(&index, slot): (&u64, &mut Slot<Dirty, Frozen>)| {
+            slot.is_due = slot.dirty.is_some();
+            index
+        };
+        self.slots.range_mut(indexes).map(make_due).collect()
     }
 
     /// Whether the file's first chunk is dirty, and nothing else is in progress.
@@ -100,6 +108,17 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
             return self.slots.values().all(|slot| slot.dirty.is_none());
         }
         !self.slots.values().any(Slot::has_writes)
+    }
+
+    pub fn is_drained_within(&self, indexes: &Range<u64>) -> bool {
+        !self.slots.range(indexes.clone()).any(|(_, slot)| slot.has_writes())
+    }
+
+    /// As [`Self::cut`], for only these chunks.
+    pub fn cut_within(&mut self, indexes: &Range<u64>) -> (Layout, Vec<(u64, ChainId)>) {
+        let bound = self.bound.slice(indexes.clone());
+        self.bound.unbind(indexes.clone());
+        (bound, self.discarded.extract_if(.., |(index, _)| indexes.contains(index)).collect())
     }
 
     /// The chunks created since the last cut, and the copies that lost.

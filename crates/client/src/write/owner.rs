@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use catena_types::{CHUNK_BYTES, Epoch, Layout, Moment, Refusal};
+use catena_types::{Epoch, Layout, Moment, Refusal};
 use catena_wire::meta::{self, Commit, Mode, Operation, Reply, SetTime, Tenure, Timestamp};
 use parking_lot::Mutex;
 
@@ -49,7 +49,7 @@ pub(crate) struct Owner {
     pub(super) endings: Vec<u64>,
 }
 
-/// What an owner's sends share without the inode's lock.
+/// What a file's sends share without the inode's lock.
 #[derive(Default)]
 pub(super) struct Sends {
     pub cancelled: AtomicBool,
@@ -169,21 +169,9 @@ impl Core {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
         state.note_written(piece.start()..piece.start() + u64::from(piece.length));
-        let slot =
-            state.owner.as_mut().expect("only an owner buffers").outbox.slots.entry(piece.index).or_default();
-        let is_new_chunk = is_hole && !slot.has_writes();
-        let dirty = match slot.dirty.take() {
-            Some(mut dirty) => {
-                dirty.write(piece.offset, bytes, credit);
-                dirty
-            }
-            None => Dirty::new(piece.offset, bytes, is_streaming, credit),
-        };
-        // A sequential writer has finished with a chunk once it reaches the end.
-        slot.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
-        slot.dirty = Some(dirty);
-        state.note_allocated(u64::from(is_new_chunk));
-        self.advance(inode, state, piece.index);
+        let slot = state.owner.as_ref().expect("only an owner buffers").outbox.slots.get(&piece.index);
+        state.note_allocated(u64::from(is_hole && !slot.is_some_and(Slot::has_writes)));
+        self.add_dirty(inode, state, (piece, bytes), is_streaming, credit);
     }
 
     /// For the whole of a chunk that is a hole, and has nothing in progress.
@@ -196,14 +184,7 @@ impl Core {
     ) {
         state.note_written(piece.start()..piece.start() + CHUNK);
         state.note_allocated(1);
-        let frozen = Arc::new(Frozen::whole(bytes));
-        state
-            .owner
-            .as_mut()
-            .expect("only an owner buffers")
-            .outbox
-            .begin_first_send(piece.index, frozen.clone());
-        self.start_send(inode, state, piece.index, frozen);
+        self.send_whole(inode, state, piece.index, bytes);
     }
 
     pub fn read_owned(
@@ -310,6 +291,7 @@ impl Core {
                 state.leaving.is_some() || (state.tenure == tenure && state.is_in_flux())
             })?;
         }
+        self.publish(inode, state, 0..u64::MAX)?;
         self.report_overwrites(inode, state);
         self.await_appends(inode, state)
     }

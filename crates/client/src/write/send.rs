@@ -1,20 +1,24 @@
-//! Sends an owner's dirty chunks to the chains, many at once, each on a thread of the pool.
+//! Write-behind, for an owner or under range leases: buffers dirty chunks, and sends many at once to the chains, each on
+//! a thread of the pool.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use catena_chunk_client::Patience;
-use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place};
+use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Place};
 use catena_wire::{Bulk, Processor};
 
 use super::LEAST_BUDGET_BYTES;
 use super::dirty::{Dirty, Frozen};
-use super::outbox::may_move;
+use super::outbox::{Outbox, may_move};
 use super::owner::Sends;
 use super::placement::NewChunk;
 use super::race::Placed;
+use super::ranges::RangeLeases;
 use super::stalls::Stalls;
+use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Inode, State};
 use crate::piece::{Piece, indexes};
@@ -39,39 +43,93 @@ pub(crate) struct Send {
     sends: Arc<Sends>,
 }
 
+/// A file's buffered writes, whichever right they are made under.
+pub(super) struct WriteBehind<'state> {
+    pub epoch: Epoch,
+    pub outbox: &'state mut Outbox<Dirty, Arc<Frozen>>,
+    pub sends: &'state Arc<Sends>,
+    /// Has the chunks that were sent, committed or not.
+    pub layout: &'state mut Layout,
+}
+
+impl State {
+    pub(super) fn write_behind(&mut self) -> Option<WriteBehind<'_>> {
+        let Some(owner) = self.owner.as_deref_mut() else {
+            return self.shared.ranges.as_deref_mut().map(RangeLeases::write_behind);
+        };
+        let (outbox, layout) = (&mut owner.outbox, &mut self.layout);
+        Some(WriteBehind { epoch: owner.epoch, outbox, sends: &owner.sends, layout })
+    }
+}
+
 impl Core {
+    /// A writer that `is_streaming` is expected to fill the chunk.
+    pub(super) fn add_dirty(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        (piece, bytes): (Piece, &[u8]),
+        is_streaming: bool,
+        credit: &mut Credit,
+    ) {
+        let slot =
+            state.write_behind().expect("the caller may buffer").outbox.slots.entry(piece.index).or_default();
+        let dirty = match slot.dirty.take() {
+            Some(mut dirty) => {
+                dirty.write(piece.offset, bytes, credit);
+                dirty
+            }
+            None => Dirty::new(piece.offset, bytes, is_streaming, credit),
+        };
+        // A sequential writer has finished with a chunk once it reaches the end.
+        slot.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
+        slot.dirty = Some(dirty);
+        self.advance(inode, state, piece.index);
+    }
+
+    /// For the whole of a chunk that is a hole, and has nothing in progress.
+    pub(super) fn send_whole(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        index: u64,
+        bytes: Bytes,
+    ) {
+        let frozen = Arc::new(Frozen::whole(bytes));
+        state.write_behind().expect("the caller may buffer").outbox.begin_first_send(index, frozen.clone());
+        self.start_send(inode, state, index, frozen);
+    }
+
     /// Starts the chunk's next send if it is due and may begin, and forgets a chunk that is at rest.
     pub(super) fn advance(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64) {
-        let Some(owner) = &mut state.owner else { return };
-        let place = state.layout.place(index);
+        let Some(WriteBehind { outbox, layout, .. }) = state.write_behind() else { return };
+        let place = layout.place(index);
         let freeze = |mut dirty: Dirty| {
             if place.is_none() {
                 dirty.join_with_zeros();
             }
             Arc::new(dirty.freeze())
         };
-        let Some(bytes) = owner.outbox.begin_send(index, freeze) else { return };
+        let Some(bytes) = outbox.begin_send(index, freeze) else { return };
         self.start_send(inode, state, index, bytes);
     }
 
     /// For a send that the outbox has begun.
-    pub(super) fn start_send(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        state: &State,
-        index: u64,
-        bytes: Arc<Frozen>,
-    ) {
-        let (owner, place) = (state.owner.as_ref().expect("only an owner sends"), state.layout.place(index));
+    fn start_send(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64, bytes: Arc<Frozen>) {
+        let WriteBehind { epoch, sends, layout, .. } = state.write_behind().expect("the bytes were buffered");
         self.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
-        let (epoch, sends) = (owner.epoch, owner.sends.clone());
+        let (place, sends) = (layout.place(index), sends.clone());
         self.queue(Send { inode: inode.clone(), epoch, index, place, bytes, sends });
         inode.changed.notify_all();
     }
 
     pub(super) fn send_all(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
-        let Some(owner) = &mut state.owner else { return };
-        for index in owner.outbox.make_all_due() {
+        self.send_within(inode, state, 0..u64::MAX);
+    }
+
+    pub(super) fn send_within(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, indexes: Range<u64>) {
+        let Some(WriteBehind { outbox, .. }) = state.write_behind() else { return };
+        for index in outbox.make_due(indexes) {
             self.advance(inode, state, index);
         }
     }
@@ -179,11 +237,16 @@ impl Core {
         let Send { inode, epoch, index, .. } = send;
         self.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
         let state = &mut *inode.state.lock();
-        let Some(owner) = state.owner.as_mut().filter(|owner| owner.epoch == *epoch) else { return };
+        let Some(behind) = state.write_behind().filter(|it| Arc::ptr_eq(it.sends, &send.sends)) else {
+            return;
+        };
         let error = outcome.as_ref().err().cloned();
-        owner.outbox.end_send(*index, outcome.unwrap_or(None), &mut state.layout);
-        if let Some(error) = error {
-            self.fail_owner(inode, state, *epoch, error);
+        behind.outbox.end_send(*index, outcome.unwrap_or(None), behind.layout);
+        match error {
+            Some(error) if state.owner.is_some() => self.fail_owner(inode, state, *epoch, error),
+            Some(error) => self.fail_ranges(inode, state, error),
+            // A writer that waits for its sends has not stopped using its lease.
+            None => state.shared.last_used = Moment::now(),
         }
         self.advance(inode, state, *index);
         inode.changed.notify_all();

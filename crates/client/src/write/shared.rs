@@ -1,5 +1,5 @@
-//! Writes to a file that other hosts are using too. Nothing is buffered: the bytes are on their chains
-//! before the call returns, and meta hears only of holes and growth. Appends go [another way](super::appends).
+//! Write-through to a file that other hosts are using too: the bytes are on their chains before the call returns, and
+//! meta hears only of holes and growth. [Appends](super::appends) and [long writes into holes](super::ranges) go other ways.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,27 +32,40 @@ impl Core {
         offset: u64,
         bytes: &[u8],
         progress: &mut Progress,
-    ) -> Result<u64> {
-        let epoch = state.mode.epoch().expect("the caller has a lease to write");
-        state.shared_writers += 1;
-        let outcome = self.write_through(inode, state, epoch, offset, bytes, progress);
-        state.shared_writers -= 1;
-        state.shared.last_used = Moment::now();
-        inode.changed.notify_all();
-        outcome.map(|()| offset)
+    ) -> Result<()> {
+        pinning_mode(inode, state, |state, epoch| {
+            let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
+            self.write_through(inode, state, (epoch, extends), offset, bytes, progress)
+        })
+    }
+
+    /// As [`Self::write_shared`], but only if all of the write lies past the end of the file. Returns whether it did.
+    pub(super) fn write_past_end(
+        &self,
+        inode: &Inode,
+        state: &mut Guard<'_>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<bool> {
+        pinning_mode(inode, state, |state, epoch| {
+            let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
+            if extends {
+                self.write_through(inode, state, (epoch, extends), offset, bytes, &mut Progress::default())?;
+            }
+            Ok(extends)
+        })
     }
 
     fn write_through(
         &self,
         inode: &Inode,
         state: &mut Guard<'_>,
-        epoch: Epoch,
+        (epoch, extends): (Epoch, bool),
         offset: u64,
         bytes: &[u8],
         progress: &mut Progress,
     ) -> Result<()> {
         let range = offset..offset + bytes.len() as u64;
-        let extends = reserve(inode, state, epoch, &range)?;
         let work =
             progress.remaining(range.clone()).map(|piece| Some((piece, state.layout.place(piece.index)?)));
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
@@ -118,6 +131,21 @@ impl Core {
             let _ = Guard::unlocked(state, || inode.session.call(wrote));
         }
     }
+}
+
+/// Keeps the shared mode from being given up while `work` runs.
+pub(super) fn pinning_mode<T>(
+    inode: &Inode,
+    state: &mut Guard<'_>,
+    work: impl FnOnce(&mut Guard<'_>, Epoch) -> T,
+) -> T {
+    let epoch = state.mode.epoch().expect("the caller has a lease to write");
+    state.shared_writers += 1;
+    let outcome = work(state, epoch);
+    state.shared_writers -= 1;
+    state.shared.last_used = Moment::now();
+    inode.changed.notify_all();
+    outcome
 }
 
 /// Sees to it that every chunk in `range` exists, and holds every append that has returned. Returns whether the

@@ -120,6 +120,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
     (tree.periods, tree.overwritable, tree.writers, tree.reservations, tree.appending) = Default::default();
+    tree.range_leases.clear();
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =
         tree.inodes.iter().filter(|(_, file)| file.record.kind == Kind::File && !file.layout.is_empty());

@@ -27,6 +27,9 @@ pub use totals::Totals;
 pub const FIRST_CLIENT: ClientId = ClientId(0);
 pub const LAST_CLIENT: ClientId = ClientId(u64::MAX);
 
+/// The end and the holder of each range, by file and start. A file's ranges never overlap each other.
+pub type HeldRanges = BTreeMap<(InodeId, u64), (u64, ClientId)>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Inode {
     pub record: Record,
@@ -45,7 +48,10 @@ pub struct Tree {
     /// Only for files that have a period.
     pub overwritable: BTreeMap<InodeId, u64>,
     pub writers: BTreeSet<(InodeId, ClientId)>,
-    pub reservations: BTreeMap<(InodeId, u64), (u64, ClientId)>,
+    /// In bytes.
+    pub reservations: HeldRanges,
+    /// In chunk indexes.
+    pub range_leases: HeldRanges,
     pub appending: BTreeMap<InodeId, Serial>,
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
@@ -92,6 +98,7 @@ impl Tree {
             Change::Reservation { inode, start, reservation } => {
                 set(&mut self.reservations, (inode, start), reservation);
             }
+            Change::RangeLease { inode, start, lease } => set(&mut self.range_leases, (inode, start), lease),
             Change::Appending { inode, from } => set(&mut self.appending, inode, from),
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
@@ -163,16 +170,22 @@ impl Tree {
         self.writers.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(_, client)| *client)
     }
 
-    /// The reservations that share a byte with `bytes`, last first. Reservations never overlap each other.
+    /// The reservations that share a byte with `bytes`, last first.
     pub fn reservations_in(
         &self,
         inode: InodeId,
         bytes: Range<u64>,
     ) -> impl Iterator<Item = (Range<u64>, ClientId)> {
-        let before_end = self.reservations.range((inode, 0)..(inode, bytes.end)).rev();
-        before_end
-            .map(|(&(_, start), &(end, client))| (start..end, client))
-            .take_while(move |(reserved, _)| reserved.end > bytes.start)
+        overlapping(&self.reservations, inode, bytes)
+    }
+
+    /// The range leases that share a chunk with `indexes`, last first.
+    pub fn range_leases_in(
+        &self,
+        inode: InodeId,
+        indexes: Range<u64>,
+    ) -> impl Iterator<Item = (Range<u64>, ClientId)> {
+        overlapping(&self.range_leases, inode, indexes)
     }
 
     fn set_inode(&mut self, inode: InodeId, record: Option<Record>) {
@@ -215,6 +228,17 @@ impl Tree {
     fn forget_outcomes(&mut self, client: ClientId, below: u64) {
         self.outcomes.extract_if((client, 0)..(client, below), |_, _| true).for_each(drop);
     }
+}
+
+fn overlapping(
+    table: &HeldRanges,
+    inode: InodeId,
+    range: Range<u64>,
+) -> impl Iterator<Item = (Range<u64>, ClientId)> {
+    let before_end = table.range((inode, 0)..(inode, range.end)).rev();
+    before_end
+        .map(|(&(_, start), &(end, client))| (start..end, client))
+        .take_while(move |(held, _)| held.end > range.start && !range.is_empty())
 }
 
 fn set<Key: Ord, Value>(table: &mut BTreeMap<Key, Value>, key: Key, value: Option<Value>) {

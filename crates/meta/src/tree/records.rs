@@ -127,6 +127,7 @@ pub enum Outcome {
     Appended { offset: u64 },
     Reserved { extends: bool },
     Lost(Loss),
+    Leased { start: u64, end: u64 },
 }
 
 /// Why an append that had its place was never written.
@@ -218,5 +219,11 @@ pub enum Change {
     Proposal {
         inode: InodeId,
         proposal: Option<Proposal>,
+    },
+    /// The end of the range lease that begins at the chunk index `start`, and who has it.
+    RangeLease {
+        inode: InodeId,
+        start: u64,
+        lease: Option<(u64, ClientId)>,
     },
 }

@@ -74,6 +74,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(inode, start), &reservation) in &tree.reservations {
         changes.push(Change::Reservation { inode, start, reservation: Some(reservation) });
     }
+    for (&(inode, start), &lease) in &tree.range_leases {
+        changes.push(Change::RangeLease { inode, start, lease: Some(lease) });
+    }
     for (&inode, &from) in &tree.appending {
         changes.push(Change::Appending { inode, from: Some(from) });
     }

@@ -120,6 +120,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
             Ok(())
         }
         Operation::Walk { .. }
+        | Operation::Locate { .. }
         | Operation::List { .. }
         | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }

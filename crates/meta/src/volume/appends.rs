@@ -369,6 +369,7 @@ impl Volume {
 
     /// Brings the file into a period in which the leader alone writes past the end.
     fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
+        self.recall_ranges_past_end(inode)?;
         self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.bar(inode))?;
         self.share(inode)?;
         let period = self.tree.periods[&inode];

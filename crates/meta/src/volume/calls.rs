@@ -1,6 +1,6 @@
 //! A call's way through the volume: admitted once, attempted until it ends, and answered from its outcome.
 
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{ClientId, Epoch, InodeId, Moment};
 use catena_wire::meta::{
     Call, Commit, Error, Mode, Node, Operation, Reply, Response, Serial, Tenure, UNLIMITED, Want,
 };
@@ -38,7 +38,10 @@ impl Waiter {
     fn asker(&self) -> Asker {
         let reads_only = matches!(
             self.operation,
-            Operation::Lookup { .. } | Operation::Walk { .. } | Operation::Acquire { .. }
+            Operation::Lookup { .. }
+                | Operation::Walk { .. }
+                | Operation::Acquire { .. }
+                | Operation::Locate { .. }
         );
         Asker { client: self.client, arrived: self.arrived, reads_only }
     }
@@ -123,9 +126,10 @@ impl Volume {
             (Operation::Lookup { name, .. } | Operation::Walk { name, .. }, _) if name == b".." => {
                 self.journal.gate()
             }
-            (Operation::Lookup { .. } | Operation::Acquire { .. }, Ok(Reply::Node(node))) => {
-                self.gate_of_node(node)
-            }
+            (
+                Operation::Lookup { .. } | Operation::Acquire { .. } | Operation::Locate { .. },
+                Ok(Reply::Node(node)),
+            ) => self.gate_of_node(node),
             (_, Ok(Reply::Found(found))) => self.gate_of_node(&found.node),
             (Operation::Allow { .. }, Ok(_)) => Gate::default(),
             (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
@@ -167,6 +171,9 @@ impl Volume {
             }
             Operation::Acquire { inode, want } => {
                 return self.acquire(waiter.asker(), *inode, *want).map(reply);
+            }
+            Operation::Locate { inode, bytes } => {
+                return self.locate(waiter.asker(), *inode, bytes).map(reply);
             }
             Operation::List { directory, after, limit } => return Ok(self.list(*directory, *after, *limit)?),
             Operation::CheckNames { inode, names } => return Ok(self.check_names(*inode, names)?),
@@ -214,6 +221,12 @@ impl Volume {
                 .reserve(client, *inode, *epoch, bytes.clone())
                 .map(|extends| Outcome::Reserved { extends }),
             Operation::Wrote { inode, reserved } => self.wrote(client, *inode, reserved.clone()).map(done),
+            Operation::LeaseRange { inode, epoch, needed, ahead } => self
+                .lease_range(client, *inode, *epoch, needed.clone(), *ahead)
+                .map(|leased| Outcome::Leased { start: leased.start, end: leased.end }),
+            Operation::Publish(publication) => {
+                self.publish(client, publication).map(done).map_err(Halt::Fail)
+            }
             Operation::Lock { inode, lock, wait } => {
                 self.lock(client, *inode, *lock, wait.then_some(waiter.since)).map(done)
             }
@@ -250,14 +263,12 @@ impl Volume {
             }
             (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
                 // A writer that was fenced since must not learn of chunks on chains that were not.
-                if self
-                    .leases
-                    .get(*inode, waiter.client)
-                    .is_none_or(|hold| hold.mode != Mode::SharedWrite(*epoch))
-                {
-                    return Err(Error::Recalled.into());
-                }
+                self.check_still_shares(waiter.client, *inode, *epoch)?;
                 Ok(self.reserved(*inode, bytes, extends)?)
+            }
+            (Operation::LeaseRange { inode, epoch, needed, .. }, Outcome::Leased { start, end }) => {
+                self.check_still_shares(waiter.client, *inode, *epoch)?;
+                Ok(self.leased(*inode, needed, start..end)?)
             }
             (&Operation::Commit(Commit { inode, then: Tenure::Keep, .. }), _) => {
                 match self.allowance(inode) {
@@ -269,6 +280,11 @@ impl Volume {
             (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),
             _ => Ok(Reply::Done),
         }
+    }
+
+    fn check_still_shares(&self, client: ClientId, inode: InodeId, epoch: Epoch) -> Result<(), Error> {
+        let shares = self.leases.get(inode, client).is_some_and(|hold| hold.mode == Mode::SharedWrite(epoch));
+        if shares { Ok(()) } else { Err(Error::Recalled) }
     }
 
     fn new_entry(&mut self, asker: Asker, parent: InodeId, name: &[u8], inode: InodeId) -> Attempt<Node> {

@@ -4,13 +4,16 @@
 //! and it stays so while different hosts keep using it. Then its shared leases are recalled, and whoever
 //! comes next caches or owns it again.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Attributes, Kind, Mode, Node, Notice, SHARED_IDLE, Serial, Timestamp, Want};
 
 use super::journal::Gate;
 use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
+use super::writing::indexes;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Record, Taint};
 
@@ -71,6 +74,9 @@ impl Volume {
             self.await_end(inode, asker.arrived)?;
             self.decide_proposal(inode)?;
         }
+        if want == Want::Status {
+            self.recall_ranges_past_end(inode)?;
+        }
         let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
@@ -87,6 +93,15 @@ impl Volume {
             attributes.changed = attributes.changed.max(modified);
         }
         Ok(node)
+    }
+
+    /// As for `Want::Read`, once no write that has returned is hidden in a hole or past the size within `bytes`.
+    pub(super) fn locate(&mut self, asker: Asker, inode: InodeId, bytes: &Range<u64>) -> Attempt<Node> {
+        let past_end = bytes.end > self.file(inode)?.record.size;
+        let end = if past_end { self.recall_ranges_past_end(inode) } else { Ok(()) };
+        let holes = if Bug::ReadIgnoresRangeLeases.is_on() { 0..0 } else { indexes(bytes) };
+        self.recall_ranges(inode, holes).and(end)?;
+        self.acquire(asker, inode, Want::Read)
     }
 
     /// For the reply to a create, which made its caller the owner.
@@ -322,7 +337,9 @@ impl Volume {
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
         let Record { kind, permissions, uid, gid, links, device, size, accessed, modified, changed, .. } =
             *record;
-        let allocated_bytes = self.tree.inodes[&inode].allocated_bytes_with(0, size);
+        // `tar` takes a file with no blocks for one hole, so chunks that may be buffered must count.
+        let allocated_bytes =
+            self.tree.inodes[&inode].allocated_bytes_with(self.leased_chunk_count(inode), size);
         let has_xattrs = record.has_xattrs;
         Attributes {
             kind,

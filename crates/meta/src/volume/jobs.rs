@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
+use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ChainId, Epoch, InodeId, Layout, Place, Stripe};
 use catena_wire::meta::Error;
 
@@ -52,6 +53,7 @@ pub enum Running {
     /// Writes this many records from the front of the file's backlog.
     Write {
         appends: usize,
+        holes: BTreeSet<u64>,
     },
     Repair,
 }
@@ -62,9 +64,9 @@ impl Volume {
         self.now = now;
         let running = self.running.remove(&inode).expect("each job finishes once");
         // An append's failure is in its own outcome, and says nothing of the calls that queued behind it.
-        let was_awaited = !matches!(running, Running::Write { appends: 1.. });
+        let was_awaited = !matches!(running, Running::Write { appends: 1.., .. });
         match (running, &result) {
-            (Running::Write { appends }, _) => self.finish_write(inode, appends, result.clone()),
+            (Running::Write { appends, .. }, _) => self.finish_write(inode, appends, result.clone()),
             (Running::Repair, Ok(found)) => {
                 self.conclude_proposal(inode, !found.is_empty());
                 self.change(Change::Period { inode, period: None });
@@ -81,13 +83,21 @@ impl Volume {
         self.running.contains_key(&inode) || self.gathered.contains_key(&inode)
     }
 
+    pub(super) fn is_being_created(&self, inode: InodeId, index: u64) -> bool {
+        matches!(self.running.get(&inode), Some(Running::Write { holes, .. }) if holes.contains(&index))
+            && !Bug::LeasedWhileCreated.is_on()
+            || self.gathered.get(&inode).is_some_and(|holes| holes.contains(&index))
+    }
+
     pub(super) fn gather_holes(&mut self, inode: InodeId, indexes: Range<u64>) -> Halt {
         if let Err(error) = self.last_failure(inode) {
             return error.into();
         }
         if !self.running.contains_key(&inode) {
             let layout = &self.tree.inodes[&inode].layout;
-            let holes = indexes.filter(|&index| layout.place(index).is_none());
+            let holes = Vec::from_iter(
+                indexes.filter(|&index| layout.place(index).is_none() && !self.is_leased(inode, index)),
+            );
             self.gathered.entry(inode).or_default().extend(holes);
         }
         Halt::Wait(inode)
@@ -108,7 +118,7 @@ impl Volume {
         let (bound, planned) = (file.layout.slice(written), planned.unwrap_or_default());
         let own_runs = file.layout.runs().iter().rev().filter(|run| run.generation == epoch.0);
         let stripe = own_runs.map(|run| run.stripe.clone()).next();
-        let running = Running::Write { appends: records.len() };
+        let running = Running::Write { appends: records.len(), holes: holes.clone() };
         self.start(
             Job { inode, epoch, work: Work::Write { offset, records, holes, bound, planned, stripe } },
             running,

@@ -29,6 +29,7 @@ mod leases;
 mod locks;
 mod namespace;
 mod proposals;
+mod range_leases;
 mod room;
 mod sessions;
 mod survey;
@@ -151,6 +152,8 @@ pub struct Volume {
     heat: BTreeMap<InodeId, Heat>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
+    /// When each recent recall of a range was sent, by file, first index and end.
+    range_recalls: BTreeMap<(InodeId, u64, u64), Moment>,
 
     waiters: BTreeMap<InodeId, Vec<Waiter>>,
     /// The large records that waiters carry.
@@ -205,6 +208,7 @@ impl Volume {
             room: Room::default(),
             heat: BTreeMap::new(),
             shared: BTreeMap::new(),
+            range_recalls: BTreeMap::new(),
             waiters: BTreeMap::new(),
             waiting_bytes: 0,
             woken: BTreeSet::new(),
@@ -265,6 +269,7 @@ impl Volume {
         self.heat.retain(|_, heat| heat.is_warm(now.moment));
         self.tick_backlogs();
         self.drift();
+        self.forget_old_range_recalls();
         self.remind_of_orphans();
         self.reap();
         // Whatever waits for time to pass is simply attempted again. A call that was turned away may have left a bar.

@@ -47,7 +47,7 @@ impl Settings {
 
 #[derive(Debug, Default)]
 pub struct Room {
-    /// How much each owned file may still grow.
+    /// How much each file may still grow, by its owner's allowance or by its range leases.
     promised: BTreeMap<InodeId, u64>,
     promised_bytes: u64,
     store_bytes: u64,
@@ -62,7 +62,11 @@ impl Room {
         self.promised_bytes = self.promised_bytes - earlier.unwrap_or(0) + bytes;
     }
 
-    /// The file has grown by this much.
+    pub fn promise_more(&mut self, inode: InodeId, bytes: u64) {
+        self.promise(inode, self.promised_to(inode) + bytes);
+    }
+
+    /// The file has grown by this much, or no longer needs it.
     pub fn redeem(&mut self, inode: InodeId, bytes: u64) {
         self.promise(inode, self.promised_to(inode).saturating_sub(bytes));
     }
@@ -196,6 +200,12 @@ impl Volume {
             (Some(_), Ok(file)) => file.allocated_bytes().saturating_add(self.room.promised_to(inode)),
             _ => UNLIMITED,
         }
+    }
+
+    /// The most that one range lease may set aside. Near the quota that is less than a chunk, and shared writes are then
+    /// counted one by one.
+    pub(super) fn spare_bytes(&self) -> u64 {
+        self.free_bytes().map_or(UNLIMITED, |free| free / HEADROOM_DIVISOR)
     }
 
     /// Neither stored nor promised. Nothing, if there is no limit.

@@ -3,14 +3,14 @@
 //! All writing happens within a [`Period`]. An owner publishes by commits. Shared writers patch chunks that
 //! meta has bound, and *reserve* a range before they write past the end. Reservations never overlap each
 //! other, the end of the file or an append, so the size never comes to rest inside a write: a reader sees all
-//! of a write's bytes in a chunk, or none.
+//! of a write's bytes in a chunk, or none. A shared writer may also [lease holes](super::range_leases), and fill them itself.
 //!
 //! Whatever may leave bytes where none belong taints the period: a truncation, a failed append, a writer
 //! that is lost. No new period begins until a repair has fenced the chains and cleared those bytes.
 
 use std::ops::Range;
 
-use catena_types::{CHUNK_BYTES, ClientId, Epoch, FILE_BYTES_MAX, InodeId, Layout, Place, Run};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, FILE_BYTES_MAX, InodeId, Layout, Place, Run};
 use catena_wire::meta::{Commit, Error, Mode, RESERVE_BYTES_MAX, Reply, Reserved, Tenure};
 
 use super::leases::Right;
@@ -19,7 +19,8 @@ use crate::tree::{Change, Period, Taint};
 
 /// Keeps a layout within one message.
 const RUNS_MAX: usize = 500_000;
-/// A shared write that needs a chunk bound gets this many more, as it is likely to go on.
+/// A shared write that needs a chunk bound gets this many more if the chunks before it are bound, as the file is likely
+/// to go on. One that begins among holes may be the start of a slice, whose writer will lease the next chunks.
 const BIND_AHEAD: u64 = 3;
 /// Gaps are remembered for this many files. Forgetting one only makes an ambiguous write into it be refused.
 const FILES_WITH_GAPS_MAX: usize = 100_000;
@@ -137,8 +138,11 @@ impl Volume {
             self.change(Change::Reservation { inode, start, reservation: None });
             abandoned = true;
         }
+        self.drop_range_leases(inode, client);
         self.change(Change::Writer { inode, client, present: false });
-        self.room.promise(inode, 0);
+        if self.tree.writers_of(inode).next().is_none() {
+            self.room.promise(inode, 0);
+        }
         if abandoned || self.tree.proposals.contains_key(&inode) {
             self.suspect(inode);
             self.woken.insert(inode);
@@ -165,11 +169,10 @@ impl Volume {
         {
             return Err(Error::Revoked);
         }
-        if size > FILE_BYTES_MAX
-            || self.file(inode)?.layout.runs().len() > RUNS_MAX && !commit.bound.is_empty()
-        {
+        if size > FILE_BYTES_MAX {
             return Err(Error::FileTooLarge);
         }
+        self.check_room_for_runs(inode, &commit.bound)?;
         let runs = commit.bound.runs();
         if runs.iter().any(|run| run.generation != epoch.0)
             || commit.discarded.iter().any(|&(index, _)| index >= indexes(&(0..FILE_BYTES_MAX)).end)
@@ -185,12 +188,7 @@ impl Volume {
         if then != Tenure::Abandon {
             self.drop_proposal(inode);
         }
-        for &(index, chain) in &commit.discarded {
-            let place = Place { generation: epoch.0, chain };
-            if !self.names_chunk(inode, index, place) {
-                self.discard(inode, [Run::single(index, place)].into_iter().collect());
-            }
-        }
+        self.discard_losers(inode, epoch, &commit.discarded);
         self.note_gap(inode, commit.gaps_end.min(size));
         self.update(inode, |record| {
             record.size = record.size.max(size);
@@ -207,6 +205,21 @@ impl Volume {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn check_room_for_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
+        let is_full = self.file(inode)?.layout.runs().len() > RUNS_MAX && !bound.is_empty();
+        if is_full { Err(Error::FileTooLarge) } else { Ok(()) }
+    }
+
+    /// Collects the copies that a writer sent and did not choose.
+    pub(super) fn discard_losers(&mut self, inode: InodeId, epoch: Epoch, losers: &[(u64, ChainId)]) {
+        for &(index, chain) in losers {
+            let place = Place { generation: epoch.0, chain };
+            if !self.names_chunk(inode, index, place) {
+                self.discard(inode, [Run::single(index, place)].into_iter().collect());
+            }
+        }
     }
 
     /// Publishes chunks, and discards those that they replace.
@@ -248,7 +261,7 @@ impl Volume {
     }
 
     /// The file has grown past bytes that nobody wrote, up to `end`.
-    fn note_gap(&mut self, inode: InodeId, end: u64) {
+    pub(super) fn note_gap(&mut self, inode: InodeId, end: u64) {
         if end > self.gaps.get(&inode).copied().unwrap_or(0) {
             if self.gaps.len() == FILES_WITH_GAPS_MAX {
                 self.gaps.pop_first();
@@ -281,6 +294,9 @@ impl Volume {
         self.note_shared_use(inode, client);
         let extends = bytes.end > size;
         self.check_shared_writer(client, inode, epoch)?;
+        self.recall_ranges(inode, indexes(&bytes))?;
+        // That may have taken a lapsed writer's range lease.
+        self.check_shared_writer(client, inode, epoch)?;
         self.check_room_to_grow(inode, &bytes)?;
         if extends && bytes.start < size {
             return Err(Error::NeedsOwnership.into());
@@ -296,7 +312,10 @@ impl Volume {
         }
         let needed = indexes(&bytes);
         if self.tree.inodes[&inode].layout.slice(needed.clone()).chunk_count() < needed.end - needed.start {
-            let ahead = if needed.start == 0 { 0 } else { BIND_AHEAD };
+            let mut before = needed.start.saturating_sub(2)..needed.start;
+            let layout = &self.tree.inodes[&inode].layout;
+            let is_dense = !before.is_empty() && before.all(|index| layout.place(index).is_some());
+            let ahead = if is_dense { BIND_AHEAD } else { 0 };
             let end = (needed.end + ahead).min(indexes(&(0..FILE_BYTES_MAX)).end);
             return Err(self.gather_holes(inode, needed.start..end));
         }
@@ -346,7 +365,12 @@ impl Volume {
         });
     }
 
-    fn check_shared_writer(&mut self, client: ClientId, inode: InodeId, epoch: Epoch) -> Result<(), Error> {
+    pub(super) fn check_shared_writer(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        epoch: Epoch,
+    ) -> Result<(), Error> {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         if hold.mode != Mode::SharedWrite(epoch) || hold.mode_recalled {
             return Err(Error::Recalled);

@@ -14,6 +14,8 @@ pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
 /// A client releases a shared lease that it has not used for this long (`SharedWrite`: not written under).
 /// That is how a file drifts back to being cached or owned.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);
+/// The most chunks that one `LeaseRange` may ask for.
+pub const LEASED_CHUNKS_MAX: u64 = 512;
 /// The allowance of an owner in a volume that has no quota.
 pub const UNLIMITED: u64 = u64::MAX;
 
@@ -30,11 +32,12 @@ pub enum Mode {
     /// attributes do. On a directory it covers the times, the link count, the listing and absent names.
     Cached,
     /// Others write. Bound chunks stay in their places and the size never falls, but nothing else holds:
-    /// cache no bytes. A read that touches a hole or ends past the known size first asks [`Want::Read`]
-    /// again, and is cut to the size in that answer.
+    /// cache no bytes. A read that touches a hole or ends past the known size first sends `Locate`,
+    /// and is cut to the size in that answer.
     SharedRead,
     /// As `SharedRead`; and the client patches bound chunks under this epoch, never with `create`, before
     /// its `write` returns. See `Reserve`, `Wrote` and `Append`. `Fenced` means: acquire again and redo.
+    /// It may also lease holes, and fill them as an owner would: see `LeaseRange`.
     SharedWrite(Epoch),
     /// Nobody else reads or writes, so the client may buffer, append and grow the file by itself. It
     /// patches bound chunks in place under this epoch. For holes it creates chunks of generation `epoch.0`
@@ -95,13 +98,21 @@ pub enum Notice {
         inode: InodeId,
         serial: Serial,
     },
+    /// Someone needs the chunks from `first` up to `end`. Answer with a `Publish` of those that are leased. If none
+    /// is, ignore it: meta repeats a recall that overtook its grant.
+    RecallRange {
+        inode: InodeId,
+        serial: Serial,
+        first: u64,
+        end: u64,
+    },
 }
 
 impl Notice {
     pub fn serial(&self) -> Serial {
         match self {
             Self::Recall(recall) => recall.serial,
-            Self::Query { serial, .. } => *serial,
+            Self::Query { serial, .. } | Self::RecallRange { serial, .. } => *serial,
         }
     }
 }

@@ -232,6 +232,12 @@ pub enum Operation {
         inode: InodeId,
         want: Want,
     },
+    /// As `Acquire` for [`Want::Read`], before a read of a shared file that touches a hole or ends past the known size.
+    /// It waits until the writes that others have buffered there are published, which `Acquire` does not.
+    Locate {
+        inode: InodeId,
+        bytes: Range<u64>,
+    },
     /// Fails with [`Error::NotFound`] unless each name, in its directory, leads to the inode.
     CheckNames {
         inode: InodeId,
@@ -336,6 +342,16 @@ pub enum Operation {
         inode: InodeId,
         reserved: Option<Range<u64>>,
     },
+    /// Under [`Mode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among the
+    /// chunks at `needed`, and the holes that follow it, up to `ahead` chunks further. The client may buffer its writes to
+    /// them, and must `Publish` them before it gives up its mode. Answered with [`Reply::Leased`], or as `Reserve` is.
+    LeaseRange {
+        inode: InodeId,
+        epoch: Epoch,
+        needed: Range<u64>,
+        ahead: u64,
+    },
+    Publish(Publication),
     /// Appends durably through meta's sequencer. Meant for a client that was granted `SharedWrite`, but it
     /// needs no lease, and the client must not pin one while it waits. Answered with [`Reply::Appended`].
     Append {
@@ -423,6 +439,34 @@ pub struct Commit {
     pub then: Tenure,
 }
 
+/// Returns leased chunks, and binds those that were written, in one durable step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    pub inode: InodeId,
+    /// [`Error::Revoked`] if this is not the current grant's.
+    pub epoch: Epoch,
+    /// Chunk indexes, in order. No two ranges touch.
+    pub returned: Vec<Range<u64>>,
+    /// Those of the returned chunks that were written, all of generation `epoch` and acknowledged by their chains.
+    pub bound: Layout,
+    /// As in a [`Commit`].
+    pub discarded: Vec<(u64, ChainId)>,
+    /// The end of the last byte written to `bound`, or 0. The file grows to at least this size.
+    pub size: u64,
+    /// Where the highest write began that lay past the end of the file as the client knew it, or 0.
+    pub gaps_end: u64,
+}
+
+/// The answer to [`Operation::LeaseRange`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leased {
+    /// Empty if there is no hole, or if meta declines: near a quota, or past the end of a file that has appends queued.
+    pub indexes: Range<u64>,
+    /// The needed chunks that are no holes. Overlay it on the leased layout.
+    pub bound: Layout,
+    pub size: u64,
+}
+
 /// The commit that an owner will make if its one write to `chain`, which creates a file's first chunk, lands. Once
 /// both are acknowledged the file is durable: should the ownership end in any way but a commit that publishes, meta
 /// looks for the chunk and publishes it by itself. Also a stored format.
@@ -479,6 +523,7 @@ pub enum Reply {
     Bytes(Bytes),
     Names(Vec<Name>),
     Reserved(Reserved),
+    Leased(Leased),
     /// Where the record starts.
     Appended {
         offset: u64,

@@ -286,6 +286,7 @@ impl Rig {
                     Release { inode, serial, names, mode, forget: unlinked, abandon: false },
                 );
             }
+            Notice::RecallRange { .. } => {}
             Notice::Query { inode, serial } => {
                 self.send(client, Operation::Report { inode, query: serial, status: None });
             }

@@ -1,11 +1,14 @@
 //! The least client that keeps its side of the protocol, written from the protocol's description.
 
+pub mod ranges;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{Moment, Place};
 
+use self::ranges::Ranges;
 use super::chains::Contents;
 use super::closes::Closes;
 use super::direct_appends::DirectAppend;
@@ -74,6 +77,7 @@ pub struct Client {
     known: BTreeMap<InodeId, Known>,
     root: Directory,
     pub closes: Closes,
+    ranges: Ranges,
     log: Option<InodeId>,
     writing: Option<Writing>,
     direct_append: Option<DirectAppend>,
@@ -110,6 +114,7 @@ impl Client {
             known: BTreeMap::new(),
             root: Directory::default(),
             closes: Closes::default(),
+            ranges: Ranges::default(),
             log: None,
             writing: None,
             direct_append: None,
@@ -128,7 +133,11 @@ impl Client {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.writing.is_some() || self.direct_append.is_some()
+        self.writing.is_some() || self.direct_append.is_some() || !self.ranges.is_empty()
+    }
+
+    fn is_pinned(&self, inode: InodeId) -> bool {
+        self.writing.as_ref().is_some_and(|writing| writing.inode == inode) || self.ranges.holds(inode)
     }
 
     pub fn act(&mut self, now: Moment, busy: bool) {
@@ -190,6 +199,9 @@ impl Client {
             }
             (2, _, Some(inode)) if flip => acquire(inode, want),
             (2, _, Some(inode)) => self.append(inode),
+            (3, Some(inode), _) if offset.is_multiple_of(2) => {
+                Operation::Locate { inode, bytes: offset / CHUNK * CHUNK..offset + 10 }
+            }
             (3, Some(inode), _) => acquire(inode, want),
             (4, Some(inode), _) if flip => truncate(inode, offset),
             (4, Some(inode), _) => self.append(inode),
@@ -276,6 +288,12 @@ impl Client {
             proposing: None,
         };
         let bound = known.layout.place(bytes.start / CHUNK).is_some();
+        if let Mode::SharedWrite(epoch) = writing.mode
+            && self.write_leased(&writing, epoch, !bound)
+        {
+            return;
+        }
+        let known = &self.known[&inode];
         match known.mode {
             Mode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
                 self.writing = Some(writing);
@@ -361,18 +379,20 @@ impl Client {
 
     fn end_write(&mut self, failed: bool) {
         let inode = self.writing.take().unwrap().inode;
-        let known = &self.known[&inode];
-        if known.recalled || failed {
+        let is_recalled = self.known[&inode].recalled;
+        if is_recalled && !failed && self.ranges.holds(inode) {
+            self.publish(inode, 0..u64::MAX);
+        } else if is_recalled || failed {
             self.release(inode, false, true, false, failed);
         }
     }
 
     /// Of its own free will.
     fn give_up(&mut self, inode: InodeId, names: bool, mode: bool, forget: bool) {
-        let known = self.known.get_mut(&inode).unwrap();
-        if self.writing.as_ref().is_some_and(|writing| writing.inode == inode) {
-            return;
+        if self.is_pinned(inode) {
+            return self.publish(inode, 0..u64::MAX);
         }
+        let known = self.known.get_mut(&inode).unwrap();
         if let Mode::Owned(epoch) = known.mode {
             known.given_up = std::mem::take(&mut known.mode);
             let (bound, then) = (Layout::default(), Tenure::Release);
@@ -399,6 +419,7 @@ impl Client {
         known.held &= !forget;
         if mode {
             (known.mode, known.cached, known.recalled) = (Mode::None, None, false);
+            self.ranges.lose(inode);
         }
         let release = Release { inode, serial: known.seen, names, mode, forget, abandon };
         self.call(vec![release], Operation::Release);
@@ -476,11 +497,12 @@ impl Client {
             }
             (Request::Call(call), response) => {
                 self.closes.answered(&call.operation, &response, self.began[&call.sequence]);
+                self.ranges.note_answer(&call.operation, &response, self.began[&call.sequence]);
                 self.note_appends(&call, &response);
                 self.calls.remove(&call.sequence);
                 self.unsent.retain(|&sequence| sequence != call.sequence);
                 self.root.answered(&call, &response, self.floor);
-                self.answered(call.operation, response);
+                self.answered(call.operation, response, now);
             }
             (request, response) => {
                 if let Some((_, sent)) = self.keeper.take_if(|(waiting, _)| *waiting == request) {
@@ -503,6 +525,7 @@ impl Client {
                     known.names.take_if(|_| lapsed || lost.contains(inode));
                     if lost.contains(inode) || lapsed && known.mode.epoch().is_none() {
                         (known.mode, known.cached) = (Mode::None, None);
+                        self.ranges.lose(*inode);
                     }
                 }
             }
@@ -519,12 +542,14 @@ impl Client {
             Notice::Query { inode, serial } => {
                 self.call(vec![], Operation::Report { inode, query: serial, status: None })
             }
+            Notice::RecallRange { inode, first, end, .. } => self.publish(inode, first..end),
             Notice::Recall(Recall { inode: ROOT, serial, .. }) => {
                 let release = self.root.recalled(serial);
                 self.call(vec![release], Operation::Release);
             }
             Notice::Recall(Recall { inode, serial, names, mode, .. }) => {
-                let pinned = self.writing.as_ref().is_some_and(|writing| writing.inode == inode);
+                let pinned = self.is_pinned(inode);
+                self.publish(inode, 0..if mode { u64::MAX } else { 0 });
                 let known = self.known.entry(inode).or_default();
                 known.seen = known.seen.max(serial);
                 known.recalled |= mode;
@@ -574,7 +599,7 @@ impl Client {
         }
     }
 
-    fn answered(&mut self, operation: Operation, response: Response) {
+    fn answered(&mut self, operation: Operation, response: Response, now: Moment) {
         match (operation, response) {
             (Operation::Reserve { bytes, .. }, Ok(Reply::Reserved(reserved))) => {
                 let writing = Writing { extends: reserved.extends, ..self.writing.take().unwrap() };
@@ -597,6 +622,10 @@ impl Client {
             (Operation::PlaceAppend { .. } | Operation::FinishAppend { .. }, response) => {
                 self.continue_direct_append(response)
             }
+            (Operation::LeaseRange { inode, epoch, .. }, response) => {
+                self.leased(inode, epoch, response, now)
+            }
+            (Operation::Publish(publication), response) => self.published(&publication, response),
             (Operation::Propose { .. }, response) => self.written(response.is_ok()),
             (Operation::Wrote { .. }, response) => self.end_write(response.is_err()),
             (Operation::Commit(commit), response) if commit.size > 0 => self.end_write(response.is_err()),
@@ -648,6 +677,7 @@ impl Client {
     pub fn check(&mut self, tree: &Tree, chains: &Chains, now: Moment) {
         if now < self.valid_until {
             self.root.check(tree, now);
+            self.ranges.check(self.id, tree);
         }
         let trusted =
             |known: &Known| now < self.valid_until && (known.names.is_some() || known.mode != Mode::None);

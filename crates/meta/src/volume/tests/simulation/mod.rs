@@ -35,6 +35,7 @@ enum Event {
     AppendWrite(usize, ChunkWrite),
     /// Such a part that its writer has given up on.
     LateWrite(ChunkWrite),
+    WriteLeased(usize, ChunkWrite),
     /// The term that started it.
     Job(u64, Job),
     /// What a job that was given up on may still do.
@@ -138,7 +139,9 @@ impl World {
         let event = self.events.swap_remove(self.random.random_range(0..self.events.len()));
         let held_up = match &event {
             Event::Response(client, ..) => !self.is_awake(*client),
-            Event::Write(client, _) | Event::AppendWrite(client, _) => !self.is_awake(*client),
+            Event::Write(client, _) | Event::AppendWrite(client, _) | Event::WriteLeased(client, _) => {
+                !self.is_awake(*client)
+            }
             Event::Late(_) | Event::LateWrite(_) | Event::Echo(_) => {
                 self.faulty && !self.random.random_ratio(1, 20)
             }
@@ -172,6 +175,10 @@ impl World {
                 self.clients[client].append_written(self.chains.write(&write))
             }
             Event::LateWrite(write) => _ = self.chains.write(&write),
+            Event::WriteLeased(client, write) => {
+                let landed = self.chains.write(&write);
+                self.clients[client].leased_chunk_written(&write, landed);
+            }
             Event::Job(term, job) if term != self.term => self.events.push(Event::Late(job)),
             Event::Job(_, job) if self.fault(10) => {
                 self.volume.finished(job.inode, Err(JobError::Stalled), self.now);
@@ -238,9 +245,12 @@ impl World {
     }
 
     fn is_at_rest(&self) -> bool {
-        let Tree { orphans, garbage, reservations, .. } = self.standby.tree();
+        let Tree { orphans, garbage, reservations, range_leases, .. } = self.standby.tree();
         self.clients.iter().all(Client::is_at_rest)
-            && (orphans.is_empty() && garbage.is_empty() && reservations.is_empty())
+            && (orphans.is_empty()
+                && garbage.is_empty()
+                && reservations.is_empty()
+                && range_leases.is_empty())
             && !self.chains.has_litter(self.standby.tree())
             && self.standby.tree() == &self.volume.tree
     }
@@ -257,6 +267,7 @@ fn run(seed: u64) {
                 world.standby.tree(),
                 &world.chains,
             );
+            client::ranges::check(&world.clients, world.standby.tree(), &world.chains);
             return client::check_appends(&world.clients, world.standby.tree(), &world.chains);
         }
         world.step();

@@ -1,0 +1,368 @@
+//! Write-behind in a shared file, under *range leases*.
+//!
+//! A sequential writer leases the holes ahead of it. It buffers its writes to them, and [sends](super::send) each chunk
+//! to a chain of its own choice, as an owner does. It *publishes* the chunks at a sync, or when meta recalls them because
+//! someone needs those chunks or the file's size. This host's own reads and `stat` calls go through such a recall too.
+//!
+//! Invariants:
+//! - The inode's layout and size hold only what has been published, so the rest of the client treats a leased chunk as
+//!   a hole and asks meta about it.
+//! - A chunk takes no write from the moment its publication begins. Afterwards it is written through, like any other.
+//! - A call's parts are written in ascending order, so a reader of a growing file never sees zeros in their place.
+//! - Consecutive chunks past the size are published together, so losing this host leaves no hole before the new end.
+//! - Once a send has failed nothing more is published. Open handles report the failure, and meta fences the file.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use catena_types::{Epoch, InodeId, Layout, Moment};
+use catena_wire::meta::{self, Mode, Operation, Publication, Reply, Want};
+
+use super::dirty::{Dirty, Frozen};
+use super::gift::Uncopied;
+use super::outbox::Outbox;
+use super::owner::{Sends, note_dropped_writes};
+use super::send::WriteBehind;
+use super::shared::pinning_mode;
+use super::{Write, range_of};
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+use crate::piece::{CHUNK, Piece, indexes};
+use crate::{Error, Result, interrupt};
+
+/// A shorter sequence of writes is written through, since another host is likely to need the same chunk.
+const LEAST_STREAM_BYTES: u64 = CHUNK / 2;
+/// A lease reaches ahead by twice what its writer has written in sequence, within these bounds, in chunks.
+const AHEAD: std::ops::RangeInclusive<u64> = 8..=256;
+/// A call whose leases are recalled before it can use them is written through in the end.
+const REQUESTS_PER_CALL_MAX: u8 = 3;
+
+/// The chunks of one file that this client has leased, and the writes that it has buffered in them.
+pub(crate) struct RangeLeases {
+    epoch: Epoch,
+    chunks: BTreeMap<u64, Written>,
+    outbox: Outbox<Dirty, Arc<Frozen>>,
+    sends: Arc<Sends>,
+    /// The chunks that have been sent and not yet published.
+    placed: Layout,
+    /// The indexes of the publications in progress.
+    publishing: Vec<Range<u64>>,
+    /// When the first lease was granted since all were last returned.
+    pub held_since: Option<Moment>,
+    pub has_failed: bool,
+}
+
+/// What has been written to a leased chunk, as offsets in the file. Both are 0 until something has been.
+#[derive(Clone, Copy, Default)]
+struct Written {
+    end: u64,
+    gaps_end: u64,
+}
+
+/// What one call may still ask for.
+#[derive(Clone, Copy)]
+pub(super) struct LeaseRequests {
+    left: u8,
+    ahead: u64,
+    is_sequential: bool,
+}
+
+impl RangeLeases {
+    fn new(epoch: Epoch) -> Self {
+        let (chunks, outbox, sends, placed, publishing) = Default::default();
+        Self { epoch, chunks, outbox, sends, placed, publishing, held_since: None, has_failed: false }
+    }
+
+    pub(super) fn write_behind(&mut self) -> WriteBehind<'_> {
+        WriteBehind {
+            epoch: self.epoch,
+            outbox: &mut self.outbox,
+            sends: &self.sends,
+            layout: &mut self.placed,
+        }
+    }
+
+    /// Whether losing the mode now would drop writes, or leave it unknown whether they were published.
+    pub fn has_writes_at_risk(&self) -> bool {
+        let is_all_published = self.placed.is_empty() && self.outbox.is_drained();
+        !is_all_published && !self.has_failed
+    }
+
+    fn is_publishing(&self, indexes: &Range<u64>) -> bool {
+        self.publishing.iter().any(|it| it.start < indexes.end && indexes.start < it.end)
+    }
+
+    /// `size` is the published size, as far as this client knows it.
+    fn note_written(&mut self, piece: Piece, size: u64) {
+        let mut ends = self.chunks.range(piece.index.saturating_sub(1)..=piece.index).map(|(_, it)| it.end);
+        let leaves_gap = piece.start() > size && ends.all(|end| piece.start() > end);
+        let written = self.chunks.get_mut(&piece.index).expect("the chunk is leased");
+        written.end = written.end.max(piece.start() + u64::from(piece.length));
+        if leaves_gap {
+            written.gaps_end = piece.start();
+        }
+    }
+
+    /// Adds the chunks that had better be returned with those at `indexes`: written ones that continue them past the
+    /// `size`, and unwritten ones that follow an unwritten one. Those were leased ahead into another writer's slice.
+    fn widened(&self, Range { mut start, mut end }: Range<u64>, size: u64) -> Range<u64> {
+        let written_end = |index: u64| self.chunks.get(&index).map(|written| written.end);
+        let grows = |index: u64| written_end(index).is_some_and(|end| end > size);
+        while start > 0 && grows(start) && grows(start - 1) {
+            start -= 1;
+        }
+        while grows(end - 1) && grows(end) || [end - 1, end].map(written_end) == [Some(0); 2] {
+            end += 1;
+        }
+        start..end
+    }
+
+    /// Gives up the leases within `indexes`, whose chunks have all been sent.
+    fn cut(&mut self, inode: InodeId, indexes: &Range<u64>) -> Publication {
+        let (bound, discarded) = self.outbox.cut_within(indexes);
+        let (mut returned, mut size, mut gaps_end) = (Vec::<Range<u64>>::new(), 0, 0);
+        for (index, written) in self.chunks.extract_if(indexes.clone(), |_, _| true) {
+            (size, gaps_end) = (size.max(written.end), gaps_end.max(written.gaps_end));
+            match returned.last_mut() {
+                Some(last) if last.end == index => last.end += 1,
+                _ => returned.push(index..index + 1),
+            }
+        }
+        self.held_since.take_if(|_| self.chunks.is_empty());
+        Publication { inode, epoch: self.epoch, returned, bound, discarded, size, gaps_end }
+    }
+}
+
+impl Drop for RangeLeases {
+    fn drop(&mut self) {
+        self.sends.cancelled.store(true, Ordering::Relaxed);
+    }
+}
+
+impl State {
+    fn leased_chunk(&self, index: u64) -> Option<Written> {
+        self.shared.ranges.as_ref()?.chunks.get(&index).copied()
+    }
+
+    /// The leases that these sends belong to, unless those have failed or ended.
+    fn ranges_of(&mut self, sends: &Arc<Sends>) -> Option<&mut RangeLeases> {
+        self.shared.ranges.as_deref_mut().filter(|it| Arc::ptr_eq(&it.sends, sends) && !it.has_failed)
+    }
+}
+
+impl Write<'_> {
+    /// The first use notes the write in the file's streams.
+    fn lease_requests(&mut self, state: &mut State, offset: u64) -> &mut LeaseRequests {
+        let length = self.bytes.len() as u64;
+        self.lease_requests.get_or_insert_with(|| {
+            let before = state.shared.streams.extend(&(offset..offset.saturating_add(length)));
+            let is_sequential = before + length >= LEAST_STREAM_BYTES;
+            let ahead =
+                if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
+            // A synchronous write would be published at once, and is quicker written through.
+            let left = if is_sequential && !self.file.options.sync { REQUESTS_PER_CALL_MAX } else { 0 };
+            LeaseRequests { left, ahead, is_sequential }
+        })
+    }
+
+    /// Whether a write that may replace no data should be tried without taking ownership of the file.
+    pub(super) fn may_stay_shared(&mut self, state: &mut State, offset: u64) -> bool {
+        self.want == Want::Write && state.owner.is_none() && self.lease_requests(state, offset).is_sequential
+    }
+}
+
+impl Core {
+    /// Buffers the write's first chunks if they are leased, and otherwise writes through up to the first that is.
+    pub(super) fn attempt_shared(
+        self: &Arc<Self>,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        offset: u64,
+    ) -> Result<Option<u64>> {
+        let range = range_of(offset, write.bytes.len() as u64)?;
+        if !self.prepare_leases(state, write, &range)? {
+            return Ok(None);
+        }
+        let is_leased = |index| state.leased_chunk(index).is_some();
+        let buffers = !range.is_empty() && is_leased(offset / CHUNK);
+        let end =
+            indexes(&range).find(|&index| is_leased(index) != buffers).map_or(range.end, |it| it * CHUNK);
+        if buffers {
+            return self.buffer_leased(state, write, offset..end);
+        }
+        let bytes = &write.bytes[..(end - offset) as usize];
+        self.write_shared(&write.file.inode, state, offset, bytes, &mut write.progress)?;
+        Ok(write.advance(offset, bytes.len()))
+    }
+
+    /// For a write that may be an append, and so must replace no data. Two rights prove that without ownership: a lease
+    /// on chunks in which nothing was written from there on, and a reservation past the end. One must cover the whole write.
+    pub(super) fn attempt_blank_shared(
+        self: &Arc<Self>,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        offset: u64,
+    ) -> Result<Option<u64>> {
+        let range = range_of(offset, write.bytes.len() as u64)?;
+        let may_be_leased = indexes(&range).all(|index| state.layout.place(index).is_none());
+        if may_be_leased && !self.prepare_leases(state, write, &range)? {
+            return Ok(None);
+        }
+        if indexes(&range).all(|index| state.leased_chunk(index).is_some_and(|it| it.end <= offset)) {
+            return self.buffer_leased(state, write, range);
+        }
+        if offset >= state.attributes.size
+            && self.write_past_end(&write.file.inode, state, offset, write.bytes)?
+        {
+            return Ok(Some(offset));
+        }
+        write.lease_requests(state, offset).is_sequential = false;
+        Ok(None)
+    }
+
+    /// Waits for a publication of the write's chunks, or asks for a lease on its holes. Returns false if it did either,
+    /// and the write must look at its lease again.
+    fn prepare_leases(&self, state: &mut Guard<'_>, write: &mut Write, range: &Range<u64>) -> Result<bool> {
+        let (inode, needed) = (&write.file.inode, indexes(range));
+        if state.shared.ranges.as_ref().is_some_and(|ranges| ranges.is_publishing(&needed)) {
+            interrupt::wait(&inode.changed, state)?;
+            return Ok(false);
+        }
+        let requests = write.lease_requests(state, range.start);
+        let is_wanted =
+            |&index: &u64| state.layout.place(index).is_none() && state.leased_chunk(index).is_none();
+        let Some(start) = needed.clone().find(is_wanted).filter(|_| requests.left > 0) else {
+            return Ok(true);
+        };
+        // Asking for a chunk that this client has leased would recall it.
+        let end =
+            (start..needed.end).find(|&index| state.leased_chunk(index).is_some()).unwrap_or(needed.end);
+        let ask = |state: &mut Guard<'_>, epoch| lease(inode, state, epoch, start..end, requests.ahead);
+        let is_granted = pinning_mode(inode, state, ask)?;
+        requests.left = if is_granted { requests.left - 1 } else { 0 };
+        Ok(false)
+    }
+
+    /// `range` begins the write, and lies in leased chunks.
+    fn buffer_leased(
+        self: &Arc<Self>,
+        state: &mut Guard<'_>,
+        write: &mut Write,
+        range: Range<u64>,
+    ) -> Result<Option<u64>> {
+        let (inode, length) = (&write.file.inode, (range.end - range.start) as usize);
+        let uncopied = write.shortcuts.gift.and_then(|gift| gift.uncopied(state, &range));
+        let surplus_bytes = uncopied.as_ref().map_or(0, Uncopied::surplus_bytes);
+        let Some(mut credit) =
+            self.credit_for(write.file, state, &mut write.credit, &range, surplus_bytes)?
+        else {
+            return Ok(None);
+        };
+        write.shortcuts.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
+        let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
+        for piece in write.progress.remaining(range.clone()) {
+            let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);
+            state.shared.ranges.as_mut().expect("the range is leased").note_written(piece, size);
+            match &kept {
+                Some((memory, indexes)) if indexes.contains(&piece.index) => {
+                    self.send_whole(inode, state, piece.index, memory.slice_ref(bytes));
+                }
+                _ => self.add_dirty(inode, state, (piece, bytes), piece.offset == 0, &mut credit),
+            }
+        }
+        state.shared.last_used = Moment::now();
+        Ok(write.advance(range.start, length))
+    }
+
+    /// Returns the leases on these chunks. Every write that this client has made to them is then durable, or has been
+    /// added to the inode's faults.
+    pub fn publish(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        wanted: Range<u64>,
+    ) -> Result<()> {
+        let Some(sends) = state.shared.ranges.as_ref().map(|ranges| ranges.sends.clone()) else {
+            return Ok(());
+        };
+        let indexes = loop {
+            let size = state.attributes.size;
+            let Some(ranges) = state.ranges_of(&sends).filter(|_| !wanted.is_empty()) else { return Ok(()) };
+            let indexes = ranges.widened(wanted.clone(), size);
+            if !ranges.is_publishing(&indexes) {
+                ranges.publishing.push(indexes.clone());
+                break indexes;
+            }
+            inode.session.check_alive()?;
+            interrupt::wait(&inode.changed, state)?;
+        };
+        let outcome = self.send_and_publish(inode, state, &sends, &indexes);
+        state.ranges_of(&sends).into_iter().for_each(|ranges| ranges.publishing.retain(|it| *it != indexes));
+        inode.changed.notify_all();
+        outcome
+    }
+
+    fn send_and_publish(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        sends: &Arc<Sends>,
+        indexes: &Range<u64>,
+    ) -> Result<()> {
+        self.send_within(inode, state, indexes.clone());
+        while state.ranges_of(sends).is_some_and(|ranges| !ranges.outbox.is_drained_within(indexes)) {
+            inode.session.check_alive()?;
+            interrupt::wait(&inode.changed, state)?;
+        }
+        let publication = state.ranges_of(sends).map(|ranges| ranges.cut(inode.id, indexes));
+        let Some(publication) = publication.filter(|it| !it.returned.is_empty()) else { return Ok(()) };
+        let (bound, size) = (publication.bound.clone(), publication.size);
+        let call = || inode.session.call(Operation::Publish(publication));
+        let answer = Guard::unlocked(state, || interrupt::shielded(call));
+        match (answer, state.ranges_of(sends)) {
+            (_, None) => {}
+            (Err(error), Some(_)) => self.fail_ranges(inode, state, error),
+            (Ok(_), Some(ranges)) => {
+                ranges.placed.unbind(indexes.clone());
+                state.layout.overlay(&bound);
+                state.attributes.size = state.attributes.size.max(size);
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the writes that have not been published, and has the shared mode abandoned.
+    pub(super) fn fail_ranges(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, error: Error) {
+        let Some(ranges) = state.shared.ranges.as_mut().filter(|ranges| !ranges.has_failed) else { return };
+        ranges.has_failed = true;
+        ranges.sends.cancelled.store(true, Ordering::Relaxed);
+        ranges.outbox.drop_dirty();
+        state.shared.in_doubt = true;
+        note_dropped_writes(inode, state, error);
+        inode.changed.notify_all();
+        let (core, inode) = (self.clone(), inode.clone());
+        self.recalls.run(move || _ = core.leave_sharing(&inode, &mut inode.state.lock()));
+    }
+}
+
+/// Returns whether any chunk was leased.
+fn lease(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, needed: Range<u64>, ahead: u64) -> Result<bool> {
+    let operation = Operation::LeaseRange { inode: inode.id, epoch, needed, ahead };
+    let Reply::Leased(leased) = Guard::unlocked(state, || inode.session.call(operation))? else {
+        return Err(Error::unexpected_reply());
+    };
+    if state.mode != Mode::SharedWrite(epoch) {
+        return Err(meta::Error::Revoked.into());
+    }
+    state.layout.overlay(&leased.bound);
+    state.attributes.size = state.attributes.size.max(leased.size);
+    if leased.indexes.is_empty() {
+        return Ok(false);
+    }
+    let ranges = state.shared.ranges.get_or_insert_with(|| Box::new(RangeLeases::new(epoch)));
+    ranges.chunks.extend(leased.indexes.map(|index| (index, Written::default())));
+    ranges.held_since.get_or_insert_with(Moment::now);
+    Ok(true)
+}

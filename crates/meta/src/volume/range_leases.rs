@@ -1,0 +1,217 @@
+//! Range leases: a shared writer's exclusive right to fill some of a file's holes.
+//!
+//! The holder buffers its writes to those chunks and creates them on chains of its own choice, as an owner does. It
+//! *publishes* them later, in one call that binds the chunks, grows the file and returns the lease. Every other use of a
+//! hole, or of the end of a shared file, already asks meta first. Meta recalls the lease then, so the buffering is invisible.
+//!
+//! Invariants:
+//! - Leases cover only holes, and overlap neither each other nor a chunk that a job is creating. So in one period an
+//!   index has one creator, and the period's epoch serves as every chunk's generation.
+//! - A lease is durable, and ends at the latest with its holder's `SharedWrite` mode. A holder that is lost taints the
+//!   period. Its chunks are never bound, so the sweep collects them.
+//! - No exact size is told, and no append is ordered, while a lease reaches past the size.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use catena_types::sabotage::Bug;
+use catena_types::{CHUNK_BYTES, ClientId, Epoch, FILE_BYTES_MAX, InodeId};
+use catena_wire::meta::{Error, LEASED_CHUNKS_MAX, Leased, Mode, Notice, Publication, Reply};
+
+use super::journal::Gate;
+use super::writing::indexes;
+use super::{Attempt, Halt, Volume};
+use crate::tree::{Change, Taint};
+
+const CHUNK: u64 = CHUNK_BYTES as u64;
+/// A recall can overtake the grant of its lease, and is then ignored. So it is repeated while a call waits.
+const RECALL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Volume {
+    /// Leases the first hole in `needed`, and the holes that follow it up to `ahead` chunks past `needed`. Returns
+    /// their indexes, which are none if the write had better be made without a lease.
+    pub(super) fn lease_range(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        epoch: Epoch,
+        needed: Range<u64>,
+        ahead: u64,
+    ) -> Attempt<Range<u64>> {
+        let end = needed.end.saturating_add(ahead).min(indexes(&(0..FILE_BYTES_MAX)).end);
+        if needed.is_empty() || end < needed.end || end - needed.start > LEASED_CHUNKS_MAX {
+            return Err(Error::Invalid.into());
+        }
+        self.file(inode)?;
+        self.note_shared_use(inode, client);
+        self.check_shared_writer(client, inode, epoch)?;
+        self.recall_ranges(inode, needed.clone())?;
+        // That may have taken a lapsed writer's lease.
+        self.check_shared_writer(client, inode, epoch)?;
+        let layout = &self.tree.inodes[&inode].layout;
+        let Some(start) = needed.clone().find(|&index| layout.place(index).is_none()) else {
+            return Ok(0..0);
+        };
+        if self.is_being_created(inode, start) || self.barred.contains(&inode) && end > self.end_index(inode)
+        {
+            return Err(Halt::Wait(inode));
+        }
+        let end = if self.has_backlog(inode) { end.min(self.end_index(inode)) } else { end };
+        let end = end.min(start.saturating_add(self.spare_bytes() / CHUNK));
+        let is_free = |&index: &u64| {
+            layout.place(index).is_none()
+                && !self.is_leased(inode, index)
+                && !self.is_being_created(inode, index)
+        };
+        let leased = start..start + (start..end).take_while(is_free).count() as u64;
+        if !leased.is_empty() {
+            self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
+            self.room.promise_more(inode, (leased.end - start) * CHUNK);
+        }
+        Ok(leased)
+    }
+
+    pub(super) fn leased(
+        &self,
+        inode: InodeId,
+        needed: &Range<u64>,
+        indexes: Range<u64>,
+    ) -> Result<Reply, Error> {
+        let file = self.file(inode)?;
+        Ok(Reply::Leased(Leased {
+            indexes,
+            bound: file.layout.slice(needed.clone()),
+            size: file.record.size,
+        }))
+    }
+
+    /// Allowed while the holder's mode is recalled or the period is tainted, because its writes have returned already.
+    pub(super) fn publish(&mut self, client: ClientId, publication: &Publication) -> Result<(), Error> {
+        let &Publication { inode, epoch, ref returned, ref bound, ref discarded, size, gaps_end } =
+            publication;
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::SharedWrite(epoch)) {
+            return Err(Error::Revoked);
+        }
+        self.check_publication(client, publication)?;
+        returned.iter().for_each(|indexes| self.end_range_leases(inode, indexes));
+        self.bind(inode, bound.clone());
+        self.discard_losers(inode, epoch, discarded);
+        if gaps_end > self.tree.inodes[&inode].record.size {
+            self.note_gap(inode, gaps_end.min(size));
+        }
+        if !bound.is_empty() {
+            self.grow(inode, size);
+        }
+        Ok(())
+    }
+
+    /// Everything that a publication touches must be leased to its sender.
+    fn check_publication(&self, client: ClientId, publication: &Publication) -> Result<(), Error> {
+        let Publication { inode, epoch, returned, bound, discarded, size, .. } = publication;
+        let is_held = |indexes: &Range<u64>| {
+            let own = self.tree.range_leases_in(*inode, indexes.clone()).filter(|lease| lease.1 == client);
+            let held = own.map(|(leased, _)| leased.end.min(indexes.end) - leased.start.max(indexes.start));
+            !indexes.is_empty() && held.sum::<u64>() == indexes.end - indexes.start
+        };
+        let is_returned = |indexes: &Range<u64>| {
+            let holder = returned.get(returned.partition_point(|it| it.end <= indexes.start));
+            holder.is_some_and(|it| it.start <= indexes.start && indexes.end <= it.end)
+        };
+        let is_valid = returned.iter().all(is_held)
+            && returned.is_sorted_by(|one, next| one.end < next.start)
+            && bound.runs().iter().all(|run| run.generation == epoch.0 && is_returned(&run.indexes))
+            && discarded.iter().all(|&(index, _)| bound.place(index).is_some())
+            && *size <= FILE_BYTES_MAX
+            && size.div_ceil(CHUNK) == bound.end();
+        if !is_valid {
+            return Err(Error::Invalid);
+        }
+        self.check_room_for_runs(*inode, bound)
+    }
+
+    /// Succeeds once no chunk at these indexes is leased.
+    pub(super) fn recall_ranges(&mut self, inode: InodeId, indexes: Range<u64>) -> Attempt {
+        let mut outcome = Ok(());
+        for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, indexes.clone())) {
+            if !self.take_range(inode, holder, leased.start.max(indexes.start)..leased.end.min(indexes.end)) {
+                outcome = Err(Halt::Wait(inode));
+            }
+        }
+        outcome
+    }
+
+    /// Succeeds once no buffered write can lie past the size. Only the highest lease is recalled, because the size that
+    /// its holder publishes usually covers all the others.
+    pub(super) fn recall_ranges_past_end(&mut self, inode: InodeId) -> Attempt {
+        while !Bug::SizeIgnoresRangeLeases.is_on() {
+            let first = self.end_index(inode);
+            let Some((leased, holder)) = self.tree.range_leases_in(inode, first..u64::MAX).next() else {
+                break;
+            };
+            if !self.take_range(inode, holder, leased.start.max(first)..leased.end) {
+                return Err(self.bar(inode));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the lease is gone. Otherwise it has been recalled.
+    fn take_range(&mut self, inode: InodeId, holder: ClientId, indexes: Range<u64>) -> bool {
+        if self.is_lapsed(holder) {
+            self.take_mode(inode, holder, true);
+            return true;
+        }
+        if self.taint(inode) != Taint::Clean {
+            // The holder may have abandoned its leases, in a release that a newer grant of its mode overtook.
+            self.send_recall(inode, holder, false, true);
+        }
+        let (first, end) = (indexes.start, indexes.end);
+        if !self.range_recalls.contains_key(&(inode, first, end)) {
+            self.range_recalls.insert((inode, first, end), self.now.moment);
+            let serial = self.next_serial();
+            self.notify(holder, Gate::default(), Notice::RecallRange { inode, serial, first, end });
+        }
+        false
+    }
+
+    pub(super) fn forget_old_range_recalls(&mut self) {
+        self.range_recalls.retain(|_, sent| self.now.moment - *sent < RECALL_INTERVAL);
+    }
+
+    /// For a client whose mode is ending.
+    pub(super) fn drop_range_leases(&mut self, inode: InodeId, client: ClientId) {
+        let held = self.tree.range_leases_in(inode, 0..u64::MAX).filter(|(_, holder)| *holder == client);
+        Vec::from_iter(held).iter().for_each(|(leased, _)| self.end_range_leases(inode, leased));
+    }
+
+    /// Whatever a lease covers outside `indexes` stays leased.
+    fn end_range_leases(&mut self, inode: InodeId, indexes: &Range<u64>) {
+        for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, indexes.clone())) {
+            self.change(Change::RangeLease { inode, start: leased.start, lease: None });
+            for rest in [leased.start..indexes.start, indexes.end..leased.end] {
+                if !rest.is_empty() {
+                    self.change(Change::RangeLease {
+                        inode,
+                        start: rest.start,
+                        lease: Some((rest.end, holder)),
+                    });
+                }
+            }
+        }
+        self.room.redeem(inode, (indexes.end - indexes.start) * CHUNK);
+        self.woken.insert(inode);
+    }
+
+    pub(super) fn is_leased(&self, inode: InodeId, index: u64) -> bool {
+        self.tree.range_leases_in(inode, index..index + 1).next().is_some()
+    }
+
+    pub(super) fn leased_chunk_count(&self, inode: InodeId) -> u64 {
+        self.tree.range_leases_in(inode, 0..u64::MAX).map(|(leased, _)| leased.end - leased.start).sum()
+    }
+
+    /// The first chunk that has room past the file's size.
+    fn end_index(&self, inode: InodeId) -> u64 {
+        self.tree.inodes[&inode].record.size / CHUNK
+    }
+}
