@@ -18,7 +18,6 @@ const JOB_PATIENCE: Duration = Duration::from_secs(5);
 /// which no append is accepted, and then the same bytes would join the same queues again.
 const SLOW_CHAIN_PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_STALL: Duration = Duration::from_millis(100);
-const STRIPE_CHAINS: usize = 32;
 const THREADS_PER_JOB: usize = 32;
 
 type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -27,8 +26,8 @@ type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 pub fn perform(chunks: &ChunkClient, job: &Job, cancelled: Cancelled) -> Result<Layout, JobError> {
     let worker = Worker { chunks, job, cancelled };
     let result = match &job.work {
-        Work::Write { offset, records, holes, bound, planned, stripe } => {
-            worker.write(pieces(*offset, records, holes), bound, planned, stripe.as_ref())
+        Work::Write { offset, records, holes, bound, planned } => {
+            worker.write(pieces(*offset, records, holes), bound, planned)
         }
         Work::Repair { fence, trim } => worker.repair(fence, *trim),
     };
@@ -97,11 +96,10 @@ impl Worker<'_> {
         pieces: BTreeMap<u64, Payload>,
         bound: &Layout,
         planned: &Layout,
-        stripe: Option<&Stripe>,
     ) -> Result<Layout, JobError> {
         let new = pieces.keys().copied().filter(|&index| bound.place(index).is_none());
         let (agreed, free): (Vec<_>, Vec<_>) = new.partition(|&index| planned.place(index).is_some());
-        let mut created = self.place(&free, stripe)?;
+        let mut created = free.into_iter().map(|index| self.place(index)).collect::<Result<Layout, _>>()?;
         agreed.into_iter().for_each(|index| created.overlay(&planned.slice(index..index + 1)));
         let write = |(index, payload): &(u64, Payload)| {
             let place = bound.place(*index).or(created.place(*index)).expect("each piece has been placed");
@@ -114,22 +112,16 @@ impl Worker<'_> {
         Ok(created)
     }
 
-    /// Keeps to the file's stripe while the chains that it needs look healthy, so that the layout stays small.
-    fn place(&self, indexes: &[u64], stripe: Option<&Stripe>) -> Result<Layout, JobError> {
+    /// Keeps to the file's stripe over the cluster if that chain looks healthy, so that the layout stays small.
+    fn place(&self, index: u64) -> Result<Run, JobError> {
         let generation = self.job.epoch.0;
-        let deal = |stripe: &Stripe| -> Layout {
-            indexes
-                .iter()
-                .map(|&index| Run { indexes: index..index + 1, generation, stripe: stripe.clone() })
-                .collect()
-        };
-        let healthy =
-            |layout: &Layout| layout.chains().into_iter().all(|chain| self.chunks.looks_healthy(chain));
-        if let Some(layout) = stripe.map(deal).or(indexes.is_empty().then(Layout::default)).filter(healthy) {
-            return Ok(layout);
+        let stripe =
+            Stripe::of_cluster(self.chunks.chain_count(), self.job.inode).ok_or(JobError::Stalled)?;
+        if self.chunks.looks_healthy(stripe.chain(index)) {
+            return Ok(Run { indexes: index..index + 1, generation, stripe });
         }
-        let chains = self.chunks.choose_chains(STRIPE_CHAINS, &[]);
-        if chains.is_empty() { Err(JobError::Stalled) } else { Ok(deal(&chains.into())) }
+        let chain = self.chunks.choose_chains(1, &[]).pop().ok_or(JobError::Stalled)?;
+        Ok(Run::single(index, Place { generation, chain }))
     }
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {

@@ -6,11 +6,10 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CHUNK_BYTES, ChainId, ChunkId, InodeId};
+use crate::{CHUNK_BYTES, ChainId, ChunkId, InodeId, Stripe};
 
 /// The largest size of a file.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
@@ -30,9 +29,6 @@ impl Place {
     }
 }
 
-/// Chains taken in turn: chunk `index` is on the chain at `index % length`. Never empty.
-pub type Stripe = Arc<[ChainId]>;
-
 /// Consecutive chunks of one generation, dealt over one stripe.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -48,20 +44,23 @@ impl Run {
     }
 
     pub fn place(&self, index: u64) -> Place {
-        Place { generation: self.generation, chain: self.stripe[(index % self.stripe.len() as u64) as usize] }
+        Place { generation: self.generation, chain: self.stripe.chain(index) }
     }
 
     pub fn length(&self) -> u64 {
         self.indexes.end - self.indexes.start
     }
 
-    /// The chains that hold a chunk of this run, in the order of its first chunks.
+    /// The chains that hold a chunk of this run, in the order of its first chunks. Some may come twice.
     pub fn chains(&self) -> impl Iterator<Item = ChainId> + '_ {
-        self.indexes.clone().take(self.stripe.len()).map(|index| self.place(index).chain)
+        // Turns over the cluster differ, so it takes a whole one to be sure of every chain.
+        let turns = if matches!(self.stripe, Stripe::Listed(_)) { 1 } else { 2 };
+        self.indexes.clone().take(turns * self.stripe.width()).map(|index| self.stripe.chain(index))
     }
 
     /// The same chunks in the same places, without the chains that a short run never reaches.
     pub fn narrowed(&self) -> Self {
+        let Stripe::Listed(_) = self.stripe else { return self.clone() };
         let mut chains: Vec<_> = self.chains().collect();
         let turn = self.indexes.start % chains.len() as u64;
         chains.rotate_right(turn as usize);
@@ -115,9 +114,18 @@ impl Layout {
         self.runs.iter().flat_map(|run| run.indexes.clone().map(|index| (index, run.place(index))))
     }
 
-    /// The chains that hold a chunk of the file, sorted.
+    /// The chains that hold a chunk of the file, sorted. A file that has more chunks over the cluster than the cluster
+    /// has chains counts as being on all of them, which bounds the work.
     pub fn chains(&self) -> Vec<ChainId> {
-        let mut chains: Vec<_> = self.runs.iter().flat_map(Run::chains).collect();
+        let (wide, listed): (Vec<_>, Vec<_>) =
+            self.runs.iter().partition(|run| matches!(run.stripe, Stripe::Cluster { .. }));
+        let width = wide.iter().map(|run| run.stripe.width() as u32).max().unwrap_or(0);
+        let mut chains: Vec<_> = if wide.iter().map(|run| run.length()).sum::<u64>() > width.into() {
+            (0..width).map(ChainId).collect()
+        } else {
+            wide.into_iter().flat_map(Run::chains).collect()
+        };
+        chains.extend(listed.into_iter().flat_map(Run::chains));
         chains.sort_unstable();
         chains.dedup();
         chains
@@ -132,7 +140,7 @@ impl Layout {
     /// Binds the run's indexes in place of whatever they were bound to. A run joins a neighbour of the
     /// same generation and stripe, so chunks may be bound one at a time and in any order.
     pub fn bind(&mut self, mut run: Run) {
-        assert!(!run.indexes.is_empty() && !run.stripe.is_empty(), "a run has a chunk and a chain");
+        assert!(!run.indexes.is_empty() && run.stripe.width() > 0, "a run has a chunk and a chain");
         self.unbind(run.indexes.clone());
         let mut start = self.runs.partition_point(|other| other.indexes.end <= run.indexes.start);
         let mut end = start;
@@ -224,7 +232,7 @@ impl TryFrom<Encoded> for Layout {
             let (generation, stripe) = encoded.stripes.get(run.stripe).ok_or("a run has no stripe")?.clone();
             let start = end.saturating_add(run.gap);
             end = start.saturating_add(run.length);
-            if run.length == 0 || stripe.is_empty() || end > INDEX_END {
+            if run.length == 0 || stripe.width() == 0 || end > INDEX_END {
                 return Err("a run is empty or out of range");
             }
             runs.push(Run { indexes: start..end, generation, stripe });
@@ -261,6 +269,19 @@ mod tests {
     }
 
     #[test]
+    fn fifteen_terabytes_from_three_thousand_writers_are_one_run_on_every_chain() {
+        let stripe = Stripe::of_cluster(30_000, InodeId(9)).unwrap();
+        let slice = |writer: u64| Run {
+            indexes: writer * 1200..(writer + 1) * 1200,
+            generation: 1 << 41,
+            stripe: stripe.clone(),
+        };
+        let layout: Layout = (0..3000).map(|turn| slice(turn * 7 % 3000)).collect();
+        assert!(layout.chunk_count() == 3_600_000 && postcard::to_stdvec(&layout).unwrap().len() < 32);
+        assert_eq!(std::collections::BTreeSet::from_iter(layout.runs()[0].chains()).len(), 30_000);
+    }
+
+    #[test]
     fn malformed_layouts_are_refused() {
         for (gap, length, stripe) in [(0, 0, 0), (u64::MAX, 1, 0), (0, 1, 1), (0, 1, 2)] {
             let stripes = vec![(1, [ChainId(1)].into()), (1, [].into())];
@@ -279,7 +300,10 @@ mod tests {
             let mut layout = Layout::default();
             let mut rows = BTreeMap::new();
             for (start, length, generation, width) in steps {
-                let run = run(start..start + length, generation, width);
+                let mut run = run(start..start + length, generation, width);
+                if length % 3 == 0 {
+                    run.stripe = Stripe::of_cluster(width, InodeId(1)).unwrap();
+                }
                 if generation == 0 {
                     rows.retain(|index, _| !run.indexes.contains(index));
                     layout.unbind(run.indexes);
@@ -289,6 +313,7 @@ mod tests {
                 }
                 prop_assert!((0..60).all(|index| layout.place(index) == rows.get(&index).copied()));
                 prop_assert!(layout.slice(9..21).places().eq(rows.range(9..21).map(|(index, place)| (*index, *place))));
+                prop_assert!(rows.values().all(|place| layout.chains().contains(&place.chain)));
                 let bytes = postcard::to_stdvec(&layout).unwrap();
                 prop_assert_eq!(&postcard::from_bytes::<Layout>(&bytes).unwrap(), &layout);
             }

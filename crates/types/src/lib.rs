@@ -12,6 +12,7 @@ mod layout;
 mod memory;
 mod payload;
 pub mod sabotage;
+mod stripe;
 mod time;
 
 pub use buffer::Buffer;
@@ -21,9 +22,10 @@ pub use cores::has_spare_cores;
 pub use digest::RangeDigest;
 pub use era::Era;
 pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};
-pub use layout::{FILE_BYTES_MAX, Layout, Place, Run, Stripe};
+pub use layout::{FILE_BYTES_MAX, Layout, Place, Run};
 pub use memory::{default_cache_mib, default_host_cache_mib};
 pub use payload::{BadChecksum, Payload, block_pieces, checksum};
+pub use stripe::Stripe;
 pub use time::Moment;
 
 /// The most that one chunk holds.

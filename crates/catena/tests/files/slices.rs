@@ -6,7 +6,7 @@ use catena_client::{Aim, Meaning, Shortcuts};
 use catena_lab::{Kind, Options};
 
 use crate::cluster::*;
-use crate::faults::Chains;
+use crate::leases::Chains;
 
 /// Returns each host's handle, once their taking turns has made the file shared. Its first byte is then 1.
 fn share<const HOSTS: usize>(cluster: &Cluster, name: &str) -> [File; HOSTS] {

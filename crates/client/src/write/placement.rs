@@ -1,7 +1,8 @@
 //! Binds a new chunk to a chain at the last moment, and to another if that one lags.
 //!
-//! A file is dealt over a stripe of chains that looked healthy when it was drawn, which keeps its layout
-//! to one run. A chunk whose chain has since turned bad, refuses it, or falls well behind the chunks sent
+//! A file's first chunks are dealt over a list of the least loaded healthy chains, and the rest over the whole cluster,
+//! which keeps its layout to two runs. While many chains are unhealthy, lists serve for the rest too. A chunk whose chain
+//! has turned bad, refuses it, or falls well behind the chunks sent
 //! with it is written to a second chain too. The [`Race`] picks the winner, and the others are
 //! reported to meta as garbage. Nobody can see any of the copies before the owner commits its choice.
 
@@ -25,9 +26,13 @@ use crate::client::Core;
 use crate::{Error, Result};
 
 const STRIPE_WIDTH: usize = 64;
-/// A stripe is drawn again once this many chunks have had to go around it.
-const DETOURS_MAX: u32 = 8;
-/// One that was drawn while few chains were healthy is drawn again after this many turns.
+/// A list is drawn again once this many chunks have had to go around it.
+const DETOURS_MAX: usize = 8;
+/// The stripe over the cluster is allowed one more detour for this many chunks. Each adds about 20 bytes to the layout.
+const CHUNKS_PER_DETOUR: usize = 32;
+/// After this many chunks on one list, the cluster is tried again.
+const LISTED_CHUNKS_MAX: usize = 16 * STRIPE_WIDTH;
+/// A list that was drawn while few chains were healthy is drawn again after this many turns.
 const NARROW_TURNS_MAX: usize = 4;
 
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
@@ -47,14 +52,22 @@ const HEDGE_BURST: f64 = 4.0;
 /// A write that lags this many times over is hedged whatever the budget says.
 const HOPELESS_FACTOR: u32 = 2;
 
-/// One file's current stripe.
+/// One file's current stripes.
 #[derive(Default)]
 pub(super) struct Striping {
-    stripe: Option<Stripe>,
-    uses: usize,
-    detours: u32,
+    /// Of the chains that looked healthy when it was drawn.
+    listed: Option<Stripe>,
+    listed_usage: Usage,
+    cluster_usage: Usage,
     /// Where the file's only chunk is to be tried first.
     pub proposed: Option<ChainId>,
+}
+
+/// The chunks that were offered to a stripe, and how many of them had to go around it.
+#[derive(Default)]
+struct Usage {
+    chunks: usize,
+    detours: usize,
 }
 
 impl Striping {
@@ -62,31 +75,43 @@ impl Striping {
     fn choose(&mut self, chunks: &ChunkClient, chunk: ChunkId, length: usize) -> Option<Run> {
         // Most files end within their first chunk, and need no stripe.
         if chunk.index > 0 || length == CHUNK_BYTES as usize {
-            self.redraw_if_worn(chunks);
-            let run = Run {
-                indexes: chunk.index..chunk.index + 1,
-                generation: chunk.generation,
-                stripe: self.stripe.clone()?,
-            };
-            self.uses += 1;
-            if chunks.looks_healthy(run.place(chunk.index).chain) {
-                return Some(run);
+            let (stripe, usage) = self.stripe_for(chunks, chunk)?;
+            usage.chunks += 1;
+            if chunks.looks_healthy(stripe.chain(chunk.index)) {
+                return Some(Run {
+                    indexes: chunk.index..chunk.index + 1,
+                    generation: chunk.generation,
+                    stripe,
+                });
             }
-            self.detours += 1;
+            usage.detours += 1;
         }
         let chain = self.proposed.take().or_else(|| chunks.choose_chains(1, &[]).pop());
         chain.map(|chain| Run::single(chunk.index, Place { generation: chunk.generation, chain }))
     }
 
+    fn stripe_for(&mut self, chunks: &ChunkClient, chunk: ChunkId) -> Option<(Stripe, &mut Usage)> {
+        if self.listed_usage.chunks >= LISTED_CHUNKS_MAX {
+            *self = Self::default();
+        }
+        let Usage { chunks: offered, detours } = self.cluster_usage;
+        if chunk.index >= STRIPE_WIDTH as u64 && detours < DETOURS_MAX + offered / CHUNKS_PER_DETOUR {
+            return Some((Stripe::of_cluster(chunks.chain_count(), chunk.inode)?, &mut self.cluster_usage));
+        }
+        self.redraw_if_worn(chunks);
+        Some((self.listed.clone()?, &mut self.listed_usage))
+    }
+
     fn redraw_if_worn(&mut self, chunks: &ChunkClient) {
-        let full_width = STRIPE_WIDTH.min(chunks.chain_count() as usize);
+        let (full_width, usage) = (STRIPE_WIDTH.min(chunks.chain_count() as usize), &self.listed_usage);
         let is_sound = |stripe: &Stripe| {
-            self.detours < DETOURS_MAX
-                && (stripe.len() >= full_width || self.uses < NARROW_TURNS_MAX * stripe.len())
+            usage.detours < DETOURS_MAX
+                && (stripe.width() >= full_width || usage.chunks < NARROW_TURNS_MAX * stripe.width())
         };
-        if !self.stripe.as_ref().is_some_and(is_sound) {
+        if !self.listed.as_ref().is_some_and(is_sound) {
             let chains = chunks.choose_chains(STRIPE_WIDTH, &[]);
-            *self = Self { stripe: (!chains.is_empty()).then(|| chains.into()), ..Self::default() };
+            (self.listed, self.listed_usage) =
+                ((!chains.is_empty()).then(|| chains.into()), Usage::default());
         }
     }
 }

@@ -40,7 +40,7 @@ impl Totals {
         let detail = name.or_else(|| inode.record.target().map(|target| target.len())).unwrap_or(0);
         let runs = inode.layout.runs();
         // Runs share their stripes, and most files have only one.
-        let widest = runs.iter().map(|run| run.stripe.len() as u64).max();
+        let widest = runs.iter().map(|run| run.stripe.stored_length() as u64).max();
         let layout = widest
             .map_or(0, |chains| LAYOUT_BYTES + CHAIN_BYTES * chains + RUN_BYTES * (runs.len() as u64 - 1));
         Self { allocated_bytes: inode.allocated_bytes(), ..Self::of_row(INODE_BYTES + layout, detail) }

@@ -96,7 +96,7 @@ impl Volume {
             return Ok(Reply::Placed(placement));
         }
         if !(1..=DIRECT_APPEND_BYTES_MAX).contains(&length)
-            || !(1..=STRIPE_CHAINS_MAX).contains(&offered.len())
+            || !(1..=STRIPE_CHAINS_MAX).contains(&offered.width())
             || self.session(waiter.client).backlogged.contains(&waiter.sequence)
         {
             return Err(Error::Invalid.into());
@@ -219,8 +219,8 @@ impl Volume {
         let latest = placements.planned.runs().last().or(published);
         let Some(latest) = latest.filter(|run| run.generation == generation) else { return offered.clone() };
         let used = published.filter(|run| run.stripe == latest.stripe).map_or(0, Run::length);
-        let is_unwanted = std::mem::take(&mut placements.wants_new_stripe) && used >= offered.len() as u64;
-        let is_narrow = 2 * latest.stripe.len() <= offered.len();
+        let is_unwanted = std::mem::take(&mut placements.wants_new_stripe) && used >= offered.width() as u64;
+        let is_narrow = 2 * latest.stripe.width() <= offered.width();
         if is_unwanted || is_narrow || used >= STRIPE_CHUNKS_MAX { offered } else { &latest.stripe }.clone()
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ChainId, Epoch, InodeId, Layout, Place, Stripe};
+use catena_types::{CHUNK_BYTES, ChainId, Epoch, InodeId, Layout, Place};
 use catena_wire::meta::Error;
 
 use super::writing::indexes;
@@ -25,16 +25,8 @@ pub struct Job {
 #[derive(Clone, Debug)]
 pub enum Work {
     /// Writes `records` one after another from `offset`, and makes sure that the chunks at `holes` exist.
-    /// A chunk that `bound` lacks is created with the epoch as its generation, where it is `planned`, or else on
-    /// `stripe` if that is healthy.
-    Write {
-        offset: u64,
-        records: Vec<Bytes>,
-        holes: BTreeSet<u64>,
-        bound: Layout,
-        planned: Layout,
-        stripe: Option<Stripe>,
-    },
+    /// A chunk that `bound` lacks is created with the epoch as its generation, where it is `planned` if it is.
+    Write { offset: u64, records: Vec<Bytes>, holes: BTreeSet<u64>, bound: Layout, planned: Layout },
     /// Fences the chains, then cuts the chunk at an index to a length. The result names that chunk unless it is absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
 }
@@ -116,11 +108,9 @@ impl Volume {
         let written = indexes(&(offset..offset + length as u64));
         let planned = self.backlogs.get(&inode).map(|it| it.placements.planned().slice(written.clone()));
         let (bound, planned) = (file.layout.slice(written), planned.unwrap_or_default());
-        let own_runs = file.layout.runs().iter().rev().filter(|run| run.generation == epoch.0);
-        let stripe = own_runs.map(|run| run.stripe.clone()).next();
         let running = Running::Write { appends: records.len(), holes: holes.clone() };
         self.start(
-            Job { inode, epoch, work: Work::Write { offset, records, holes, bound, planned, stripe } },
+            Job { inode, epoch, work: Work::Write { offset, records, holes, bound, planned } },
             running,
         );
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use catena_client::binding::{COPIES_AT_ONCE_MAX, Excuse, Hedging, Outbox, Placed, Race, may_move};
 use catena_types::{
-    CHUNK_BYTES, ChainId, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Refusal, Run, Stripe,
+    CHUNK_BYTES, ChainId, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Refusal, Run,
 };
 use catena_wire::meta::{Commit, Tenure};
 
@@ -26,7 +26,7 @@ const WHOLE_BYTES: u32 = CELLS * CELL_BYTES;
 pub struct Owner {
     courier: Courier,
     meta: Meta,
-    stripe: Stripe,
+    chains: Vec<ChainId>,
     epoch: Epoch,
     layout: Layout,
     /// What the commits so far have bound.
@@ -59,7 +59,7 @@ impl Owner {
         Self {
             courier,
             meta,
-            stripe: (0..chains as u32).map(ChainId).collect(),
+            chains: (0..chains as u32).map(ChainId).collect(),
             epoch,
             layout,
             published: Layout::default(),
@@ -155,7 +155,8 @@ impl Owner {
 
     fn begin_round(&mut self, world: &mut World, index: u64, payload: Payload, earlier: Option<Race>) {
         let is_detour = world.dice.percent(30);
-        let stripe = if is_detour { [world.dice.pick(&self.stripe)].into() } else { self.stripe.clone() };
+        let stripe =
+            if is_detour { [world.dice.pick(&self.chains)].into() } else { self.chains.clone().into() };
         let race = Race::begin(Run { indexes: index..index + 1, generation: self.epoch.0, stripe }, earlier);
         let chain = race.first_chain();
         self.races.insert(index, Running { race, payload, began: Moment::ZERO });
@@ -181,7 +182,7 @@ impl Owner {
     }
 
     fn try_another_chain(&mut self, world: &mut World, index: u64) {
-        let choose = |tried: &[ChainId]| Some(world.dice.pick(&self.stripe)).filter(|it| !tried.contains(it));
+        let choose = |tried: &[ChainId]| Some(world.dice.pick(&self.chains)).filter(|it| !tried.contains(it));
         if let Some(chain) = self.races.get_mut(&index).and_then(|running| running.race.another_chain(choose))
         {
             self.send_copy(world, index, chain);
