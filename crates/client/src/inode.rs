@@ -208,7 +208,7 @@ impl State {
             Want::Name => self.held,
             Want::Status => self.names && self.knows_contents(),
             Want::Read => self.mode != Mode::None,
-            Want::Write => self.mode.epoch().is_some(),
+            Want::Write | Want::WriteSlice => self.mode.epoch().is_some(),
             Want::Own => self.owner.is_some(),
         }
     }

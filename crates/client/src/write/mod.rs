@@ -219,7 +219,7 @@ impl Core {
             position,
             bytes,
             shortcuts,
-            want: Want::Write,
+            want: ranges::want_for(position.offset(), bytes.len(), state.attributes.allocated_bytes),
             credit: None,
             progress,
             lease_requests: None,

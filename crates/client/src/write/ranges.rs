@@ -141,6 +141,13 @@ impl Drop for RangeLeases {
     }
 }
 
+/// A long write that begins beyond what the file has stored is probably one host's slice of a file that many write.
+pub(super) fn want_for(offset: Option<u64>, length: usize, allocated_bytes: u64) -> Want {
+    let is_slice =
+        length as u64 >= LEAST_STREAM_BYTES && offset.is_some_and(|offset| offset > allocated_bytes);
+    if is_slice { Want::WriteSlice } else { Want::Write }
+}
+
 impl State {
     fn leased_chunk(&self, index: u64) -> Option<Written> {
         self.shared.ranges.as_ref()?.chunks.get(&index).copied()
@@ -169,7 +176,7 @@ impl Write<'_> {
 
     /// Whether a write that may replace no data should be tried without taking ownership of the file.
     pub(super) fn may_stay_shared(&mut self, state: &mut State, offset: u64) -> bool {
-        self.want == Want::Write && state.owner.is_none() && self.lease_requests(state, offset).is_sequential
+        self.want != Want::Own && state.owner.is_none() && self.lease_requests(state, offset).is_sequential
     }
 }
 

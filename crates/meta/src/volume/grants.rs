@@ -1,7 +1,8 @@
 //! Which lease a client gets.
 //!
 //! The first conflict over a file moves it from one host to the other. A second soon after makes it shared,
-//! and it stays so while different hosts keep using it. Then its shared leases are recalled, and whoever
+//! as does a first that is over a slice. It stays so while different hosts keep using it.
+//! Then its shared leases are recalled, and whoever
 //! comes next caches or owns it again.
 
 use std::ops::Range;
@@ -80,7 +81,9 @@ impl Volume {
         let status = if want == Want::Status { self.owners_status(asker, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
-            Want::Read | Want::Write | Want::Own => Some(self.wanted_mode(client, inode, want)?),
+            Want::Read | Want::Write | Want::WriteSlice | Want::Own => {
+                Some(self.wanted_mode(client, inode, want)?)
+            }
         };
         let mut node = self.grant(client, inode, mode);
         if let Some(record) = self.durable_directory(inode).filter(|_| asker.reads_only) {
@@ -288,11 +291,16 @@ impl Volume {
 
     fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<Mode> {
         self.note_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
+        if want == Want::WriteSlice
+            && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.is_lapsed(owner))
+        {
+            self.heat.entry(inode).or_default().conflict(self.now.moment);
+        }
         let has_company =
             self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.is_lapsed(other));
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_company = has_company || self.has_backlog_of_others(inode, client);
-        if want == Want::Write && (has_company || self.is_contended(inode)) {
+        if want != Want::Own && (has_company || self.is_contended(inode)) {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
             return Ok(Mode::SharedWrite(epoch));

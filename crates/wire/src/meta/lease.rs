@@ -67,6 +67,8 @@ pub enum Want {
     Read,
     /// `Owned`, or `SharedWrite` if the file is contended.
     Write,
+    /// As `Write`, for what looks like one host's slice of the file. Another owner is then enough to make it contended.
+    WriteSlice,
     /// `Owned`, whoever else wants the file. Use it for the call that needed it before answering a recall.
     Own,
 }

@@ -302,6 +302,7 @@ impl Client {
             Mode::SharedWrite(_) | Mode::Owned(_) => {
                 self.patch(writing, known.layout.place(bytes.start / CHUNK))
             }
+            _ if bytes.start >= 2 * CHUNK => self.call(vec![], acquire(inode, Want::WriteSlice)),
             _ => self.call(vec![], acquire(inode, Want::Write)),
         }
     }
