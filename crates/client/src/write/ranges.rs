@@ -326,6 +326,7 @@ impl Core {
         let publication = state.ranges_of(sends).map(|ranges| ranges.cut(inode.id, indexes));
         let Some(publication) = publication.filter(|it| !it.returned.is_empty()) else { return Ok(()) };
         let (bound, size) = (publication.bound.clone(), publication.size);
+        tracing::debug!(inode = %inode.id, chunks = bound.chunk_count(), "returning range leases");
         let call = || inode.session.call(Operation::Publish(publication));
         let answer = Guard::unlocked(state, || interrupt::shielded(call));
         match (answer, state.ranges_of(sends)) {
