@@ -45,6 +45,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Quotas](quotas.md) | Refusing a write before it is buffered, and keeping etcd from its own limit |
 | [Backups](backup.md) | Restoring old metadata over chunks that have moved on, without a reused number or a false zero |
 | [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
+| [Range leases](range-leases.md) | A checkpoint that many hosts write into one file: buffering in leased holes, and a stripe over every chain |
 | [Ordered appends](ordered-appends.md) | Returning before any disk has the record, and surviving the leader that promised it a place |
 | [Large appends](large-appends.md) | Writing records of up to 16 MiB straight to the chains, with no hole when an appender dies |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
