@@ -90,10 +90,15 @@ on a shared machine at load averages of 20 to 340.
 | `slow-drive` | 2.4 s | 2.6 s | 2.7 s |
 | `media-errors` | 0.3 s | 2.2 s | 0.4 s |
 | `dead-at-boot` | 0.9 s | 2.6 s | 0.4 s |
-| `full-drive` | **Fails** | **Fails** | At once |
+| `full-drive` | 2.7 s | 2.5 s | 0.2 s |
 
-When another program fills one drive's file system, appends and overwrites on that drive's chains give `ENOSPC`, although the other eleven drives have room. In one of two runs
-that ended the main job. We tried excusing `ENOSPC` in the checker and took it back, because a training run does not excuse it. The drive should leave its chains as a hung one does.
+`full-drive` failed at first: appends and overwrites on that drive's chains gave `ENOSPC`, although the other eleven drives had room, and that ended the main job. Some reads gave `EIO`.
+All ten that we traced were on read-write descriptors whose buffered writes the `ENOSPC` had dropped; such a descriptor refuses reads so that its writer cannot take old bytes for its own.
+We tried excusing `ENOSPC` in the checker and took it back, because a training run does not excuse it. [The drive now leaves its chains](drive-lifecycle.md).
+
+Since then `catena lab chaos DIR --faults full-drive --seconds 50` has run 15 times with seeds 1 to 7, and no call has failed. Two of those runs, which are not in the table, broke the limits
+on stalls with calls of 6.7 and 4.5 s. They ran side by side on one busy disk at a load average of 110, and in both etcd reported slow requests during the same minute.
+The same seeds stayed under 2.3 s with the lab in memory, and on that disk at a lower load.
 
 The first check of the status passed a slow link as named after 0.0 s: the same server still carried a remark from an earlier media error. Only what is new in the status counts now.
 
