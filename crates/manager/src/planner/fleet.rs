@@ -289,7 +289,9 @@ impl Fleet {
     }
 
     /// Returns the servers that count as dead from now on.
-    pub fn judge(&mut self) -> Vec<ServerId> {
+    ///
+    /// `hears_claims` says that a process is waiting to be admitted. It may be waiting for a silent server's death.
+    pub fn judge(&mut self, hears_claims: bool) -> Vec<ServerId> {
         let (now, listened, lease) = (self.now, self.listened, self.lease);
         let silence = |server: &Server| listened - server.heard_listened;
         let living = || self.servers.values().filter(|server| !server.dead);
@@ -297,7 +299,7 @@ impl Fleet {
         if silent > (count / 2).min((count / 4).max(3)) {
             self.doubt_silence();
         }
-        if silent == count && count > 1 {
+        if silent == count && count > 1 && !hears_claims {
             // This manager may be the one that is cut off, and evictions could revive no chain anyway.
             for server in self.servers.values_mut() {
                 server.heard_listened = server.heard_listened.max(listened.saturating_sub(lease * 3 / 4));

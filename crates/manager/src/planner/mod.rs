@@ -321,7 +321,7 @@ impl Planner {
     }
 
     fn notice_deaths(&mut self) {
-        for server in self.fleet.judge() {
+        for server in self.fleet.judge(!self.claims.is_empty()) {
             self.watch_server(server);
         }
     }

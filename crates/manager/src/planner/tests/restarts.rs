@@ -381,3 +381,14 @@ fn dropping_what_only_an_absentee_had_staged_leaves_a_warning_until_it_is_acknow
     cluster.planner.admin(&Admin::Resolve(status.possibly_rolled_back, Resolution::Acknowledge), cluster.now);
     cluster.until(seconds(1), |cluster| cluster.status().warnings.is_empty());
 }
+
+#[test]
+fn servers_that_all_return_on_new_addresses_are_admitted() {
+    let mut cluster = Cluster::of(3);
+    for index in 0..3 {
+        cluster.nodes[index].heartbeat.address.set_ip([10, 0, 0, 2].into());
+        cluster.restart(index);
+    }
+    cluster.until(seconds(15), |cluster| (0..3).all(|index| cluster.holds_lease(index)));
+    cluster.until_whole(seconds(10));
+}
