@@ -22,7 +22,9 @@ use crate::pool::Pool;
 use crate::roster::Rosters;
 use crate::session::{Keeper, Session};
 use crate::upkeep::{CHORE_THREADS, RECALL_THREADS};
-use crate::write::{Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites, SENDERS};
+use crate::write::{
+    APPEND_THREADS, DIRECT_KEPT_BYTES_MAX, Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites, SENDERS,
+};
 use crate::{Error, ROOT, Result, arrival, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
@@ -145,6 +147,7 @@ pub(crate) struct Core {
     /// The part of the write budget that is on its way to the chains.
     pub sending_bytes: AtomicUsize,
     pub append_budget: Arc<Budget>,
+    pub direct_append_budget: Arc<Budget>,
     pub data: Arc<DataCache>,
     pub hedging: Mutex<Hedging>,
     /// Locked after an inode's state, never before.
@@ -155,6 +158,7 @@ pub(crate) struct Core {
     pub small_senders: Arc<Pool>,
     pub prefetchers: Arc<Pool>,
     pub recalls: Arc<Pool>,
+    pub appenders: Arc<Pool>,
     pub chores: Arc<Pool>,
     stopped: AtomicBool,
 }
@@ -254,6 +258,7 @@ impl Core {
             small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
             append_budget: Budget::new(KEPT_BYTES_MAX),
+            direct_append_budget: Budget::new(DIRECT_KEPT_BYTES_MAX),
             data: DataCache::new(
                 config.read_ahead_mib.saturating_mul(1 << 20),
                 config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize).saturating_mul(1 << 20),
@@ -264,6 +269,7 @@ impl Core {
             overwrites: Mutex::default(),
             prefetchers: Pool::new("prefetcher", PREFETCH_THREADS),
             recalls: Pool::new("recall", RECALL_THREADS),
+            appenders: Pool::new("append", APPEND_THREADS),
             chores: Pool::new("chore", CHORE_THREADS),
             stopped: AtomicBool::new(false),
         }

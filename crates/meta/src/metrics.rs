@@ -34,9 +34,7 @@ impl Metrics {
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
             Commit(_) | Propose { .. } | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,
-            Append { .. } | Order { .. } | PlaceAppend { .. } | FinishAppend { .. } | AwaitAppends { .. } => {
-                3
-            }
+            Append { .. } | Order { .. } | OrderDirect { .. } | PlaceDirect { .. } | AwaitAppends { .. } => 3,
             _ => 1,
         };
         Some(self.calls[kind].time())

@@ -107,7 +107,7 @@ bugs! {
     /// Meta gives the ranges of cancelled appends to other records, without fencing their writers.
     CancelledAppendsUnfenced,
     /// Meta takes a writer's report that it has given up on a record for a report that the record is written.
-    WithdrawnAppendPublished,
+    UnwrittenAppendPublished,
     /// Meta tells a shared file's size, or appends to it, without recalling the range leases that reach past its end.
     SizeIgnoresRangeLeases,
     /// Meta tells a reader that a chunk is a hole, without recalling the range lease on it.
@@ -120,7 +120,7 @@ impl Bug {
     /// Those that meta's own simulation must catch. `catena-sim` must catch the rest.
     pub const FOR_META_SIMULATION: &[Self] = &[
         Self::CancelledAppendsUnfenced,
-        Self::WithdrawnAppendPublished,
+        Self::UnwrittenAppendPublished,
         Self::SizeIgnoresRangeLeases,
         Self::ReadIgnoresRangeLeases,
         Self::LeasedWhileCreated,

@@ -331,7 +331,13 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
             assert_eq!(session.call(operation.clone()), Err(refusal), "{operation:?}");
         }
         // A join is another way to append.
-        let appends = vec![meta::Unwritten { inode, sequence: 1, serial: Serial(1), bytes: "x".into() }];
+        let appends = vec![meta::Unwritten {
+            inode,
+            sequence: 1,
+            serial: Serial(1),
+            bytes: "x".into(),
+            direct_length: None,
+        }];
         let join = meta::Join {
             client: session.client,
             floor: Some(session.joined),

@@ -28,7 +28,7 @@ pub const WORKLOAD: Workload = Workload { name: "append", start, audit, check };
 const TAILED: &str = "append/tailed";
 const UNWATCHED: &str = "append/unwatched";
 const LARGE: &str = "append/large";
-/// The longest record that goes through meta.
+/// The longest record in the first two files.
 const LONGEST_SMALL_RECORD: u64 = 1 << 20;
 const LARGE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 

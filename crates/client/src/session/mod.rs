@@ -214,9 +214,7 @@ impl Session {
     async fn deliver(&self, mut call: Call, believe: impl Fn(&Reply) -> bool) -> Result<Reply> {
         let changes_nothing = changes_nothing(&call.operation);
         // An append may wait for as long as a chain is down, and leaves nothing here half done.
-        let may_abandon = changes_nothing
-            || call.operation.record().is_some()
-            || matches!(call.operation, Operation::PlaceAppend { .. } | Operation::FinishAppend { .. });
+        let may_abandon = changes_nothing || call.operation.record().is_some();
         let mut links = self.link.subscribe();
         let mut in_doubt = false;
         loop {

@@ -3,7 +3,7 @@
 //! Meta orders them, and an append returns once it has its place. From then until it is durable its record is
 //! *kept* here, to be handed to the next leader should this one die, and its call stays unsettled, so that meta
 //! remembers whether it was written. A kept record goes only with word that it is durable, or with a fault.
-//! A record that is too large to send to meta goes [straight to the chains](super::direct_appends).
+//! A large record goes [straight to the chains](super::direct_appends).
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, Operation, Ordered, Reply, Serial, Unwritten};
+use catena_wire::meta::{Operation, Ordered, Reply, Serial, Unwritten};
 use rustix::io::Errno;
 
+use super::direct_appends::DIRECT_BYTES_LEAST;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
@@ -28,10 +29,13 @@ const OVERHEAD_BYTES: usize = 256;
 #[derive(Default)]
 pub(crate) struct Kept(BTreeMap<Serial, Record>);
 
-struct Record {
-    bytes: Bytes,
-    ticket: Arc<Ticket>,
-    _credit: Arc<Credit>,
+#[derive(Clone)]
+pub(super) struct Record {
+    pub bytes: Bytes,
+    /// This host writes it to the chains, and meta needs only its length.
+    pub is_direct: bool,
+    pub ticket: Arc<Ticket>,
+    pub _credit: Option<Arc<Credit>>,
 }
 
 impl Kept {
@@ -48,7 +52,8 @@ impl Kept {
             inode,
             sequence: record.ticket.sequence,
             serial,
-            bytes: record.bytes.clone(),
+            bytes: if record.is_direct { Bytes::new() } else { record.bytes.clone() },
+            direct_length: record.is_direct.then_some(record.bytes.len() as u64),
         })
     }
 
@@ -64,15 +69,15 @@ impl Kept {
 impl Core {
     /// A caller that `may_hurry` does not learn where its record went.
     pub(super) fn append_shared(
-        &self,
+        self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         bytes: &[u8],
         may_hurry: bool,
     ) -> Result<u64> {
         state.shared.last_used = Moment::now();
-        if bytes.len() > meta::APPEND_BYTES_MAX {
-            return self.append_directly(inode, state, bytes);
+        if bytes.len() >= DIRECT_BYTES_LEAST {
+            return self.append_directly(inode, state, bytes, may_hurry);
         }
         match may_hurry.then(|| self.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
             Some(credit) => self.append_promptly(inode, state, bytes, Arc::new(credit)).map(|()| 0),
@@ -104,22 +109,34 @@ impl Core {
         let oldest = state.kept.oldest();
         Guard::unlocked(state, || {
             let (bytes, ticket) = (Bytes::copy_from_slice(bytes), Arc::new(inode.session.ticket()));
-            let keep = |reply: &Reply| {
-                let &Reply::Ordered(Ordered { serial, durable_below }) = reply else { return true };
-                let mut state = inode.state.lock();
-                // A join has listed the kept records without this one, so its place may be gone.
-                if serial < inode.session.floor() {
-                    return false;
-                }
-                let record = Record { bytes: bytes.clone(), ticket: ticket.clone(), _credit: credit.clone() };
-                state.kept.0.insert(serial, record);
-                oldest.inspect(|&oldest| state.kept.forget(oldest.min(durable_below)..durable_below));
-                self.watch(inode, &state);
-                true
+            let record = Record { bytes: bytes.clone(), is_direct: false, ticket, _credit: Some(credit) };
+            let keep = |reply: &Reply| match *reply {
+                Reply::Ordered(ordered) => self.keep(inode, &record, ordered, ordered.serial, oldest),
+                _ => true,
             };
-            let operation = Operation::Order { inode: inode.id, bytes: bytes.clone(), oldest };
-            inode.session.call_until(&ticket, Vec::new(), operation, keep).map(drop)
+            let operation = Operation::Order { inode: inode.id, bytes, oldest };
+            inode.session.call_until(&record.ticket, Vec::new(), operation, keep).map(drop)
         })
+    }
+
+    /// Keeps a record that meta had in its order at `as_of`. Returns false if that answer is too old to be believed.
+    pub(super) fn keep(
+        &self,
+        inode: &Arc<Inode>,
+        record: &Record,
+        Ordered { serial, durable_below }: Ordered,
+        as_of: Serial,
+        oldest: Option<Serial>,
+    ) -> bool {
+        let mut state = inode.state.lock();
+        // A join has listed the kept records without this one, so its place may be gone.
+        if as_of < inode.session.floor() {
+            return false;
+        }
+        state.kept.0.insert(serial, record.clone());
+        oldest.inspect(|&oldest| state.kept.forget(oldest.min(durable_below)..durable_below));
+        self.watch(inode, &state);
+        true
     }
 
     /// Returns once every record that is kept now is durable, or has been added to the inode's faults.

@@ -1,134 +1,186 @@
 //! Large appends to a file that other hosts are using too.
 //!
-//! Meta tells this host where the record goes, the host writes it to the chains, and meta publishes it after the
-//! records ahead of it. Only then does the call return. If one of those is never written, or meta gets a new leader,
-//! the placement is cancelled and the record is appended again. No lease is held meanwhile: a fence stops a late write.
+//! Meta orders such a record and this host keeps it, [as for a small one](super::appends), but the bytes go straight to
+//! the chains. A thread asks meta where the record lies, writes it there and reports back. If a record ahead of it is
+//! lost, or meta gets a new leader, the thread is given another placement and writes the record again. It holds no lease:
+//! a fence stops a late write.
+//!
+//! Other hosts' appends wait for an ordered record. So the thread also makes the call that orders it, and goes on to
+//! the end whatever becomes of its caller.
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Stripe};
-use catena_wire::meta::{self, Operation, Placement, Reply, Serial};
+use bytes::Bytes;
+use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
+use catena_wire::meta::{Filled, Operation, Placement, Reply, Serial};
 use rustix::io::Errno;
 
+use super::appends::Record;
 use super::shared::in_parallel;
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
 use crate::piece::{Piece, pieces};
 use crate::{Error, Result, interrupt};
 
+/// Shorter records go through meta, which writes them in batches.
+pub(super) const DIRECT_BYTES_LEAST: usize = 512 << 10;
+/// The memory for direct records whose calls have returned. Without it, a call waits until its record is durable.
+pub(crate) const DIRECT_KEPT_BYTES_MAX: usize = 32 << 20;
+/// One for each record in progress.
+pub(crate) const APPEND_THREADS: usize = 256;
+
 const STRIPE_WIDTH: usize = 64;
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
-/// Longer than a chain's failover. Giving up makes every appender of the file repeat its record.
+/// Longer than a chain's failover. Giving up makes every appender of the file write its records again.
 const NEW_CHUNK_PATIENCE: Duration = Duration::from_secs(3);
-/// A chain that is full or has lost a reply may be the only one, so such an error is reported only when it recurs.
-const FAILURES_MAX: u32 = 3;
+/// The next placement may be on other chains, so a record is lost only when this many have been refused.
+const REFUSALS_MAX: u32 = 3;
 
-/// How one placement of a record ended.
-enum Attempt {
-    Published {
-        offset: u64,
-        serial: Serial,
-    },
-    /// The record is not in the file, through no fault that would recur.
-    Cancelled,
-    /// The record is not in the file, because a chain refused it.
-    Failed(Error),
+/// One record, on its thread.
+struct DirectAppend {
+    core: Arc<Core>,
+    inode: Arc<Inode>,
+    record: Record,
+    /// The oldest record of the file that this host kept when the call began.
+    oldest: Option<Serial>,
+    /// Gets `None` if the caller may return early, and then the record's offset once it is durable.
+    progress: SyncSender<Result<Option<u64>>>,
 }
 
 impl Core {
-    /// Returns the record's offset, once it is durable.
-    pub(super) fn append_directly(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
-        let (faults, mut failures) = (state.faults.clone(), 0);
+    /// A caller that `may_hurry` does not learn where its record went.
+    pub(super) fn append_directly(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        bytes: &[u8],
+        may_hurry: bool,
+    ) -> Result<u64> {
+        let oldest = state.kept.oldest();
+        let outcome = Guard::unlocked(state, || {
+            let credit = self.direct_append_budget.try_take(bytes.len()).map(Arc::new);
+            let may_hurry = may_hurry && credit.is_some();
+            let (bytes, ticket) = (Buffer::copy_of(bytes).freeze(), Arc::new(inode.session.ticket()));
+            let record = Record { bytes, is_direct: true, ticket, _credit: credit };
+            let (progress, news) = mpsc::sync_channel(2);
+            let append = DirectAppend { core: self.clone(), inode: inode.clone(), record, oldest, progress };
+            self.appenders.run(move || append.run());
+            await_record(&news, may_hurry)
+        });
+        state.shared.last_used = Moment::now();
+        outcome
+    }
+}
+
+fn await_record(news: &Receiver<Result<Option<u64>>>, may_hurry: bool) -> Result<u64> {
+    loop {
+        match news.recv_timeout(interrupt::POLL_INTERVAL) {
+            Ok(Ok(None)) if may_hurry => return Ok(0),
+            Ok(Ok(Some(offset))) => return Ok(offset),
+            Ok(Err(error)) => return Err(error),
+            Ok(Ok(None)) | Err(RecvTimeoutError::Timeout) => interrupt::check()?,
+            Err(RecvTimeoutError::Disconnected) => return Err(Error::stopped()),
+        }
+    }
+}
+
+impl DirectAppend {
+    /// A record that is lost stays kept, so that the file's next append or sync finds out.
+    fn run(self) {
+        let outcome = self.order().and_then(|serial| {
+            let offset = self.write_until_published()?;
+            self.inode.state.lock().kept.forget(serial..=serial);
+            Ok(Some(offset))
+        });
+        let Self { record, progress, .. } = self;
+        // The caller's next append needs the memory.
+        drop(record);
+        let _ = progress.send(outcome);
+    }
+
+    fn order(&self) -> Result<Serial> {
+        let Self { core, inode, record, oldest, .. } = self;
+        let length = record.bytes.len() as u64;
+        let operation = Operation::OrderDirect { inode: inode.id, length, oldest: *oldest };
+        let keep = |reply: &Reply| match *reply {
+            Reply::OrderedDirect { ordered, as_of, .. } => core.keep(inode, record, ordered, as_of, *oldest),
+            _ => true,
+        };
+        let reply = inode.session.call_until(&record.ticket, Vec::new(), operation, keep)?;
+        let Reply::OrderedDirect { ordered, may_return, .. } = reply else {
+            return Err(Error::unexpected_reply());
+        };
+        if may_return {
+            let _ = self.progress.send(Ok(None));
+        }
+        Ok(ordered.serial)
+    }
+
+    /// Returns the record's offset.
+    fn write_until_published(&self) -> Result<u64> {
+        let (inode, ordered_by) = (self.inode.id, self.record.ticket.sequence);
+        let (mut report, mut refusals) = (None, 0);
         loop {
-            // It must not land if one of its writer's earlier records is lost.
-            state.faults.check_writes_since(&faults)?;
-            let oldest = state.kept.oldest();
-            let attempt = Guard::unlocked(state, || self.attempt_append(inode, bytes, oldest));
-            state.shared.last_used = Moment::now();
-            match attempt? {
-                Attempt::Published { offset, serial } => {
-                    oldest.inspect(|&oldest| state.kept.forget(oldest.min(serial)..serial));
-                    return Ok(offset);
+            let stripe = self.draw_stripe()?;
+            match self.inode.session.call(Operation::PlaceDirect { inode, ordered_by, stripe, report })? {
+                Reply::Placed(placement) => {
+                    report = Some((placement.id, self.fill(&placement, &mut refusals)))
                 }
-                Attempt::Cancelled => {}
-                Attempt::Failed(error) if failures + 1 == FAILURES_MAX => return Err(error),
-                Attempt::Failed(_) => failures += 1,
+                Reply::Appended { offset } => return Ok(offset),
+                _ => return Err(Error::unexpected_reply()),
             }
         }
     }
 
-    fn attempt_append(&self, inode: &Inode, bytes: &[u8], oldest: Option<Serial>) -> Result<Attempt> {
-        let (length, stripe) = (bytes.len() as u64, self.draw_stripe()?);
-        let place = Operation::PlaceAppend { inode: inode.id, length, stripe, oldest };
-        let ticket = inode.session.ticket();
-        let placed_by = ticket.sequence;
-        let attempt = match inode.session.call_until(&ticket, Vec::new(), place, |_| true) {
-            Ok(Reply::Placed(placement)) => self.fill_placement(inode, placed_by, &placement, bytes),
-            Ok(_) => Err(Error::unexpected_reply()),
-            Err(error) => Err(error),
-        };
-        // The caller may have been interrupted, and other appenders would wait for this record for ever.
-        attempt.inspect_err(|_| {
-            let withdraw =
-                Operation::FinishAppend { inode: inode.id, placed_by, written: None, has_poor_chain: false };
-            let session = Arc::clone(&inode.session);
-            self.recalls.run(move || drop(session.call(withdraw)));
-        })
-    }
-
-    fn fill_placement(
-        &self,
-        inode: &Inode,
-        placed_by: u64,
-        placement: &Placement,
-        bytes: &[u8],
-    ) -> Result<Attempt> {
-        let Placement { serial, offset, .. } = *placement;
+    fn fill(&self, placement: &Placement, refusals: &mut u32) -> Filled {
+        let (bytes, offset) = (&self.record.bytes, placement.offset);
         let pieces = Vec::from_iter(pieces(offset..offset + bytes.len() as u64));
-        let write =
-            |&piece: &Piece| self.write_placed(inode, placement, piece, &bytes[piece.in_buffer(offset)]);
-        let failure = in_parallel(&pieces, write).into_iter().find_map(Result::err);
-        let has_poor_chain = placement.chunks.chains().into_iter().any(|it| !self.chunks.looks_healthy(it));
-        let written = failure.is_none().then_some(serial);
-        let finish = Operation::FinishAppend { inode: inode.id, placed_by, written, has_poor_chain };
-        match (inode.session.call(finish), failure) {
-            (Ok(Reply::Appended { offset }), None) => Ok(Attempt::Published { offset, serial }),
-            (Ok(_), None) => Err(Error::unexpected_reply()),
-            (Ok(_), Some(error)) if !error.is_errno(Errno::INTR) => Ok(Attempt::Failed(error)),
-            (Err(error), _) if !error.is(meta::Error::Recalled) => Err(error),
-            _ => interrupt::check().map(|()| Attempt::Cancelled),
+        let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)));
+        let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
+            let is_poor = |chain| !self.core.chunks.looks_healthy(chain);
+            return Filled::Written { has_poor_chain: placement.chunks.chains().into_iter().any(is_poor) };
+        };
+        let is_refusal = !error.is_errno(Errno::INTR) && !error.is_refusal(&Refusal::Fenced);
+        *refusals += u32::from(is_refusal);
+        if !is_refusal || *refusals < REFUSALS_MAX {
+            return Filled::GivenUp;
         }
+        tracing::warn!(inode = %self.inode.id, %error, "cannot write an appended record");
+        Filled::Refused { is_full: error.is_errno(Errno::NOSPC) }
     }
 
     /// Fails with `EINTR` if a new chunk would be better off on another chain.
-    fn write_placed(&self, inode: &Inode, placement: &Placement, piece: Piece, bytes: &[u8]) -> Result<()> {
+    fn write_piece(&self, placement: &Placement, piece: Piece, bytes: Bytes) -> Result<()> {
         let place = placement.chunks.place(piece.index).ok_or_else(Error::unexpected_reply)?;
         // Creating a chunk that was bound, and has been lost, would turn its other records into zeros.
         let create = placement.bound.place(piece.index) != Some(place);
         let patch = Patch::overwrite(piece.offset, piece.length);
         let operation = catena_types::Operation::Patch { patch, create };
-        let payload = Payload::seal(piece.offset, Buffer::copy_of(bytes).freeze());
-        let (chunk, began) = (place.chunk(inode.id, piece.index), Instant::now());
+        let (chunk, payload) = (place.chunk(self.inode.id, piece.index), Payload::seal(piece.offset, bytes));
+        let began = Instant::now();
         let gives_up = || create && began.elapsed() >= NEW_CHUNK_PATIENCE && self.is_down(place.chain);
-        self.patiently_unless(&gives_up, |patience| {
-            self.chunks.write(place.chain, chunk, placement.epoch, operation, &payload, patience).map(drop)
+        self.core.patiently_unless(&gives_up, |patience| {
+            self.core
+                .chunks
+                .write(place.chain, chunk, placement.epoch, operation, &payload, patience)
+                .map(drop)
         })
     }
 
     fn is_down(&self, chain: ChainId) -> bool {
-        self.chunks.chain(chain).is_none_or(|chain| !chain.takes_writes())
-            || self.chunks.has_gone_silent(chain)
+        let chunks = &self.core.chunks;
+        chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) || chunks.has_gone_silent(chain)
     }
 
     /// Stalls for as long as no chain takes writes.
     fn draw_stripe(&self) -> Result<Stripe> {
-        while !self.is_stopped() {
-            let chains = self.chunks.choose_chains(STRIPE_WIDTH, &[]);
+        while !self.core.is_stopped() {
+            let chains = self.core.chunks.choose_chains(STRIPE_WIDTH, &[]);
             if !chains.is_empty() {
                 return Ok(chains.into());
             }
-            interrupt::check()?;
             std::thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
         Err(Error::stopped())

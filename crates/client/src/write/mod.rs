@@ -29,6 +29,7 @@ use std::sync::Arc;
 pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
 use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX};
 use catena_wire::meta::{self, Want};
+pub(crate) use direct_appends::{APPEND_THREADS, DIRECT_KEPT_BYTES_MAX};
 pub use gift::Gift;
 pub(crate) use merge::finish_turn;
 pub(crate) use owner::Owner;

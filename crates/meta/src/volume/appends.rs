@@ -17,13 +17,17 @@
 //!   from which serial on one may be.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, ClientId, FILE_BYTES_MAX, InodeId, Moment};
-use catena_wire::meta::{APPEND_BYTES_MAX, Error, Operation, Ordered, Reply, SHARED_IDLE, Serial, Unwritten};
+use catena_wire::meta::{
+    APPEND_BYTES_MAX, DIRECT_APPEND_BYTES_MAX, Error, Operation, Ordered, Reply, SHARED_IDLE, Serial,
+    Unwritten,
+};
 
 use super::calls::Waiter;
-use super::direct_appends::Placements;
+use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Change, Loss, Outcome, Period};
@@ -47,7 +51,7 @@ pub struct Backlog {
     /// The first serial of each batch that has left `records`, while its outcomes may not be durable.
     committing: VecDeque<(Gate, Serial)>,
     last_used: Moment,
-    pub(super) placements: Placements,
+    pub(super) direct: DirectRecords,
 }
 
 #[derive(Debug)]
@@ -58,8 +62,8 @@ pub(super) struct Record {
     bytes: Bytes,
     /// Its call may have returned already.
     is_promised: bool,
-    /// It has a placement, and `bytes` is empty.
-    is_direct: bool,
+    /// Set, and `bytes` empty, if its writer writes it.
+    direct_length: Option<u64>,
 }
 
 impl Record {
@@ -87,12 +91,13 @@ impl Volume {
 
     /// Takes a record that a joining client was told had its place. A client's records come in their order.
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: Unwritten) {
-        let Unwritten { inode, sequence, serial, bytes } = unwritten;
-        let record = Record { client, sequence, serial, bytes, is_promised: true, is_direct: false };
+        let Unwritten { inode, sequence, serial, bytes, direct_length } = unwritten;
+        let record = Record { client, sequence, serial, bytes, is_promised: true, direct_length };
         let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode]
             && !self.session(client).lost_appends.contains_key(&inode)
-            && record.bytes.len() <= APPEND_BYTES_MAX;
+            && record.bytes.len() <= direct_length.map_or(APPEND_BYTES_MAX, |_| 0)
+            && direct_length.is_none_or(|length| (1..=DIRECT_APPEND_BYTES_MAX).contains(&length));
         let is_known = self.session(client).backlogged.contains(&sequence);
         match self.tree.outcomes.get(&(client, sequence)) {
             Some(&Outcome::Lost(loss)) => self.lose(inode, &record, loss),
@@ -129,7 +134,7 @@ impl Volume {
         let is_promised =
             matches!(waiter.operation, Operation::Order { .. }) && !self.is_end_overwritable(inode);
         let bytes = bytes.clone();
-        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised, is_direct: false });
+        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised, direct_length: None });
         self.unwritten.insert(inode);
         if !is_promised {
             return Err(Halt::Wait(inode));
@@ -138,25 +143,34 @@ impl Volume {
     }
 
     /// Puts a record that its writer will write at the end of the backlog.
-    pub(super) fn enqueue_direct(&mut self, inode: InodeId, waiter: &Waiter) -> Serial {
+    pub(super) fn enqueue_direct(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        length: u64,
+        oldest: Option<Serial>,
+    ) -> Attempt<Ordered> {
         let Waiter { client, sequence, .. } = *waiter;
-        let (serial, bytes) = (self.next_record_serial(inode), Bytes::new());
-        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised: false, is_direct: true });
-        serial
+        self.check_none_lost(client, inode, oldest)?;
+        self.admit_append(client, inode, length)?;
+        let (serial, bytes, direct_length) = (self.next_record_serial(inode), Bytes::new(), Some(length));
+        self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised: true, direct_length });
+        Ok(Ordered { serial, durable_below: self.durable_below(inode) })
     }
 
-    /// The other records keep their order, and move up.
-    pub(super) fn drop_direct_records(&mut self, inode: InodeId) {
-        let records = &mut self.backlogs.get_mut(&inode).expect("a file with records is marked").records;
-        let dropped: VecDeque<_>;
-        (dropped, *records) = records.drain(..).partition(|record| record.is_direct);
-        dropped.iter().for_each(|record| self.uncount(inode, record));
+    /// Where each direct record will lie, if all the records ahead of it are written.
+    pub(super) fn direct_ranges_from_last(&self, inode: InodeId) -> impl Iterator<Item = (Key, Range<u64>)> {
+        let mut start = self.end_of_backlog(inode);
+        self.backlogs[&inode].records.iter().rev().filter_map(move |record| {
+            start -= record.direct_length.unwrap_or(record.bytes.len() as u64);
+            record.direct_length.map(|length| ((record.client, record.sequence), start..start + length))
+        })
     }
 
     /// The size that the file will have once its backlog is written.
-    pub(super) fn end_of_backlog(&self, inode: InodeId) -> u64 {
+    fn end_of_backlog(&self, inode: InodeId) -> u64 {
         let length = |backlog: &Backlog| {
-            (backlog.cost_bytes - backlog.records.len() * OVERHEAD_BYTES) as u64 + backlog.placements.bytes()
+            (backlog.cost_bytes - backlog.records.len() * OVERHEAD_BYTES) as u64 + backlog.direct.bytes()
         };
         self.tree.inodes[&inode].record.size + self.backlogs.get(&inode).map_or(0, length)
     }
@@ -188,7 +202,7 @@ impl Volume {
         self.await_reservations(inode, rest_of_chunk).map_err(|_| self.bar(inode))
     }
 
-    fn is_end_overwritable(&self, inode: InodeId) -> bool {
+    pub(super) fn is_end_overwritable(&self, inode: InodeId) -> bool {
         self.tree.overwritable.get(&inode).is_some_and(|&below| self.tree.inodes[&inode].record.size < below)
     }
 
@@ -250,22 +264,21 @@ impl Volume {
     /// Publishes what writers have written, and starts to write the file's next batch, if it has one and may.
     pub(super) fn write_backlog(&mut self, inode: InodeId) {
         while self.is_due(inode) {
-            let Record { client, sequence, is_direct, .. } = self.backlogs[&inode].records[0];
-            if !is_direct {
+            let Record { client, sequence, direct_length, .. } = self.backlogs[&inode].records[0];
+            if direct_length.is_none() || !self.decide_direct(inode, (client, sequence)) {
                 return self.write_batch(inode);
-            } else if !self.decide_placement(inode, (client, sequence)) {
-                return;
             }
         }
     }
 
     fn write_batch(&mut self, inode: InodeId) {
         match self.begin_sequencing(inode) {
+            Ok(()) if self.backlogs[&inode].records[0].direct_length.is_some() => {}
             Ok(()) => {
                 let mut cost_bytes = 0;
                 let fits = |record: &&Record| {
                     cost_bytes += record.cost_bytes();
-                    cost_bytes <= BATCH_BYTES && !record.is_direct
+                    cost_bytes <= BATCH_BYTES && record.direct_length.is_none()
                 };
                 let batch = self.backlogs[&inode].records.iter().take_while(fits);
                 let records = batch.map(|record| record.bytes.clone()).collect();
@@ -290,6 +303,14 @@ impl Volume {
     pub(super) fn lose_backlog(&mut self, inode: InodeId, error: Error) {
         let loss = if error == Error::NoSpace { Loss::NoSpace } else { Loss::Damaged };
         let count = self.backlogs[&inode].records.len();
+        self.conclude_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
+    }
+
+    /// Drops one writer's records, of which there must be one. The others keep their order, and move up.
+    pub(super) fn lose_records_of(&mut self, inode: InodeId, client: ClientId, loss: Loss) {
+        let records = &mut self.backlogs.get_mut(&inode).expect("a file with records is marked").records;
+        records.make_contiguous().sort_by_key(|record| record.client != client);
+        let count = records.partition_point(|record| record.client == client);
         self.conclude_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
     }
 
@@ -332,7 +353,7 @@ impl Volume {
     }
 
     /// Done only when the file is wanted, since a writer that has lapsed loses its records by it.
-    fn complete_backlog(&mut self, inode: InodeId) -> Attempt {
+    pub(super) fn complete_backlog(&mut self, inode: InodeId) -> Attempt {
         let Some(backlog) = self.backlogs.get_mut(&inode).filter(|backlog| backlog.is_incomplete) else {
             return Ok(());
         };
@@ -347,7 +368,7 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
+    fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
         let size = self.file(inode)?.record.size;
         let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
         let end = self.end_of_backlog(inode) + length;
@@ -368,7 +389,7 @@ impl Volume {
     }
 
     /// Brings the file into a period in which the leader alone writes past the end.
-    fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
+    pub(super) fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
         self.recall_ranges_past_end(inode)?;
         self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.bar(inode))?;
         self.share(inode)?;
@@ -386,6 +407,9 @@ impl Volume {
         self.backlog_bytes += record.cost_bytes();
         backlog.cost_bytes += record.cost_bytes();
         backlog.last_used = self.now.moment;
+        if let Some(length) = record.direct_length {
+            backlog.direct.insert((record.client, record.sequence), record.serial, length);
+        }
         backlog.records.push_back(record);
     }
 
@@ -410,7 +434,9 @@ impl Volume {
 
     /// For a record that has left the backlog.
     fn uncount(&mut self, inode: InodeId, record: &Record) {
-        self.backlogs.entry(inode).or_default().cost_bytes -= record.cost_bytes();
+        let backlog = self.backlogs.entry(inode).or_default();
+        backlog.direct.remove((record.client, record.sequence));
+        backlog.cost_bytes -= record.cost_bytes();
         self.backlog_bytes -= record.cost_bytes();
         self.sessions.entry(record.client).and_modify(|it| _ = it.backlogged.remove(&record.sequence));
     }

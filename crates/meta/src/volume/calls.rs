@@ -133,7 +133,12 @@ impl Volume {
             (_, Ok(Reply::Found(found))) => self.gate_of_node(&found.node),
             (Operation::Allow { .. }, Ok(_)) => Gate::default(),
             (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
-            (Operation::PlaceAppend { inode, .. }, Ok(_)) => self.journal.gate_of_period(*inode),
+            (Operation::OrderDirect { inode, .. }, Ok(Reply::OrderedDirect { .. })) => {
+                self.gate_of_order(*inode)
+            }
+            (Operation::PlaceDirect { inode, .. }, Ok(Reply::Placed(_))) => {
+                self.journal.gate_of_period(*inode)
+            }
             _ => self.journal.gate(),
         }
     }
@@ -185,11 +190,11 @@ impl Volume {
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
             Operation::Order { inode, bytes, oldest } => return self.order(waiter, *inode, bytes, *oldest),
-            Operation::PlaceAppend { inode, length, stripe, oldest } => {
-                return self.place_append(waiter, *inode, *length, stripe, *oldest);
+            Operation::OrderDirect { inode, length, oldest } => {
+                return self.order_direct(waiter, *inode, *length, *oldest);
             }
-            &Operation::FinishAppend { inode, placed_by, written, has_poor_chain } => {
-                return self.finish_append(waiter, inode, placed_by, written, has_poor_chain);
+            Operation::PlaceDirect { inode, ordered_by, stripe, report } => {
+                return self.place_direct(waiter, *inode, *ordered_by, stripe, *report);
             }
             Operation::AwaitAppends { inode, oldest } => {
                 self.await_appends(*inode, waiter.arrived)?;
@@ -239,7 +244,7 @@ impl Volume {
     }
 
     /// Makes the reply afresh from the present state, because a stored one would grant stale leases.
-    fn explain(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
+    pub(super) fn explain(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
         match (&waiter.operation, outcome) {
             (Operation::Create { parent, name, inode: new }, Outcome::Created(inode)) => {
                 let mut node = self.new_entry(waiter.asker(), *parent, name, inode)?;

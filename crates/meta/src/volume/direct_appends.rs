@@ -1,17 +1,18 @@
 //! Large appends to a shared file, whose bytes go straight from their writers to the chains.
 //!
-//! The leader gives such a record a *placement*: the range that follows everything in the file's backlog, and the
-//! chains of its chunks. Writers fill their ranges in parallel and report back, and the leader grows the file over the
-//! records in order. A writer's call returns only then, so nobody has been told of a record that is not published.
+//! Such a *direct* record is ordered, kept by its writer and handed to a new leader like [any other](super::appends),
+//! except that meta learns only its length. The writer then asks for a *placement*: the record's offset, and the chains
+//! of its chunks. Writers fill their placements in parallel, and the leader grows the file over the records in order.
 //!
-//! That is why a writer that dies leaves no hole. When its record reaches the front of the backlog, every placement is
-//! cancelled and the period is tainted. The repair fences the writers and clears what lies past the size, and those
-//! that are alive append their records again. A new leader does the same, so placements need not be stored.
+//! A writer that dies leaves no hole, because a placement is provisional. When the dead writer's record reaches the
+//! front of the backlog it is dropped, and the period is tainted, which cancels every placement. The repair fences the
+//! writers and clears what lies past the size. The other records keep their order, and are placed and written again.
+//! A new leader does the same, so placements are not stored.
 //!
 //! Invariants:
 //! - A file with placements is in a clean, sequenced period, which was durable before any writer learned of one.
-//! - A placement's range never moves. Nothing ahead of it leaves the backlog unwritten without cancelling it.
-//! - A record is published only with the outcome of the call that reported it written, and so once.
+//! - A placement never moves: no record leaves the backlog unwritten while the file has placements.
+//! - The direct records that have placements come before those that do not.
 //! - A chunk is bound only when a record in it is published, so a bound chunk exists.
 
 use std::collections::BTreeMap;
@@ -19,187 +20,242 @@ use std::ops::Range;
 
 use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Run, Stripe};
-use catena_wire::meta::{DIRECT_APPEND_BYTES_MAX, Error, Placement, Reply, Serial};
+use catena_wire::meta::{DIRECT_APPEND_BYTES_MAX, Error, Filled, Ordered, Placement, Reply, Serial};
 
 use super::calls::Waiter;
 use super::writing::indexes;
 use super::{Attempt, Halt, Volume};
-use crate::tree::{Outcome, Taint};
+use crate::tree::{Loss, Outcome, Taint};
 
-/// For each file. It also bounds the work that is repeated when a writer is lost.
-const PLACEMENTS_MAX: usize = 1024;
+/// For each file. These bound the wait of a `stat`, and the work that is repeated when a writer is lost.
+const RECORDS_MAX: usize = 1024;
+const BYTES_MAX: u64 = 1 << 30;
 const STRIPE_CHAINS_MAX: usize = 1024;
 /// A file takes a new stripe after this many chunks, so that a large one spreads over the fleet in few runs.
 const STRIPE_CHUNKS_MAX: u64 = 4096;
 
-/// A writer, and the sequence number of the call that asked for the placement.
-type Key = (ClientId, u64);
+/// A writer, and the sequence number of the call that ordered its record.
+pub(super) type Key = (ClientId, u64);
 
-/// One file's placements. Each also has a record without bytes in the backlog, which gives its position.
+/// The state of the direct records in one file's backlog.
 #[derive(Debug, Default)]
-pub struct Placements {
-    pending: BTreeMap<Key, Pending>,
-    /// The total length of `pending`.
+pub struct DirectRecords {
+    records: BTreeMap<Key, DirectRecord>,
+    /// Their total length.
     bytes: u64,
-    /// Where their chunks are, or are to be created.
+    /// How many of them have no placement.
+    unplaced: usize,
+    /// Where the chunks of the placements are, or are to be created.
     planned: Layout,
     /// A writer has found an unhealthy chain in the current stripe.
     wants_new_stripe: bool,
 }
 
 #[derive(Debug)]
-struct Pending {
+struct DirectRecord {
     serial: Serial,
-    range: Range<u64>,
-    progress: Progress,
+    length: u64,
+    placed: Option<Placed>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Progress {
-    Writing,
-    /// The call with this sequence number has reported it, and waits for its outcome.
-    Written(u64),
-    Withdrawn,
+#[derive(Clone, Copy, Debug)]
+struct Placed {
+    id: Serial,
+    offset: u64,
+    /// Its writer's report, once there is one.
+    filled: Option<Filled>,
 }
 
-impl Placements {
-    pub fn bytes(&self) -> u64 {
+impl DirectRecords {
+    pub(super) fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    pub fn planned(&self) -> &Layout {
+    pub(super) fn planned(&self) -> &Layout {
         &self.planned
     }
 
-    /// For the first, once it is published. No plan outlives the last, as the file may then be truncated.
-    fn remove(&mut self, key: Key) {
-        let Pending { range, .. } = self.pending.remove(&key).expect("it has just been published");
-        self.bytes -= range.end - range.start;
-        let still_needed =
-            if self.pending.is_empty() { u64::MAX } else { range.end / u64::from(CHUNK_BYTES) };
-        self.planned.unbind(0..still_needed);
+    pub(super) fn insert(&mut self, key: Key, serial: Serial, length: u64) {
+        self.records.insert(key, DirectRecord { serial, length, placed: None });
+        self.bytes += length;
+        self.unplaced += 1;
+    }
+
+    /// For a record that has left the backlog. No plan outlives the last placement, as the file may then be truncated.
+    pub(super) fn remove(&mut self, key: Key) {
+        let Some(DirectRecord { length, placed, .. }) = self.records.remove(&key) else { return };
+        self.bytes -= length;
+        match placed {
+            None => self.unplaced -= 1,
+            Some(_) if self.records.len() == self.unplaced => self.planned = Layout::default(),
+            Some(placed) => self.planned.unbind(0..(placed.offset + length) / u64::from(CHUNK_BYTES)),
+        }
+    }
+
+    /// Returns whether there were any.
+    fn cancel_placements(&mut self) -> bool {
+        self.records.values_mut().for_each(|record| record.placed = None);
+        self.planned = Layout::default();
+        std::mem::replace(&mut self.unplaced, self.records.len()) < self.records.len()
     }
 }
 
 impl Volume {
-    /// A retry gets the same placement.
-    pub(super) fn place_append(
+    /// Gives a direct record its place in the order. Unlike a small record's, a retry is told it again, since only
+    /// the writer can write the record.
+    pub(super) fn order_direct(
         &mut self,
         waiter: &Waiter,
         inode: InodeId,
         length: u64,
-        offered: &Stripe,
         oldest: Option<Serial>,
     ) -> Attempt<Reply> {
         let key = (waiter.client, waiter.sequence);
-        if let Some(placement) = self.placement(inode, key) {
-            return Ok(Reply::Placed(placement));
-        }
-        if !(1..=DIRECT_APPEND_BYTES_MAX).contains(&length)
-            || !(1..=STRIPE_CHAINS_MAX).contains(&offered.width())
-            || self.session(waiter.client).backlogged.contains(&waiter.sequence)
-        {
-            return Err(Error::Invalid.into());
-        }
-        self.check_none_lost(waiter.client, inode, oldest)?;
-        self.admit_append(waiter.client, inode, length)?;
-        let offset = self.end_of_backlog(inode);
-        if self.must_wait_for_placement(inode, offset) {
-            return Err(Halt::Wait(inode));
-        }
-        let serial = self.enqueue_direct(inode, waiter);
-        let range = offset..offset + length;
-        self.plan_chunks(inode, indexes(&range), offered);
-        let placements = self.placements_mut(inode);
-        placements.bytes += length;
-        placements.pending.insert(key, Pending { serial, range, progress: Progress::Writing });
-        Ok(Reply::Placed(self.placement(inode, key).expect("it was just made")))
+        let direct = self.backlogs.get(&inode).map(|backlog| &backlog.direct);
+        let is_full = direct.is_some_and(|it| it.records.len() >= RECORDS_MAX || it.bytes >= BYTES_MAX);
+        let ordered = match direct.and_then(|direct| direct.records.get(&key)) {
+            Some(record) => Ordered { serial: record.serial, durable_below: Serial(0) },
+            None if !(1..=DIRECT_APPEND_BYTES_MAX).contains(&length)
+                || self.sessions[&key.0].backlogged.contains(&key.1) =>
+            {
+                return Err(Error::Invalid.into());
+            }
+            None if is_full => return Err(Halt::Wait(inode)),
+            None => self.enqueue_direct(waiter, inode, length, oldest)?,
+        };
+        let may_return = !self.is_end_overwritable(inode);
+        Ok(Reply::OrderedDirect { ordered, as_of: self.next_serial(), may_return })
     }
 
-    /// Takes a writer's report. A record that was written is answered from its outcome, once it is published.
-    pub(super) fn finish_append(
+    /// Takes a writer's report on its last placement. Answers with a new one, or with the record's outcome.
+    pub(super) fn place_direct(
         &mut self,
         waiter: &Waiter,
         inode: InodeId,
-        placed_by: u64,
-        written: Option<Serial>,
-        has_poor_chain: bool,
+        ordered_by: u64,
+        offered: &Stripe,
+        report: Option<(Serial, Filled)>,
     ) -> Attempt<Reply> {
-        // A delayed copy of that call must not get a placement, which nobody would fill.
-        self.session(waiter.client).failed.insert(placed_by, Error::Recalled);
-        let placements = &mut self.backlogs.get_mut(&inode).ok_or(Error::Recalled)?.placements;
-        let pending = placements.pending.get_mut(&(waiter.client, placed_by)).ok_or(Error::Recalled)?;
-        if pending.progress == Progress::Writing {
-            let is_written = written == Some(pending.serial) || Bug::WithdrawnAppendPublished.is_on();
-            pending.progress =
-                if is_written { Progress::Written(waiter.sequence) } else { Progress::Withdrawn };
-            placements.wants_new_stripe |= has_poor_chain;
-            self.unwritten.insert(inode);
+        let key = (waiter.client, ordered_by);
+        if let Some(&outcome) = self.tree.outcomes.get(&key) {
+            return self.explain(waiter, outcome);
+        } else if !(1..=STRIPE_CHAINS_MAX).contains(&offered.width()) {
+            return Err(Error::Invalid.into());
         }
-        match written {
-            None => Ok(Reply::Done),
-            Some(_) if pending.progress == Progress::Written(waiter.sequence) => Err(Halt::Wait(inode)),
-            Some(_) => Err(Error::Recalled.into()),
-        }
-    }
-
-    /// Publishes the record at the front of the backlog if it is written, and cancels it if it never will be. Returns
-    /// whether it was published. The file must have no job, which could bind one of the same chunks.
-    pub(super) fn decide_placement(&mut self, inode: InodeId, key: Key) -> bool {
-        let placements = &self.backlogs[&inode].placements;
-        let Pending { range, progress, .. } = &placements.pending[&key];
-        let (range, chunks) = (range.clone(), placements.planned.slice(indexes(range)));
-        let file = &self.tree.inodes[&inode];
-        assert_eq!(range.start, file.record.size, "the placements of inode {inode} have moved");
-        // A write into a hole may have had one of these chunks bound on another chain.
-        let is_in_place =
-            chunks.places().all(|(index, place)| file.layout.place(index).is_none_or(|bound| bound == place));
-        match *progress {
-            Progress::Writing if self.sessions.contains_key(&key.0) && !self.is_lapsed(key.0) => {}
-            Progress::Written(sequence) if is_in_place => {
-                self.placements_mut(inode).remove(key);
-                self.bind(inode, chunks);
-                self.conclude_batch(inode, 1, |volume, _| {
-                    volume.conclude(key.0, sequence, Outcome::Appended { offset: range.start });
-                });
-                self.grow(inode, range.end);
-                return true;
+        let direct = &mut self.backlogs.get_mut(&inode).ok_or(Error::Revoked)?.direct;
+        match (&mut direct.records.get_mut(&key).ok_or(Error::Revoked)?.placed, report) {
+            (Some(placed), Some((id, filled))) if placed.id == id => {
+                if placed.filled.is_none() {
+                    placed.filled = Some(filled);
+                    direct.wants_new_stripe |= filled == Filled::Written { has_poor_chain: true };
+                    self.unwritten.insert(inode);
+                }
+                return Err(Halt::Wait(inode));
             }
-            _ if Bug::CancelledAppendsUnfenced.is_on() => self.cancel_placements(inode),
-            _ => self.add_taint(inode, Taint::Ragged),
+            (Some(_), _) => {}
+            // If the file cannot be repaired, the whole backlog is lost, and this call is answered from that.
+            (None, _) => self.place_all(inode, offered).map_err(|_| Halt::Wait(inode))?,
         }
-        false
+        Ok(Reply::Placed(self.placement(inode, key)))
     }
 
-    /// For a file that has been tainted, since its repair will clear whatever they have written.
+    /// Publishes the direct record at the front of the backlog if it is written, and cancels all placements if it will
+    /// not be. Returns whether the record has left the backlog. The file must have no job, which could bind its chunks.
+    pub(super) fn decide_direct(&mut self, inode: InodeId, key: Key) -> bool {
+        let DirectRecord { length, placed, .. } = self.backlogs[&inode].direct.records[&key];
+        let loss = match placed {
+            Some(Placed { offset, filled: Some(filled), .. })
+                if matches!(filled, Filled::Written { .. }) || Bug::UnwrittenAppendPublished.is_on() =>
+            {
+                if self.publish_direct(inode, key, offset..offset + length) {
+                    return true;
+                }
+                None
+            }
+            Some(Placed { filled: Some(Filled::Refused { is_full }), .. }) => {
+                Some(if is_full { Loss::NoSpace } else { Loss::Damaged })
+            }
+            Some(Placed { filled: Some(_), .. }) => None,
+            _ if self.is_writer_lost(inode, key.0) => Some(Loss::Overtaken),
+            _ => return false,
+        };
+        if Bug::CancelledAppendsUnfenced.is_on() {
+            self.cancel_placements(inode);
+        } else {
+            self.add_taint(inode, Taint::Ragged);
+        }
+        loss.inspect(|&loss| self.lose_records_of(inode, key.0, loss)).is_some()
+    }
+
+    /// For a file that has been tainted, since its repair will clear whatever was written to them.
     pub(super) fn cancel_placements(&mut self, inode: InodeId) {
-        let Some(backlog) = self.backlogs.get_mut(&inode) else { return };
-        if !std::mem::take(&mut backlog.placements).pending.is_empty() {
-            self.drop_direct_records(inode);
+        if self.backlogs.get_mut(&inode).is_some_and(|backlog| backlog.direct.cancel_placements()) {
             self.littered.insert(inode);
             self.woken.insert(inode);
         }
     }
 
-    fn placement(&self, inode: InodeId, key: Key) -> Option<Placement> {
-        let placements = &self.backlogs.get(&inode)?.placements;
-        let Pending { serial, range, .. } = placements.pending.get(&key)?;
-        Some(Placement {
-            serial: *serial,
-            epoch: self.tree.periods[&inode].epoch,
-            offset: range.start,
-            chunks: placements.planned.slice(indexes(range)),
-            bound: self.tree.inodes[&inode].layout.slice(indexes(range)),
-        })
+    /// A silent writer's appends may have returned, so they are kept for it until someone else wants the file.
+    fn is_writer_lost(&self, inode: InodeId, client: ClientId) -> bool {
+        let is_wanted = || {
+            let mut waiters = self.waiters.get(&inode).into_iter().flatten();
+            waiters.any(|waiter| waiter.client != client) || self.has_backlog_of_others(inode, client)
+        };
+        let is_forgotten = || self.tree.orphans.contains(&inode) && self.leases.get(inode, client).is_none();
+        !self.sessions.contains_key(&client) || self.is_lapsed(client) && (is_wanted() || is_forgotten())
     }
 
-    /// Whether there are too many, or the leader's own job may be choosing a chain for the chunk at `offset`.
-    fn must_wait_for_placement(&self, inode: InodeId, offset: u64) -> bool {
-        let Some(backlog) = self.backlogs.get(&inode) else { return false };
-        let index = offset / u64::from(CHUNK_BYTES);
-        let is_undecided = backlog.placements.planned.place(index).is_none()
-            && self.tree.inodes[&inode].layout.place(index).is_none();
-        backlog.placements.pending.len() >= PLACEMENTS_MAX || is_undecided && self.is_busy(inode)
+    /// Returns false if a write into a hole has had one of the record's chunks bound on another chain.
+    fn publish_direct(&mut self, inode: InodeId, key: Key, range: Range<u64>) -> bool {
+        let chunks = self.backlogs[&inode].direct.planned.slice(indexes(&range));
+        let file = &self.tree.inodes[&inode];
+        assert_eq!(range.start, file.record.size, "the placements of inode {inode} have moved");
+        if chunks.places().any(|(index, place)| file.layout.place(index).is_some_and(|bound| bound != place))
+        {
+            return false;
+        }
+        self.bind(inode, chunks);
+        let outcome = Outcome::Appended { offset: range.start };
+        self.conclude_batch(inode, 1, |volume, _| volume.conclude(key.0, key.1, outcome));
+        self.grow(inode, range.end);
+        true
+    }
+
+    fn placement(&self, inode: InodeId, key: Key) -> Placement {
+        let direct = &self.backlogs[&inode].direct;
+        let DirectRecord { length, placed, .. } = direct.records[&key];
+        let Placed { id, offset, .. } = placed.expect("the record has been placed");
+        let indexes = indexes(&(offset..offset + length));
+        Placement {
+            id,
+            epoch: self.tree.periods[&inode].epoch,
+            offset,
+            chunks: direct.planned.slice(indexes.clone()),
+            bound: self.tree.inodes[&inode].layout.slice(indexes),
+        }
+    }
+
+    /// Places every direct record that has no placement. There must be one.
+    fn place_all(&mut self, inode: InodeId, offered: &Stripe) -> Attempt {
+        self.complete_backlog(inode)?;
+        self.begin_sequencing(inode)?;
+        let direct = &self.backlogs[&inode].direct;
+        let unplaced = Vec::from_iter(self.direct_ranges_from_last(inode).take(direct.unplaced));
+        let first = indexes(&unplaced[unplaced.len() - 1].1).start;
+        // The leader's own job may be choosing a chain for that chunk.
+        if self.is_busy(inode)
+            && direct.planned.place(first).or(self.tree.inodes[&inode].layout.place(first)).is_none()
+        {
+            return Err(Halt::Wait(inode));
+        }
+        for (key, range) in unplaced.into_iter().rev() {
+            self.plan_chunks(inode, indexes(&range), offered);
+            let placed = Some(Placed { id: self.next_serial(), offset: range.start, filled: None });
+            let direct = self.direct_mut(inode);
+            direct.records.entry(key).and_modify(|record| record.placed = placed);
+            direct.unplaced -= 1;
+        }
+        Ok(())
     }
 
     fn plan_chunks(&mut self, inode: InodeId, indexes: Range<u64>, offered: &Stripe) {
@@ -207,24 +263,24 @@ impl Volume {
         let stripe = self.next_stripe(inode, generation, offered);
         let mut chunks = Layout::from_iter([Run { indexes: indexes.clone(), generation, stripe }]);
         chunks.overlay(&self.tree.inodes[&inode].layout.slice(indexes.clone()));
-        let planned = &mut self.placements_mut(inode).planned;
+        let planned = &mut self.direct_mut(inode).planned;
         chunks.overlay(&planned.slice(indexes));
         planned.overlay(&chunks);
     }
 
     /// Every writer offers a stripe of its own. Keeping to one for a good while keeps the layout small.
     fn next_stripe(&mut self, inode: InodeId, generation: u64, offered: &Stripe) -> Stripe {
-        let placements = &mut self.backlogs.get_mut(&inode).expect("the file is marked").placements;
+        let direct = &mut self.backlogs.get_mut(&inode).expect("the file is marked").direct;
         let published = self.tree.inodes[&inode].layout.runs().last();
-        let latest = placements.planned.runs().last().or(published);
+        let latest = direct.planned.runs().last().or(published);
         let Some(latest) = latest.filter(|run| run.generation == generation) else { return offered.clone() };
         let used = published.filter(|run| run.stripe == latest.stripe).map_or(0, Run::length);
-        let is_unwanted = std::mem::take(&mut placements.wants_new_stripe) && used >= offered.width() as u64;
+        let is_unwanted = std::mem::take(&mut direct.wants_new_stripe) && used >= offered.width() as u64;
         let is_narrow = 2 * latest.stripe.width() <= offered.width();
         if is_unwanted || is_narrow || used >= STRIPE_CHUNKS_MAX { offered } else { &latest.stripe }.clone()
     }
 
-    fn placements_mut(&mut self, inode: InodeId) -> &mut Placements {
-        &mut self.backlogs.get_mut(&inode).expect("a file with placements is marked").placements
+    fn direct_mut(&mut self, inode: InodeId) -> &mut DirectRecords {
+        &mut self.backlogs.get_mut(&inode).expect("a file with records is marked").direct
     }
 }

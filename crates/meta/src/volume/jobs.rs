@@ -106,7 +106,7 @@ impl Volume {
         let file = &self.tree.inodes[&inode];
         let (offset, length) = (file.record.size, records.iter().map(Bytes::len).sum::<usize>());
         let written = indexes(&(offset..offset + length as u64));
-        let planned = self.backlogs.get(&inode).map(|it| it.placements.planned().slice(written.clone()));
+        let planned = self.backlogs.get(&inode).map(|it| it.direct.planned().slice(written.clone()));
         let (bound, planned) = (file.layout.slice(written), planned.unwrap_or_default());
         let running = Running::Write { appends: records.len(), holes: holes.clone() };
         self.start(

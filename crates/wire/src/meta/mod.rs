@@ -31,7 +31,7 @@
 //! `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
 //! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
 //!
-//! The exception is [`Operation::Order`], which is answered before it is durable. Its client keeps the record,
+//! The exceptions are [`Operation::Order`] and `OrderDirect`, which are answered before they are durable. The client keeps the record,
 //! and counts the call as in flight, until it hears that it is; meanwhile every `Join` lists it.
 //!
 //! Meta sets owners and inherits groups. Checking permissions is the client's job.
@@ -62,9 +62,9 @@ pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the identity of a mount. Meta counts mounts' sessions apart, so that other clients cannot crowd them out.
 pub const MOUNT_BIT: u64 = 1 << 62;
-/// The most that [`Operation::Append`] takes. A longer append needs [`Operation::PlaceAppend`].
+/// The most that [`Operation::Append`] takes. A longer append needs [`Operation::OrderDirect`].
 pub const APPEND_BYTES_MAX: usize = 1 << 20;
-/// The most that [`Operation::PlaceAppend`] takes.
+/// The most that [`Operation::OrderDirect`] takes.
 pub const DIRECT_APPEND_BYTES_MAX: u64 = 16 << 20;
 /// The most that one [`Operation::Reserve`] covers.
 pub const RESERVE_BYTES_MAX: u64 = 1 << 30;
@@ -156,6 +156,8 @@ pub struct Unwritten {
     pub sequence: u64,
     pub serial: Serial,
     pub bytes: Bytes,
+    /// Set, and `bytes` empty, for a record of [`Operation::OrderDirect`].
+    pub direct_length: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -366,24 +368,22 @@ pub enum Operation {
         bytes: Bytes,
         oldest: Option<Serial>,
     },
-    /// Begins an append whose bytes the client writes to the chains itself. It needs no lease, and the client must not
-    /// pin one until the append has ended. `stripe` offers healthy chains for new chunks, and `oldest` is as for `Order`.
-    /// Answered with [`Reply::Placed`]. `FinishAppend` must follow, even if the client gives up waiting for the answer.
-    PlaceAppend {
+    /// As `Order`, for a record whose bytes the client writes to the chains itself. Answered with
+    /// [`Reply::OrderedDirect`]. Later appends wait for the record, so the client must not give up on this call.
+    OrderDirect {
         inode: InodeId,
         length: u64,
-        stripe: Stripe,
         oldest: Option<Serial>,
     },
-    /// Ends the append that the call with the sequence number `placed_by` began. `written` names the placement whose
-    /// bytes are all on their chains, and is answered with [`Reply::Appended`]; `None` withdraws the record.
-    /// [`Error::Recalled`] means that the placement was cancelled: the record is not in the file, and may be sent again.
-    FinishAppend {
+    /// Follows the `OrderDirect` with the sequence number `ordered_by`, and is repeated for as long as it is answered
+    /// with [`Reply::Placed`]: the client writes the record there, and gives the placement's id and the result as
+    /// its next `report`. The last answer is [`Reply::Appended`], or the reason why the record is lost. `stripe`
+    /// offers healthy chains for new chunks. The client must not pin a lease meanwhile.
+    PlaceDirect {
         inode: InodeId,
-        placed_by: u64,
-        written: Option<Serial>,
-        /// One of the placement's chains looks unhealthy, so later chunks should go elsewhere.
-        has_poor_chain: bool,
+        ordered_by: u64,
+        stripe: Stripe,
+        report: Option<(Serial, Filled)>,
     },
     /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest` on,
     /// has been lost.
@@ -529,6 +529,13 @@ pub enum Reply {
         offset: u64,
     },
     Ordered(Ordered),
+    OrderedDirect {
+        ordered: Ordered,
+        /// It is this, and not the record's serial, that must not be below the client's floor.
+        as_of: Serial,
+        /// Otherwise the append returns only once it is durable, because an overwrite could overtake it.
+        may_return: bool,
+    },
     Placed(Placement),
     Conflict(Option<Lock>),
     Usage(Usage),
@@ -576,8 +583,8 @@ pub struct Ordered {
 /// Where a client is to write a record that it appends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// The record's place in the order. Once it is published, the client's records below this are durable.
-    pub serial: Serial,
+    /// Tells it from the record's earlier and later placements.
+    pub id: Serial,
     /// To write under.
     pub epoch: Epoch,
     pub offset: u64,
@@ -585,6 +592,17 @@ pub struct Placement {
     pub chunks: Layout,
     /// Those that exist for certain. The others are created by whichever writer comes first.
     pub bound: Layout,
+}
+
+/// What came of writing a record to its [`Placement`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Filled {
+    /// Every byte is on its chain. With `has_poor_chain`, one of those looks unhealthy, and later chunks should avoid it.
+    Written { has_poor_chain: bool },
+    /// Some bytes may be missing, or may yet land. The client wants another placement.
+    GivenUp,
+    /// The same, but the client will not try again. The record is lost, with its writer's later ones.
+    Refused { is_full: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

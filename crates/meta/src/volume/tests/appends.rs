@@ -7,7 +7,13 @@ use crate::volume::sessions::LAPSE_AFTER;
 fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> Unwritten {
     let response = rig.call(client, Operation::Order { inode, bytes: vec![byte].into(), oldest: None });
     let Ok(Reply::Ordered(Ordered { serial, .. })) = response else { panic!("{response:?}") };
-    Unwritten { inode, sequence: rig.peer(client).sequence, serial, bytes: vec![byte].into() }
+    Unwritten {
+        inode,
+        sequence: rig.peer(client).sequence,
+        serial,
+        bytes: vec![byte].into(),
+        direct_length: None,
+    }
 }
 
 fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<Unwritten>) {

@@ -1,76 +1,104 @@
 use super::*;
+use crate::tree::{Loss, Outcome};
 use crate::volume::Work;
 use crate::volume::sessions::LAPSE_AFTER;
 
-fn ask_for_place(inode: InodeId, length: u64, oldest: Option<Serial>) -> Operation {
-    Operation::PlaceAppend { inode, length, stripe: (10..20).map(ChainId).collect(), oldest }
+const WRITTEN: Filled = Filled::Written { has_poor_chain: false };
+
+/// A record that has been ordered.
+#[derive(Clone, Copy)]
+struct Direct {
+    client: ClientId,
+    inode: InodeId,
+    ordered_by: u64,
+    serial: Serial,
 }
 
-/// Returns the placement, and the call that reports it written.
-fn place(rig: &mut Rig, client: ClientId, inode: InodeId, length: u64) -> (Placement, Operation) {
-    let ticket = rig.send(client, ask_for_place(inode, length, None));
-    let placed_by = rig.peer(client).sequence;
-    let response = rig.wait(ticket, 2 * TICK);
+impl Direct {
+    fn order(rig: &mut Rig, client: ClientId, inode: InodeId, length: u64) -> Self {
+        let ticket = rig.send(client, Operation::OrderDirect { inode, length, oldest: None });
+        let ordered_by = rig.peer(client).sequence;
+        let response = rig.wait(ticket, 2 * TICK);
+        let Some(Ok(Reply::OrderedDirect { ordered, .. })) = response else { panic!("{response:?}") };
+        Self { client, inode, ordered_by, serial: ordered.serial }
+    }
+
+    fn send(self, rig: &mut Rig, report: Option<(Serial, Filled)>) -> Ticket {
+        let Self { client, inode, ordered_by, .. } = self;
+        let stripe = Vec::from_iter((10..20).map(ChainId)).into();
+        rig.send(client, Operation::PlaceDirect { inode, ordered_by, stripe, report })
+    }
+
+    fn place(self, rig: &mut Rig) -> Placement {
+        let ticket = self.send(rig, None);
+        placed(rig.answer(ticket))
+    }
+
+    fn await_durable(self, rig: &mut Rig) -> Response {
+        rig.call(self.client, Operation::AwaitAppends { inode: self.inode, oldest: self.serial })
+    }
+}
+
+fn placed(response: Option<Response>) -> Placement {
     let Some(Ok(Reply::Placed(placement))) = response else { panic!("{response:?}") };
-    let written = Some(placement.serial);
-    (placement, Operation::FinishAppend { inode, placed_by, written, has_poor_chain: false })
+    placement
 }
 
-fn order(rig: &mut Rig, client: ClientId, inode: InodeId, length: usize) -> Serial {
-    let ticket = rig.send(client, Operation::Order { inode, bytes: vec![1; length].into(), oldest: None });
-    let response = rig.wait(ticket, 2 * TICK);
-    let Some(Ok(Reply::Ordered(ordered))) = response else { panic!("{response:?}") };
-    ordered.serial
+fn order_small(rig: &mut Rig, client: ClientId, inode: InodeId, length: usize) {
+    rig.call(client, Operation::Order { inode, bytes: vec![1; length].into(), oldest: None }).unwrap();
 }
 
 #[test]
 fn a_small_record_between_large_ones_is_written_to_the_chunk_that_they_agreed_on() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
-    let (_, first_written) = place(&mut rig, A, inode, CHUNK - 12);
-    order(&mut rig, C, inode, 5);
-    let (second, second_written) = place(&mut rig, B, inode, 2 * CHUNK);
-    assert_eq!(second.offset, CHUNK + 3);
-    let waiting = rig.send(B, second_written);
+    let first = Direct::order(&mut rig, A, inode, CHUNK - 12);
+    order_small(&mut rig, C, inode, 5);
+    let second = Direct::order(&mut rig, B, inode, 2 * CHUNK);
+    let [early, late] = [first, second].map(|record| record.place(&mut rig));
+    assert_eq!([early.offset, late.offset], [10, CHUNK + 3]);
+    let waiting = second.send(&mut rig, Some((late.id, WRITTEN)));
     assert!(rig.wait(waiting, 2 * TICK).is_none() && rig.jobs.is_empty());
 
-    assert_eq!(rig.call(A, first_written), Ok(Reply::Appended { offset: 10 }));
+    first.send(&mut rig, Some((early.id, WRITTEN)));
+    rig.settle();
     let Work::Write { offset, planned, .. } = rig.jobs[0].work.clone() else { panic!("{:?}", rig.jobs) };
-    assert_eq!((offset, planned.place(1)), (CHUNK - 2, second.chunks.place(1)));
+    assert_eq!((offset, planned.place(1)), (CHUNK - 2, late.chunks.place(1)));
     rig.finish(Ok(planned.slice(1..2)));
     assert_eq!(rig.answer(waiting), Some(Ok(Reply::Appended { offset: CHUNK + 3 })));
-    assert_eq!(rig.volume.tree.inodes[&inode].layout.slice(1..4), second.chunks);
+    assert_eq!(rig.volume.tree.inodes[&inode].layout.slice(1..4), late.chunks);
 }
 
 #[test]
-fn records_behind_that_of_a_silent_writer_move_up_after_a_fence() {
+fn a_silent_writer_loses_its_records_only_to_another_which_moves_up_after_a_fence() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
-    let (_, late) = place(&mut rig, A, inode, CHUNK);
-    let (_, written) = place(&mut rig, B, inode, CHUNK);
+    let silent = Direct::order(&mut rig, A, inode, CHUNK);
+    silent.place(&mut rig);
+    order_small(&mut rig, A, inode, 5);
     rig.peer(A).manner = Manner::Silent;
-    let waiting = rig.send(B, written);
-    assert_eq!(rig.wait(waiting, LAPSE_AFTER + POLL_WAIT), Some(Err(Error::Recalled)));
+    rig.pass(LAPSE_AFTER + 2 * POLL_WAIT);
+    assert!(rig.volume.has_backlog(inode));
 
-    let again = rig.send(B, ask_for_place(inode, CHUNK, None));
-    assert_eq!(rig.wait(again, 2 * TICK), None);
+    let waiting = Direct::order(&mut rig, B, inode, CHUNK).send(&mut rig, None);
+    assert_eq!(rig.wait(waiting, 2 * TICK), None);
     assert!(matches!(rig.jobs[0].work, Work::Repair { trim: Some((0, _, 10)), .. }));
     rig.finish(Ok(Layout::default()));
-    assert!(matches!(rig.answer(again), Some(Ok(Reply::Placed(Placement { offset: 10, .. })))));
-    rig.rejoin(A, vec![]);
-    assert_eq!(rig.call(A, late), Err(Error::Recalled));
+    assert_eq!(placed(rig.answer(waiting)).offset, 10);
+    assert_eq!(rig.volume.tree.outcomes[&(A, silent.ordered_by)], Outcome::Lost(Loss::Overtaken));
 }
 
 #[test]
-fn a_large_record_does_not_follow_one_of_its_writers_that_was_lost() {
+fn a_record_that_the_chains_refuse_takes_its_writers_later_ones_with_it() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
-    let serial = order(&mut rig, A, inode, 1);
-    let (_, written) = place(&mut rig, A, inode, CHUNK);
-    let waiting = rig.send(A, written);
-    rig.finish(Err(JobError::NoSpace));
-    assert_eq!(rig.answer(waiting), Some(Err(Error::Recalled)));
-    assert_eq!(rig.call(A, ask_for_place(inode, CHUNK, Some(serial))), Err(Error::NoSpace));
+    let [refused, later] = [(); 2].map(|()| Direct::order(&mut rig, A, inode, CHUNK));
+    let id = refused.place(&mut rig).id;
+    let ticket = refused.send(&mut rig, Some((id, Filled::Refused { is_full: true })));
+    assert_eq!(rig.answer(ticket), Some(Err(Error::NoSpace)));
+    assert_eq!(later.await_durable(&mut rig), Err(Error::NoSpace));
+    let next = Operation::OrderDirect { inode, length: CHUNK, oldest: Some(refused.serial) };
+    assert_eq!(rig.call(A, next), Err(Error::NoSpace));
 }
 
 #[test]
@@ -78,6 +106,7 @@ fn records_that_are_still_being_written_count_against_the_quota() {
     let mut rig = Rig::new();
     let inode = rig.make(ROOT, "log", Kind::File);
     rig.ask(Request::SetQuota(vec![Limit::Bytes(Some(3 * CHUNK))])).unwrap();
-    place(&mut rig, A, inode, 2 * CHUNK);
-    assert_eq!(rig.call(B, ask_for_place(inode, 2 * CHUNK, None)), Err(Error::ByteQuota));
+    Direct::order(&mut rig, A, inode, 2 * CHUNK);
+    let second = Operation::OrderDirect { inode, length: 2 * CHUNK, oldest: None };
+    assert_eq!(rig.call(B, second), Err(Error::ByteQuota));
 }

@@ -80,11 +80,12 @@ pub struct Client {
     ranges: Ranges,
     log: Option<InodeId>,
     writing: Option<Writing>,
-    direct_append: Option<DirectAppend>,
+    /// By the sequence number of the call that orders each.
+    direct_appends: BTreeMap<u64, DirectAppend>,
     /// Every append to the log that was acknowledged.
     appended: Vec<Appended>,
-    /// Appends that have their places, by file and serial, each with its sequence number.
-    kept: BTreeMap<(InodeId, Serial), (u64, Bytes)>,
+    /// Appends that have their places, by file and serial. A direct one has its label for its bytes.
+    kept: BTreeMap<(InodeId, Serial), Unwritten>,
     /// When each call in flight was first sent.
     began: BTreeMap<u64, u64>,
     /// When each question about the log's size was asked, and its answer.
@@ -117,7 +118,7 @@ impl Client {
             ranges: Ranges::default(),
             log: None,
             writing: None,
-            direct_append: None,
+            direct_appends: BTreeMap::new(),
             appended: Vec::new(),
             kept: BTreeMap::new(),
             began: BTreeMap::new(),
@@ -133,7 +134,7 @@ impl Client {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.writing.is_some() || self.direct_append.is_some() || !self.ranges.is_empty()
+        self.writing.is_some() || !self.direct_appends.is_empty() || !self.ranges.is_empty()
     }
 
     fn is_pinned(&self, inode: InodeId) -> bool {
@@ -221,50 +222,45 @@ impl Client {
 
     fn append(&mut self, inode: InodeId) -> Operation {
         let bytes = self.record().into();
-        if self.direct_append.is_none() && self.random.random_ratio(1, 3) {
-            self.direct_append = Some(DirectAppend::new(inode, bytes, self.step, &mut self.random));
-            return self.ask_for_place();
+        let oldest = self.kept.keys().find(|key| key.0 == inode).map(|key| key.1);
+        if self.direct_appends.len() < 2 && self.random.random_ratio(1, 3) {
+            let append = DirectAppend::new(inode, bytes, &mut self.random);
+            let length = append.length;
+            self.direct_appends.insert(self.sequence + 1, append);
+            return Operation::OrderDirect { inode, length, oldest };
         }
         if self.random.random_ratio(1, 4) {
             return Operation::Append { inode, bytes };
         }
-        Operation::Order {
-            inode,
-            bytes,
-            oldest: self.kept.keys().find(|key| key.0 == inode).map(|key| key.1),
+        Operation::Order { inode, bytes, oldest }
+    }
+
+    fn ask_for_place(&mut self, ordered_by: u64) {
+        let operation = self.direct_appends[&ordered_by].ask_for_place(ordered_by, &mut self.random);
+        self.call(vec![], operation);
+    }
+
+    pub fn append_written(&mut self, ordered_by: u64, has_landed: bool) {
+        if self.direct_appends.get_mut(&ordered_by).unwrap().written(has_landed) {
+            self.ask_for_place(ordered_by);
         }
     }
 
-    fn ask_for_place(&mut self) -> Operation {
-        let append = self.direct_append.as_mut().unwrap();
-        let oldest = self.kept.keys().find(|key| key.0 == append.inode).map(|key| key.1);
-        append.ask_for_place(self.sequence + 1, oldest, &mut self.random)
-    }
-
-    pub fn append_written(&mut self, has_landed: bool) {
-        if let Some(report) = self.direct_append.as_mut().unwrap().written(has_landed) {
-            self.call(vec![], report);
-        }
-    }
-
-    fn continue_direct_append(&mut self, response: Response) {
+    fn continue_direct_append(&mut self, ordered_by: u64, response: Response) {
+        let append = self.direct_appends.get_mut(&ordered_by).unwrap();
         match response {
+            Ok(Reply::OrderedDirect { .. }) => self.ask_for_place(ordered_by),
             Ok(Reply::Placed(placement)) => {
-                let writes = self.direct_append.as_mut().unwrap().placed(&placement);
-                self.outbox.extend(writes.into_iter().map(|write| Event::AppendWrite(self.index, write)));
+                let send = |write| Event::AppendWrite(self.index, ordered_by, write);
+                self.outbox.extend(append.placed(&placement).into_iter().map(send));
             }
             Ok(Reply::Appended { offset }) => {
-                let DirectAppend { inode, label: bytes, length, began, .. } =
-                    self.direct_append.take().unwrap();
-                let (during, offset) = (began..self.step, Some(offset));
-                let appended = Appended { bytes, length, during, offset, is_doubted: false };
-                self.appended.extend((Some(inode) == self.log).then_some(appended));
+                let noted = self.appended.iter_mut().find(|it| it.bytes == append.label);
+                noted.into_iter().for_each(|it| it.offset = Some(offset));
+                self.kept.retain(|_, kept| kept.sequence != ordered_by);
+                self.direct_appends.remove(&ordered_by);
             }
-            Ok(Reply::Done) | Err(Error::Recalled) => {
-                let again = self.ask_for_place();
-                self.call(vec![], again);
-            }
-            Err(Error::Stale | Error::Revoked) => self.direct_append = None,
+            Err(Error::Stale | Error::Revoked) => _ = self.direct_appends.remove(&ordered_by),
             other => panic!("{other:?}"),
         }
     }
@@ -445,8 +441,8 @@ impl Client {
         let Some((call, joined)) = self.calls.get(&sequence).zip(self.joined) else {
             return self.unsent.push(sequence);
         };
-        let settled =
-            *self.calls.keys().chain(self.kept.values().map(|(sequence, _)| sequence)).min().unwrap();
+        let kept = self.kept.values().map(|kept| &kept.sequence).chain(self.direct_appends.keys());
+        let settled = *self.calls.keys().chain(kept).min().unwrap();
         self.outbox.push(Event::Request(self.index, Request::Call(Call { joined, settled, ..call.clone() })));
     }
 
@@ -463,15 +459,17 @@ impl Client {
                 locked: false,
             })
         };
+        let listed = |kept: &Unwritten| {
+            let bytes = if kept.direct_length.is_some() { Bytes::new() } else { kept.bytes.clone() };
+            Unwritten { bytes, ..kept.clone() }
+        };
         let request = match self.joined {
             Some(joined) => Request::Poll(Poll { client: self.id, joined, received: self.received }),
             None => Request::Join(Join {
                 client: self.id,
                 floor: self.floor,
                 claims: self.known.iter().filter_map(claim).collect(),
-                appends: Vec::from_iter(self.kept.iter().map(|(&(inode, serial), (sequence, bytes))| {
-                    Unwritten { inode, sequence: *sequence, serial, bytes: bytes.clone() }
-                })),
+                appends: self.kept.values().map(listed).collect(),
                 last: true,
             }),
         };
@@ -493,7 +491,10 @@ impl Client {
                     self.unsent.push(call.sequence);
                 }
             }
-            (Request::Call(call), Ok(Reply::Ordered(ordered))) if Some(ordered.serial) < self.floor => {
+            (
+                Request::Call(call),
+                Ok(Reply::Ordered(Ordered { serial: as_of, .. }) | Reply::OrderedDirect { as_of, .. }),
+            ) if Some(as_of) < self.floor => {
                 self.unsent.push(call.sequence);
             }
             (Request::Call(call), response) => {
@@ -503,7 +504,7 @@ impl Client {
                 self.calls.remove(&call.sequence);
                 self.unsent.retain(|&sequence| sequence != call.sequence);
                 self.root.answered(&call, &response, self.floor);
-                self.answered(call.operation, response, now);
+                self.answered(call.sequence, call.operation, response, now);
             }
             (request, response) => {
                 if let Some((_, sent)) = self.keeper.take_if(|(waiting, _)| *waiting == request) {
@@ -562,13 +563,20 @@ impl Client {
 
     fn note_appends(&mut self, call: &Call, response: &Response) {
         let during = self.began.remove(&call.sequence).unwrap()..self.step;
+        let record = self.record_of(call);
         let mut forget = |inode, serials: Range<Serial>| {
             Vec::from_iter(self.kept.extract_if(.., |key, _| key.0 == inode && serials.contains(&key.1)))
         };
         match (&call.operation, response) {
-            (&Operation::Order { inode, ref bytes, oldest }, Ok(Reply::Ordered(ordered))) => {
+            (
+                &(Operation::Order { inode, oldest, .. } | Operation::OrderDirect { inode, oldest, .. }),
+                &Ok(Reply::Ordered(ordered) | Reply::OrderedDirect { ordered, .. }),
+            ) => {
                 oldest.map(|oldest| forget(inode, oldest..ordered.durable_below));
-                self.kept.insert((inode, ordered.serial), (call.sequence, bytes.clone()));
+                let ((_, bytes, length), serial) = (record.clone().unwrap(), ordered.serial);
+                let direct_length = call.operation.record().is_none().then_some(length);
+                let kept = Unwritten { inode, sequence: call.sequence, serial, bytes, direct_length };
+                self.kept.insert((inode, serial), kept);
             }
             // Later ones may have come since.
             (&Operation::AwaitAppends { inode, oldest }, Ok(_)) => {
@@ -576,7 +584,7 @@ impl Client {
             }
             (&Operation::AwaitAppends { inode, .. }, Err(_)) => {
                 assert!(self.was_lapsed, "only a silent host loses its appends");
-                for (_, (_, bytes)) in forget(inode, Serial(0)..Serial(u64::MAX)) {
+                for (_, Unwritten { bytes, .. }) in forget(inode, Serial(0)..Serial(u64::MAX)) {
                     self.appended
                         .iter_mut()
                         .filter(|it| it.bytes == bytes)
@@ -590,17 +598,28 @@ impl Client {
             }
             _ => {}
         }
-        if let (Operation::Append { inode, bytes } | Operation::Order { inode, bytes, .. }, Ok(reply)) =
-            (&call.operation, response)
-            && Some(*inode) == self.log
+        if let (Some((inode, bytes, length)), Ok(reply)) = (record, response)
+            && Some(inode) == self.log
         {
             let offset = if let Reply::Appended { offset } = reply { Some(*offset) } else { None };
-            let (bytes, length) = (bytes.clone(), bytes.len() as u64);
             self.appended.push(Appended { bytes, length, during, offset, is_doubted: false });
         }
     }
 
-    fn answered(&mut self, operation: Operation, response: Response, now: Moment) {
+    /// The file, first bytes and length of the record that a call appends.
+    fn record_of(&self, call: &Call) -> Option<(InodeId, Bytes, u64)> {
+        match call.operation {
+            Operation::Append { inode, ref bytes } | Operation::Order { inode, ref bytes, .. } => {
+                Some((inode, bytes.clone(), bytes.len() as u64))
+            }
+            Operation::OrderDirect { inode, length, .. } => {
+                Some((inode, self.direct_appends[&call.sequence].label.clone(), length))
+            }
+            _ => None,
+        }
+    }
+
+    fn answered(&mut self, sequence: u64, operation: Operation, response: Response, now: Moment) {
         match (operation, response) {
             (Operation::Reserve { bytes, .. }, Ok(Reply::Reserved(reserved))) => {
                 let writing = Writing { extends: reserved.extends, ..self.writing.take().unwrap() };
@@ -620,8 +639,9 @@ impl Client {
                     self.call(vec![], acquire(inode, Want::Own));
                 }
             }
-            (Operation::PlaceAppend { .. } | Operation::FinishAppend { .. }, response) => {
-                self.continue_direct_append(response)
+            (Operation::OrderDirect { .. }, response) => self.continue_direct_append(sequence, response),
+            (Operation::PlaceDirect { ordered_by, .. }, response) => {
+                self.continue_direct_append(ordered_by, response)
             }
             (Operation::LeaseRange { inode, epoch, .. }, response) => {
                 self.leased(inode, epoch, response, now)

@@ -31,8 +31,8 @@ enum Event {
     Echo(Request),
     Response(usize, Request, Response),
     Write(usize, ChunkWrite),
-    /// Part of a record that its writer appends directly.
-    AppendWrite(usize, ChunkWrite),
+    /// Part of a record that its writer appends directly, after the sequence number of the call that ordered it.
+    AppendWrite(usize, u64, ChunkWrite),
     /// Such a part that its writer has given up on.
     LateWrite(ChunkWrite),
     WriteLeased(usize, ChunkWrite),
@@ -139,7 +139,7 @@ impl World {
         let event = self.events.swap_remove(self.random.random_range(0..self.events.len()));
         let held_up = match &event {
             Event::Response(client, ..) => !self.is_awake(*client),
-            Event::Write(client, _) | Event::AppendWrite(client, _) | Event::WriteLeased(client, _) => {
+            Event::Write(client, _) | Event::AppendWrite(client, ..) | Event::WriteLeased(client, _) => {
                 !self.is_awake(*client)
             }
             Event::Late(_) | Event::LateWrite(_) | Event::Echo(_) => {
@@ -167,12 +167,12 @@ impl World {
                 let landed = self.chains.write(&write);
                 self.clients[client].written(landed);
             }
-            Event::AppendWrite(client, write) if self.fault(40) => {
-                self.clients[client].append_written(false);
+            Event::AppendWrite(client, ordered_by, write) if self.fault(40) => {
+                self.clients[client].append_written(ordered_by, false);
                 self.events.push(Event::LateWrite(write));
             }
-            Event::AppendWrite(client, write) => {
-                self.clients[client].append_written(self.chains.write(&write))
+            Event::AppendWrite(client, ordered_by, write) => {
+                self.clients[client].append_written(ordered_by, self.chains.write(&write))
             }
             Event::LateWrite(write) => _ = self.chains.write(&write),
             Event::WriteLeased(client, write) => {
