@@ -61,6 +61,10 @@ impl Kept {
         self.0.extract_if(serials, |_, _| true).for_each(drop);
     }
 
+    pub(super) fn has_direct(&self) -> bool {
+        self.0.values().any(|record| record.is_direct)
+    }
+
     pub(super) fn oldest(&self) -> Option<Serial> {
         self.0.keys().next().copied()
     }

@@ -19,6 +19,7 @@ use rustix::io::Errno;
 
 use super::appends::Record;
 use super::shared::in_parallel;
+use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
 use crate::piece::{Piece, pieces};
@@ -26,8 +27,9 @@ use crate::{Error, Result, interrupt};
 
 /// Shorter records go through meta, which writes them in batches.
 pub(super) const DIRECT_BYTES_LEAST: usize = 512 << 10;
-/// The memory for direct records whose calls have returned. Without it, a call waits until its record is durable.
-pub(crate) const DIRECT_KEPT_BYTES_MAX: usize = 32 << 20;
+/// The memory for direct records whose calls have returned. More would only lengthen the wait of a `stat`, and the work
+/// that is repeated after a failover.
+pub(crate) const DIRECT_KEPT_BYTES_MAX: usize = 16 << 20;
 /// One for each record in progress.
 pub(crate) const APPEND_THREADS: usize = 256;
 
@@ -58,12 +60,15 @@ impl Core {
         bytes: &[u8],
         may_hurry: bool,
     ) -> Result<u64> {
-        let oldest = state.kept.oldest();
+        let faults = state.faults.clone();
+        let bytes = Guard::unlocked(state, || Buffer::copy_of(bytes).freeze());
+        let credit = self.credit_for_direct(inode, state, bytes.len())?;
+        // It must not land if one of its writer's earlier records has been lost meanwhile.
+        state.faults.check_writes_since(&faults)?;
+        let (oldest, may_hurry) = (state.kept.oldest(), may_hurry && credit.is_some());
         let outcome = Guard::unlocked(state, || {
-            let credit = self.direct_append_budget.try_take(bytes.len()).map(Arc::new);
-            let may_hurry = may_hurry && credit.is_some();
-            let (bytes, ticket) = (Buffer::copy_of(bytes).freeze(), Arc::new(inode.session.ticket()));
-            let record = Record { bytes, is_direct: true, ticket, _credit: credit };
+            let ticket = Arc::new(inode.session.ticket());
+            let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
             let (progress, news) = mpsc::sync_channel(2);
             let append = DirectAppend { core: self.clone(), inode: inode.clone(), record, oldest, progress };
             self.appenders.run(move || append.run());
@@ -71,6 +76,22 @@ impl Core {
         });
         state.shared.last_used = Moment::now();
         outcome
+    }
+
+    /// Waits for memory only behind this file's own records, because another file's may be stuck.
+    fn credit_for_direct(
+        &self,
+        inode: &Inode,
+        state: &mut Guard<'_>,
+        bytes: usize,
+    ) -> Result<Option<Credit>> {
+        loop {
+            let credit = self.direct_append_budget.try_take(bytes);
+            if credit.is_some() || !state.kept.has_direct() {
+                return Ok(credit);
+            }
+            interrupt::wait(&inode.changed, state)?;
+        }
     }
 }
 
@@ -89,15 +110,14 @@ fn await_record(news: &Receiver<Result<Option<u64>>>, may_hurry: bool) -> Result
 impl DirectAppend {
     /// A record that is lost stays kept, so that the file's next append or sync finds out.
     fn run(self) {
-        let outcome = self.order().and_then(|serial| {
-            let offset = self.write_until_published()?;
-            self.inode.state.lock().kept.forget(serial..=serial);
-            Ok(Some(offset))
-        });
-        let Self { record, progress, .. } = self;
-        // The caller's next append needs the memory.
+        let outcome = self.order().and_then(|serial| Ok((serial, self.write_until_published()?)));
+        let Self { inode, record, progress, .. } = self;
         drop(record);
-        let _ = progress.send(outcome);
+        if let Ok((serial, _)) = outcome {
+            inode.state.lock().kept.forget(serial..=serial);
+            inode.changed.notify_all();
+        }
+        let _ = progress.send(outcome.map(|(_, offset)| Some(offset)));
     }
 
     fn order(&self) -> Result<Serial> {
