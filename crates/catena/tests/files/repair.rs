@@ -128,9 +128,13 @@ fn read_in_background(client: &Client, name: &str) -> JoinHandle<Result<Vec<u8>,
     spawn(move || file.try_read(0, MIB))
 }
 
+/// A running server replaces its small files by rename, and `cp` fails if a name that it has listed is gone.
 pub fn copy_directory(from: &Path, to: &Path) {
-    let _ = fs::remove_dir_all(to);
-    assert!(Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status().unwrap().success());
+    let copy = |_| {
+        let _ = fs::remove_dir_all(to);
+        Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status().unwrap().success()
+    };
+    assert!((0..3).any(copy), "cannot copy {}", from.display());
 }
 
 #[test]
