@@ -69,6 +69,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Uncapped links](uncapped-links.md) | Reads and checkpoints against plain TCP on the same machines, and why the slowest server bounds a checkpoint |
 | [Hedged reads](hedged-reads.md) | Choosing a replica, and telling a frozen server from an overloaded cluster |
 | [File reads](file-reads.md) | Checking the lease after the bytes have come; read-ahead that must be earned |
+| [The server's cache](server-cache.md) | Reading around the page cache, lending pages to sockets safely, and admitting by frequency |
 | [Hot chunks](hot-chunks.md) | 500 readers of chunks that are being rewritten: the writers starved, and the tail was not to blame |
 
 ## Writing

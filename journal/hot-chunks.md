@@ -1,5 +1,7 @@
 # Hot chunks that are being rewritten
 
+*The server's [own cache](server-cache.md) has since replaced each drive's memory for hot chunks. The rest of this design stands.*
+
 500 readers pick among 64 chunks by Zipf 0.99, while 4 writers rewrite them, by the same law, as fast as they can.
 There are 12 servers of 2 throttled drives on tmpfs. The aims: reads keep 80% of their rate with the writers idle,
 writers keep half of theirs, tails send at most 40% of the bytes, and queries less than double from 50 readers to 500.

@@ -1,5 +1,7 @@
 # Large reads through the mount
 
+*This entry measures reads from memory. Servers have since stopped using `sendfile` and the page cache: see [the server's cache](server-cache.md).*
+
 The main job is random reads of 1-8 MiB. The yardstick is a C program that does the least that a networked FUSE file
 system can: one request over TCP, `sendfile`, one checksum, one reply to the kernel. We call its rate the ceiling.
 

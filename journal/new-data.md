@@ -1,5 +1,7 @@
 # New data: in the cache, or around it?
 
+*The server's [own cache](server-cache.md) has since replaced these buffered writes. It still keeps one copy of new data, at the chunk's home.*
+
 **Problem.** [Direct writes](chunk-engine.md) keep checkpoints cheap and out of the corpus's memory. But a data set that has just been
 loaded is then read from the disk, where other file systems still have it in memory. Sixteen readers of a new 4 GiB set needed up to
 five seconds to reach their rate, and a short job never did.
