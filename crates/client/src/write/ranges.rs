@@ -164,7 +164,8 @@ impl Write<'_> {
     fn lease_requests(&mut self, state: &mut State, offset: u64) -> &mut LeaseRequests {
         let length = self.bytes.len() as u64;
         self.lease_requests.get_or_insert_with(|| {
-            let before = state.shared.streams.extend(&(offset..offset.saturating_add(length)));
+            let is_in_hole = state.layout.place(offset / CHUNK).is_none();
+            let before = state.shared.streams.extend(&(offset..offset.saturating_add(length)), is_in_hole);
             let is_sequential = before + length >= LEAST_STREAM_BYTES;
             let ahead =
                 if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
@@ -271,12 +272,14 @@ impl Core {
         let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range.clone()) {
             let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);
+            let previous = piece.index.checked_sub(1).and_then(|index| state.leased_chunk(index));
+            let is_streaming = previous.is_some_and(|written| written.end == piece.start());
             state.shared.ranges.as_mut().expect("the range is leased").note_written(piece, size);
             match &kept {
                 Some((memory, indexes)) if indexes.contains(&piece.index) => {
                     self.send_whole(inode, state, piece.index, memory.slice_ref(bytes));
                 }
-                _ => self.add_dirty(inode, state, (piece, bytes), piece.offset == 0, &mut credit),
+                _ => self.add_dirty(inode, state, (piece, bytes), is_streaming, &mut credit),
             }
         }
         state.shared.last_used = Moment::now();
