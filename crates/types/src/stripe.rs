@@ -10,8 +10,6 @@ use crate::{ChainId, InodeId};
 /// A stripe is stored as a list of chains. One that begins with this is [`Stripe::Cluster`], and its fields follow.
 const CLUSTER_MARK: ChainId = ChainId(u32::MAX);
 const CLUSTER_CHAINS_MAX: u32 = 1 << 20;
-/// A prime above any chain count, so that multiplying by it permutes the chains.
-const STRIDE: u64 = 2_654_435_761;
 
 /// Deals chunks over chains in *turns*: each `width` chunks, counted from index 0, use every chain once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,7 +35,7 @@ impl Stripe {
             Self::Listed(chains) => chains[(index % width) as usize],
             Self::Cluster { seed, .. } => {
                 let first = xxh3_64_with_seed(&(index / width).to_le_bytes(), u64::from(*seed)) % width;
-                ChainId(((first + index % width * STRIDE) % width) as u32)
+                ChainId(((first + index % width) % width) as u32)
             }
         }
     }
@@ -124,6 +122,6 @@ mod tests {
         assert_eq!([0, 1, 2].map(|index| listed.chain(index).0), [9, 4, 9]);
         let cluster: Stripe = postcard::from_bytes(&[3, 255, 255, 255, 255, 15, 100, 7]).unwrap();
         assert_eq!(cluster, Stripe::of_cluster(100, InodeId(7)).unwrap());
-        assert_eq!([0, 1, 100, 3_600_000].map(|index| cluster.chain(index).0), [77, 38, 12, 38]);
+        assert_eq!([0, 1, 100, 3_600_000].map(|index| cluster.chain(index).0), [77, 78, 12, 38]);
     }
 }
