@@ -30,8 +30,8 @@ const STRIPE_WIDTH: usize = 64;
 const DETOURS_MAX: usize = 8;
 /// The stripe over the cluster is allowed one more detour for this many chunks. Each adds about 20 bytes to the layout.
 const CHUNKS_PER_DETOUR: usize = 32;
-/// After this many chunks on one list, the cluster is tried again.
-const LISTED_CHUNKS_MAX: usize = 16 * STRIPE_WIDTH;
+/// With more detours than that, lists take this many chunks: few at first, since the trouble may pass, and then more.
+const FALLBACK_CHUNKS: std::ops::RangeInclusive<usize> = 16..=1024;
 /// A list that was drawn while few chains were healthy is drawn again after this many turns.
 const NARROW_TURNS_MAX: usize = 4;
 
@@ -59,6 +59,9 @@ pub(super) struct Striping {
     listed: Option<Stripe>,
     listed_usage: Usage,
     cluster_usage: Usage,
+    /// How many chunks the last fallback to lists was for, and how many of them are still to come.
+    fallback_chunks: usize,
+    fallback_left: usize,
     /// Where the file's only chunk is to be tried first.
     pub proposed: Option<ChainId>,
 }
@@ -91,11 +94,14 @@ impl Striping {
     }
 
     fn stripe_for(&mut self, chunks: &ChunkClient, chunk: ChunkId) -> Option<(Stripe, &mut Usage)> {
-        if self.listed_usage.chunks >= LISTED_CHUNKS_MAX {
-            *self = Self::default();
+        if self.cluster_usage.detours >= DETOURS_MAX + self.cluster_usage.chunks / CHUNKS_PER_DETOUR {
+            self.fallback_chunks =
+                (4 * self.fallback_chunks).clamp(*FALLBACK_CHUNKS.start(), *FALLBACK_CHUNKS.end());
+            (self.fallback_left, self.cluster_usage) = (self.fallback_chunks, Usage::default());
         }
-        let Usage { chunks: offered, detours } = self.cluster_usage;
-        if chunk.index >= STRIPE_WIDTH as u64 && detours < DETOURS_MAX + offered / CHUNKS_PER_DETOUR {
+        if self.fallback_left > 0 {
+            self.fallback_left -= 1;
+        } else if chunk.index >= STRIPE_WIDTH as u64 {
             return Some((Stripe::of_cluster(chunks.chain_count(), chunk.inode)?, &mut self.cluster_usage));
         }
         self.redraw_if_worn(chunks);
