@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters, Patience};
-use catena_types::{InodeId, default_host_cache_mib};
+use catena_types::{InodeId, Moment, Stripe, default_host_cache_mib};
 use catena_wire::meta::{self, Reply, Request, Tenure, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope};
 use parking_lot::Mutex;
@@ -159,6 +159,8 @@ pub(crate) struct Core {
     pub prefetchers: Arc<Pool>,
     pub recalls: Arc<Pool>,
     pub appenders: Arc<Pool>,
+    /// The chains that large appends offer to meta, and when they were chosen.
+    pub append_stripe: Mutex<Option<(Moment, Stripe)>>,
     pub chores: Arc<Pool>,
     stopped: AtomicBool,
 }
@@ -270,6 +272,7 @@ impl Core {
             prefetchers: Pool::new("prefetcher", PREFETCH_THREADS),
             recalls: Pool::new("recall", RECALL_THREADS),
             appenders: Pool::new("append", APPEND_THREADS),
+            append_stripe: Mutex::default(),
             chores: Pool::new("chore", CHORE_THREADS),
             stopped: AtomicBool::new(false),
         }

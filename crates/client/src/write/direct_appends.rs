@@ -34,6 +34,7 @@ pub(crate) const DIRECT_KEPT_BYTES_MAX: usize = 16 << 20;
 pub(crate) const APPEND_THREADS: usize = 256;
 
 const STRIPE_WIDTH: usize = 64;
+const STRIPE_AGE_MAX: Duration = Duration::from_millis(500);
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 /// Longer than a chain's failover. Giving up makes every appender of the file write its records again.
 const NEW_CHUNK_PATIENCE: Duration = Duration::from_secs(3);
@@ -143,7 +144,7 @@ impl DirectAppend {
         let (inode, ordered_by) = (self.inode.id, self.record.ticket.sequence);
         let (mut report, mut refusals) = (None, 0);
         loop {
-            let stripe = self.draw_stripe()?;
+            let stripe = self.offer_stripe(refusals > 0)?;
             match self.inode.session.call(Operation::PlaceDirect { inode, ordered_by, stripe, report })? {
                 Reply::Placed(placement) => {
                     report = Some((placement.id, self.fill(&placement, &mut refusals)))
@@ -192,6 +193,19 @@ impl DirectAppend {
     fn is_down(&self, chain: ChainId) -> bool {
         let chunks = &self.core.chunks;
         chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) || chunks.has_gone_silent(chain)
+    }
+
+    /// Drawing a stripe costs more than writing a record of 1 MiB, so a recent one is offered again.
+    fn offer_stripe(&self, must_be_new: bool) -> Result<Stripe> {
+        let recent = self.core.append_stripe.lock().clone();
+        match recent.filter(|(drawn, _)| !must_be_new && Moment::now() - *drawn < STRIPE_AGE_MAX) {
+            Some((_, stripe)) => Ok(stripe),
+            None => {
+                let stripe = self.draw_stripe()?;
+                *self.core.append_stripe.lock() = Some((Moment::now(), stripe.clone()));
+                Ok(stripe)
+            }
+        }
     }
 
     /// Stalls for as long as no chain takes writes.
