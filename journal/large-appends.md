@@ -1,17 +1,17 @@
 # Large appends go straight to the chains
 
-**Problem.** Appends to a shared file pass through meta, which takes records of up to 1 MiB. A larger record needed exclusive ownership
+**Problem.** Appends to a shared file passed through meta, which takes records of up to 1 MiB. A larger record needed exclusive ownership
 of the file, so hosts took turns, each with a recall, a flush and a commit. Sixteen hosts fell from 259 appends a second at 1 MiB to 39 at
 one byte more.
 
-**Choice.** Meta assigns a large record its offset and its chunks' chains. The appenders write in place, in parallel, and meta grows the
-file over the records in order. An append returns only once it is published. If an appender dies, meta cancels every unpublished record,
-fences the file's end, and the living appenders write theirs again.
+**Choice.** Meta orders a record of 512 KiB or more without seeing its bytes. Its host writes it in place, in parallel with the others, and
+meta grows the file over the records in order. If an appender dies first, meta drops its records and fences the file's end, and the living
+appenders write theirs again at their new offsets.
 
 ## The options
 
 An appender can die after its offset is assigned, while later appenders' records lie behind it. The file must still have no hole.
-We built only the last option; the verdicts on the others are reasoned, not measured.
+We built the last two options. The verdicts on the others are reasoned, not measured.
 
 | Option | Verdict |
 |---|---|
@@ -19,35 +19,67 @@ We built only the last option; the verdicts on the others are reasoned, not meas
 | Write the record to scratch chunks first, then assign the offset and copy it into place | A dead appender delays nobody, as meta can finish its copy. But every byte is written twice to three drives, so half of the checkpoint rate is the ceiling |
 | Write the record to chunks of its own, and let a layout map byte ranges to them | One write and no waiting. But every reader, overwrite, truncate and repair tool assumes that offset / 4 MiB names a chunk, and a layout would grow by an entry for each record |
 | Fill a dead appender's range with zeros, as GFS does | That is a hole |
-| **Assign the offset, write in place, publish in order, and repeat after a loss** | Chosen. One write, one commit, and no new stored format |
+| Assign the offset, write in place, and return once the record is published | Built first (`403a4de`). Simple, because a cancelled record is just appended again. Slower for records of 1 to 2 MiB |
+| **The same, but return once the record is ordered, and keep it until it is published** | Chosen. One write, one commit, and no new stored format |
+
+A chain writes one version of a chunk at a time. With one record of 1 MiB in flight for each of 16 hosts, only four chunks are being
+written, and every host then waits for the slowest record ahead of it. Returning early lets each host have 16 MiB in flight.
+
+These are three alternating runs of each design, in memory, as a percentage of the checkpoint rate of the same lab. The load average was 38
+to 73 on 32 cores, so they are noisy.
+
+| Records | Return when published | Return when ordered |
+|---|---|---|
+| 1 MiB | 33, 46, 31 | 45, 40, 36 |
+| 2 MiB | 43, 41, 40 | 64, 40, 48 |
+| 1 to 16 MiB | 66, 81, 58 | 58, 65, 72 |
+
+That is less than we expected. Mounts then used twice the processor time for each byte at 1 MiB as at 4 MiB: they chose 64 chains twice for
+every record, to offer them to meta. A mount now offers the same chains for half a second.
 
 ## How it works
 
-1. `PlaceAppend` puts an entry without bytes into the file's backlog, the same queue that [orders small records](ordered-appends.md). So
-   small and large records have one order. The answer needs no commit, because a placement is kept only in the leader's memory.
-2. The appender writes its pieces. Neighbouring records share a chunk, so meta names the chain of each new chunk, and whichever
-   writer comes first creates it.
-3. `FinishAppend` reports the record written. When it reaches the front of the backlog, meta binds its chunks, grows the file and stores
-   the call's outcome in one commit. The outcome makes a retry after a failover harmless.
+1. `OrderDirect` puts an entry with only a length into the file's backlog, the same queue that [orders small records](ordered-appends.md).
+   The `write` call returns. From here on, whoever asks for the file's size waits for the record, and the host keeps it and lists it
+   for a new leader, exactly as it does a small one.
+2. A thread calls `PlaceDirect` for the record's *placement*: its offset and its chunks' chains. Neighbouring records share a chunk, so meta
+   names the chain of each new chunk, and whichever writer comes first creates it. Placements are kept only in the leader's memory.
+3. The thread writes the pieces and reports them. When the record reaches the front of the backlog, meta binds its chunks, grows the file
+   and stores the call's outcome in one commit. If the placement was cancelled, the answer is a new one.
 
-Recovery needed almost nothing new. Meta already assumed that its own batches could leave bytes past the size, and repaired that by
+Recovery needed little that was new. Meta already assumed that its own batches could leave bytes past the size, and repaired that by
 fencing the last chunk's chain, trimming the chunk and starting a new generation. An appender with a placement is one more such writer.
 A late write from a frozen appender meets the fence, or lands in a chunk of the old generation that no layout names and the sweep deletes.
 
-| Event | Consequence |
-|---|---|
-| An appender dies or freezes in mid-record | Calls at the end of that file wait until its lease runs out, as they did for a dead owner. Then the others repeat their records |
-| An appender is interrupted, or a chain refuses its write | It withdraws the record at once, and the others repeat theirs |
-| Meta fails over | The new leader repairs the end. Published records are answered from their outcomes, and the rest are repeated |
-| A storage server dies | The writes wait for the chain's failover, and nothing is repeated |
+| Event | Consequence | Longest append |
+|---|---|---|
+| None | | 1.1 s |
+| A storage server is killed | The writes wait for the chain's failover | 2.3 s |
+| Each of two meta servers is killed in turn | The new leader repairs the end, and unpublished records are written again in their old order | 1.6 s, 2.0 s |
+| An appender freezes with records unwritten | The others wait until its lease runs out, as they did for a dead owner. It loses those records and gets `EIO` | 10.5 s |
+
+These are single runs on drives limited to 100 MiB/s, with 15 hosts appending 1 to 16 MiB (four hosts and 3 MB in the last row).
+
+At first a host could have 32 MiB in flight, and a call that found no memory waited until its own record was published. That is a wait for
+the whole backlog: on drives of 40 MiB/s, 3.8 s with no fault at all. A call now waits only for its host's oldest record.
+
+**The threshold.** At 128 KiB, records that went straight to the chains reached 0.20 GiB/s under the first design, against 0.76 through meta,
+which writes them in batches. Under the second, 256 KiB reached 0.96 and 512 KiB 1.48, against about 0.8. We chose 512 KiB, because a record that goes
+through meta has two advantages: its writer's death delays nobody, and it has [its own share of every queue](appends-on-full-links.md).
 
 ## Checking it
 
 [Meta's simulation](meta-leases.md#the-simulation) now mixes small records with direct ones that span chunks. Their pieces land in any order, and
 sometimes long after their writer gave up. It has two planted bugs, which `make test` requires it to catch: cancelling placements without
-a fence, and publishing a record that its writer withdrew. `catena lab chaos` has a file to which all hosts append up to 16 MiB at the same
-moment, and `catena lab races --large` appends up to 5 MiB.
+a fence, and publishing a record whose writer gave up. `catena lab chaos` has a file to which all hosts append up to 16 MiB at the same
+moment, and `catena lab races --large` appends large records too.
 
-The first version had a bug, which the simulation found in 2 of 1,500 seeds and `races` within a minute. Meta kept the planned chain of the last,
-partly filled chunk for the next appender. A truncate then discarded that chunk, the next appender created it again under its old name, and
-the collector deleted it. A plan now ends with the last pending record.
+The first version had a bug, which the simulation found in 2 of 1,500 seeds. A run of `races` on it also met an `EIO` among truncates. Meta kept
+the planned chain of the last, partly filled chunk for the next appender. A truncate then discarded that chunk, the next appender created it
+again under its old name, and the collector deleted it. A plan now ends with the last placement.
+
+## What is left
+
+- A small record between two large ones is written by meta only when it reaches the front, so a fine mixture pays one chain write for each change.
+- A small record also waits for the large ones ahead of it, which share their queues with checkpoints.
+- A file's appenders do not write around a slow drive, as an owner does. They only change to other chains for later chunks.
