@@ -6,7 +6,38 @@ slow drive could not be avoided. The file also used 32 chains, or 64 with one wr
 **Choice.** A sequential writer leases the holes ahead of it. It buffers, places and hedges those chunks as an owner does, and binds
 them in one call later. Past its first 256 MiB, a file is dealt over every chain by a stripe that is stored as three numbers.
 
-**Figure.** With one of 24 drives at a tenth of its speed, a checkpoint to one file takes 1.06 to 1.09 times as long as with none.
+**Figure.** On throttled drives a checkpoint to one file takes 6.4 s instead of 20 s, and at most 1.23 times as long with a slow drive. On fast drives a
+small one reaches 71% of the rate of a file for each writer, where it had 41%. That misses the aim of 80%.
+
+## Measurements
+
+New incompressible data, and every byte restored and checked. "Before" is c411024.
+
+`scripts/from-drives --gib 3 checkpoint [--one-file] --writers 24 --seconds 4`: 768 MiB into a growing file, on drives in memory, on a quiet machine,
+alternately. In the first round, a file for each writer was far slower with both versions, for a reason that we did not find.
+
+| GiB/s | Before | After |
+|---|---|---|
+| A file for each writer | 0.62, 3.35, 3.48 | 1.77, 3.32, 3.50 |
+| One file | 0.42, 1.37, 1.43 | 2.45, 2.42, 2.44 |
+
+`catena bench checkpoint --checkpoint-size 2048M` on 24 drives of 50 MiB/s, which could store it in 5.1 s at best. The machine was busy.
+
+| Seconds | Before | Scrambled stripe (397abf2) | After |
+|---|---|---|---|
+| Two writers, a file each | 5.47, 5.54 | 5.58, 6.01 | 5.37, 5.31 |
+| Eight writers, one file | 19.9, 20.0 | 6.58, 6.75 | 6.55, 6.31 |
+
+`scripts/slow-disks one-file` slows one of those drives to a tenth without warning. The checkpoint then takes 1.14, 1.23 and 1.13 times as long.
+
+Sixteen writers that each put a byte into 200 chunks of one file used all 256 chains. Before, 32 chains held 96% of the chunks. They made about 5,200 chunks
+a second, against 2,200 before and 20,000 with a file each. Hosts that interleave blocks of 64 KiB or 1 MiB are about as fast as before. With interleaved blocks
+of 4 MiB and a byte, 256 MiB took 0.41, 0.27 and 0.29 s against 0.32, 0.21 and 0.23 s, probably because every chunk is then recalled once.
+
+**Where the rest goes.** We timed each call on a busy machine. A file that was sized first took 192 to 240 ms, about as long as a file for each writer. A growing
+file took 222 to 393 ms, and most of the difference was in each rank's first two calls. The file's creator owns it, and must flush before the file can be shared.
+Meanwhile every first write extends the file, so a host's ranks queue on the kernel's exclusive lock. That should be a fixed cost of about a tenth of a second,
+but we did not measure a longer checkpoint on fast drives. Turning ownership into range leases without a flush would remove part of it.
 
 ## Why the writes have to be buffered
 
@@ -26,6 +57,8 @@ the chains held up all the other ranks of its host.
 
 - After 2 MiB written in sequence, a writer asks for the holes in its call. From its second call on it also asks for twice as many
   chunks as it has written, between 8 and 256. A slice of 5 GB takes about ten requests, and one more after each sync.
+- Small writes that go from one hole to the next count as a sequence too.
+- A file normally becomes shared at its second conflict. A long write beyond what the file has stored makes it shared at the first, which saves a flush.
 - The writer publishes at `fsync` or `close`, after five seconds, or when meta recalls a range. One durable step binds the chunks, grows the
   file and returns the lease.
 - The chunk that two slices share belongs to whoever reaches it first. The neighbour has that one chunk recalled, and then overwrites its part.
@@ -43,6 +76,8 @@ wait for the other's range. So the client ignores a recall of what it does not h
 A list of 64 chains for each of 3,000 writers would be about 600 kB for every reader to fetch, and one list of 30,000 chains about 80 kB in every
 commit. The cluster stripe computes the chain from the index, the number of chains and the inode, so all writers' chunks join into one run. A unit
 test binds 3.6 million chunks in 3,000 slices, and the layout takes under 32 bytes.
+
+We first scrambled the order of the chains within each turn, guessing that neighbouring chain numbers might share drives. Plain order was faster (see above).
 
 Each chunk that goes around an unhealthy chain adds about 20 bytes. With one server in 240 down for a whole 15 TB checkpoint that would be 0.9 MB
 (calculated, not measured). A writer that has to send more than one chunk in 32 elsewhere goes back to lists of healthy chains for a while.
