@@ -158,6 +158,13 @@ impl Buffer {
         buffer
     }
 
+    /// Puts new memory for a buffer of this length into the pool, with its pages faulted in.
+    pub fn stock_pool(length: usize) {
+        let size = Self::allocated_for(length);
+        let mut buffer = Self { memory: Some(Memory::new(size)), skew: 0, length: size, is_counted: false };
+        buffer.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+    }
+
     /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
     pub fn limit_pool(bytes: usize) {
         POOL.lock().limit_bytes = bytes;

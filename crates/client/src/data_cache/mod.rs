@@ -33,9 +33,11 @@ use self::store::{LeaseId, Retention, Store};
 use crate::client::Core;
 use crate::inode::{Guard, State};
 use crate::piece::{CHUNK, piece_of};
+use crate::pool::Pool;
 use crate::{Handle, Result};
 
 pub(crate) const PREFETCH_THREADS: usize = 32;
+const GROWTH_THREADS: usize = 4;
 /// From this size on, copying a read out of the cache costs more than keeping it is likely to save.
 const LEAST_UNCOPIED_BYTES: u64 = 512 << 10;
 
@@ -63,6 +65,7 @@ pub(crate) struct CachedRead {
 pub(crate) struct DataCache {
     /// Locked after an inode's state, never before.
     shared: Mutex<(Store, HostPattern)>,
+    growers: Arc<Pool>,
 }
 
 /// The cache's part of an inode's state.
@@ -102,7 +105,10 @@ impl FileData {
 impl DataCache {
     pub fn new(read_ahead_bytes: usize, cache_bytes: usize) -> Arc<Self> {
         let store = Store::new(read_ahead_bytes, cache_bytes);
-        Arc::new(Self { shared: Mutex::new((store, HostPattern::default())) })
+        Arc::new(Self {
+            shared: Mutex::new((store, HostPattern::default())),
+            growers: Pool::new("cache growth", GROWTH_THREADS),
+        })
     }
 
     /// Bytes that have been read and kept, and bytes that have been fetched ahead and not yet read.
@@ -110,8 +116,23 @@ impl DataCache {
         self.with(|store, _| (store.kept_bytes(), store.unread_bytes()))
     }
 
-    pub fn expire_unread(&self, now: Moment) {
-        self.with(|store, _| store.expire_unread(now));
+    pub fn expire_unread(self: &Arc<Self>, now: Moment) {
+        self.keep(|store| store.expire_unread(now));
+    }
+
+    /// Makes a change that may keep extents, and has new memory faulted in to replace their buffers.
+    fn keep(self: &Arc<Self>, change: impl FnOnce(&mut Store)) {
+        let growth = self.with(|store, _| {
+            change(store);
+            std::mem::take(&mut store.growth)
+        });
+        for bytes in growth {
+            let cache = self.clone();
+            self.growers.run(move || {
+                Buffer::stock_pool(bytes);
+                cache.with(|store, _| store.note_grown(bytes));
+            });
+        }
     }
 
     /// Learns from the file's runs that have gone quiet, and from those of a handle that is being `closed`.
@@ -131,7 +152,8 @@ impl DataCache {
             let retention = match wanted.consumer {
                 Consumer::Direct => Retention::Never,
                 _ if forecast.is_followed => Retention::Urgent,
-                _ => Retention::IfRoom,
+                _ if forecast.repeats_a_load => Retention::IfRoom,
+                _ => Retention::IfCheap,
             };
             let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= LEAST_UNCOPIED_BYTES;
             let may_bypass = retention == Retention::Never || is_large_copy;
@@ -174,7 +196,7 @@ impl Core {
             orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(id, lease, extent, place));
             self.fetch_extents(id, &own, &|| false);
             let parts: Result<Option<Vec<_>>> = sources.iter().map(|extent| extent.read(range)).collect();
-            self.data.with(|store, _| match parts {
+            self.data.keep(|store| match parts {
                 Ok(Some(_)) => {
                     sources.iter().for_each(|it| store.note_read(lease, it, range, retention, read.now))
                 }

@@ -27,6 +27,9 @@ const ODDS: usize = 5;
 const CONVINCING_RUNS: usize = 12;
 /// A run with no reads for this long is recorded as finished.
 const IDLE_LIMIT: Duration = Duration::from_secs(1);
+/// Runs of this length over the same bytes, and no further apart than this, are taken for the ranks of one job.
+const LOAD_BYTES: u64 = 64 << 20;
+const LOAD_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One read, already cut at the end of the file.
 pub(super) struct Read {
@@ -56,6 +59,8 @@ pub(super) struct Forecast {
     pub age: Duration,
     /// Another run is reading what this one has read, and so will probably want these bytes as well.
     pub is_followed: bool,
+    /// A long run has read these bytes lately, so several processes are probably loading the file.
+    pub repeats_a_load: bool,
 }
 
 /// Reads that start at equal distances, and do not make a run.
@@ -225,13 +230,18 @@ impl FilePattern {
                 && read.now - other.last_read < IDLE_LIMIT
         };
         let is_followed = self.runs.iter().any(is_behind);
+        let repeats_a_load = self.runs.iter().any(|other| {
+            other.length >= LOAD_BYTES
+                && other.span.contains(&read.range.start)
+                && read.now - other.last_read < LOAD_INTERVAL
+        });
         if run.span.end == read.file_size && (run.length > 0 || run.class.starts_the_file) {
             // It would have gone on in a longer file.
             run.record((2 * run.length).max(32 * BLOCK), &mut self.record, host);
         }
         let age = read.now - run.began;
         self.runs.push(run);
-        Forecast { ahead, stride, age, is_followed }
+        Forecast { ahead, stride, age, is_followed, repeats_a_load }
     }
 
     /// Notes that the latest read's run is being read ahead up to `offset`. Returns whether that is further than before.

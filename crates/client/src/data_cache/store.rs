@@ -13,6 +13,10 @@
 //! of a corpus therefore replaces the cache at most once in [`PROBATION`], leaves reused data alone, and recycles most
 //! of its buffers while they are still in the processor's cache. An extent in no queue is being fetched for a read in
 //! progress, and counts as that read's buffer.
+//!
+//! While the cache grows, each buffer that it keeps must be replaced by new memory. In a virtual machine the first touch
+//! of that can take 2 ms for each MiB. So background threads fault it in, and the cache grows only as fast as they do,
+//! unless the bytes are known to be wanted again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -36,6 +40,9 @@ const UNREAD_GRACE: Duration = Duration::from_secs(5);
 const LARGE_EXTENTS_MAX: usize = 20_000;
 const LARGE_BYTES: usize = 256 << 10;
 
+/// How far the cache may grow ahead of the threads that fault in its memory.
+const GROWTH_BACKLOG_BYTES: usize = 64 << 20;
+
 /// Names one file under one lease. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LeaseId(u64);
@@ -47,6 +54,8 @@ type Key = (LeaseId, u64);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Retention {
     Never,
+    /// If there is room, and growing the cache will not delay a reader.
+    IfCheap,
     IfRoom,
     /// Another reader is about to want it, so extents on probation make way.
     Urgent,
@@ -93,12 +102,24 @@ pub(super) struct Store {
     leases: u64,
     /// Removed, and to be freed by the caller once it has unlocked the store.
     pub garbage: Vec<Arc<Extent>>,
+    /// The sizes of buffers to fault in. The caller takes them, and reports each to [`Self::note_grown`].
+    pub growth: Vec<usize>,
+    growth_backlog_bytes: usize,
 }
 
 impl Store {
     pub fn new(read_ahead_bytes: usize, cache_bytes: usize) -> Self {
-        let (entries, queues, garbage) = Default::default();
-        Self { read_ahead_bytes, cache_bytes, entries, queues, leases: 0, garbage }
+        let (entries, queues, garbage, growth) = Default::default();
+        Self {
+            read_ahead_bytes,
+            cache_bytes,
+            entries,
+            queues,
+            leases: 0,
+            garbage,
+            growth,
+            growth_backlog_bytes: 0,
+        }
     }
 
     pub fn begin_lease(&mut self) -> LeaseId {
@@ -219,6 +240,10 @@ impl Store {
         }
     }
 
+    pub fn note_grown(&mut self, bytes: usize) {
+        self.growth_backlog_bytes -= bytes;
+    }
+
     /// Frees what was fetched ahead of runs that stopped long ago.
     pub fn expire_unread(&mut self, now: Moment) {
         while let Some((&(due, key), _)) = self.queue(Stage::Unread).order.first_key_value()
@@ -250,6 +275,9 @@ impl Store {
     }
 
     fn make_room(&mut self, bytes: usize, retention: Retention, now: Moment) -> bool {
+        if bytes >= LARGE_BYTES && !self.lacks_room(bytes) {
+            return self.order_growth(bytes) || retention != Retention::IfCheap;
+        }
         let probation_over = if retention == Retention::Urgent { now + PROBATION } else { now };
         while self.lacks_room(bytes) {
             let victim = (self.queue(Stage::Reused).first_due(now))
@@ -260,6 +288,15 @@ impl Store {
             }
         }
         true
+    }
+
+    fn order_growth(&mut self, bytes: usize) -> bool {
+        let is_keeping_up = self.growth_backlog_bytes < GROWTH_BACKLOG_BYTES;
+        if is_keeping_up {
+            self.growth_backlog_bytes += bytes;
+            self.growth.push(bytes);
+        }
+        is_keeping_up
     }
 
     fn lacks_room(&self, bytes: usize) -> bool {

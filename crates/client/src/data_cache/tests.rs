@@ -17,6 +17,8 @@ struct Host {
     now: Moment,
     consumer: Consumer,
     has_spare_cores: bool,
+    /// New memory is never ready.
+    is_growth_stuck: bool,
     used: u64,
     fetched: u64,
     /// Reads that had to fetch something themselves.
@@ -37,7 +39,17 @@ impl Host {
     fn new(cache_mib: usize) -> Self {
         let (cache_bytes, now, consumer) = (cache_mib << 20, Moment::ZERO, Consumer::Buffered);
         let cache = DataCache::new(READ_AHEAD_BYTES, cache_bytes);
-        Self { cache, cache_bytes, now, consumer, has_spare_cores: true, used: 0, fetched: 0, misses: 0 }
+        Self {
+            cache,
+            cache_bytes,
+            now,
+            consumer,
+            has_spare_cores: true,
+            is_growth_stuck: false,
+            used: 0,
+            fetched: 0,
+            misses: 0,
+        }
     }
 
     /// Also checks that the extents hold exactly the read, and that the limits are kept.
@@ -61,6 +73,11 @@ impl Host {
         self.misses += u64::from(self.fetched > before);
         self.used += range.end - range.start;
         plan.orders.iter().for_each(|extent| self.fetch(extent, file.size));
+        if !self.is_growth_stuck {
+            self.cache.with(|store, _| {
+                std::mem::take(&mut store.growth).into_iter().for_each(|it| store.note_grown(it))
+            });
+        }
         let (kept, unread) = self.cache.used_bytes();
         assert!(kept <= self.cache_bytes && unread <= READ_AHEAD_BYTES);
     }
@@ -184,6 +201,16 @@ fn a_scan_leaves_reused_files_in_the_cache() {
     host.take_figures();
     host.run(&mut small, 0..8 * MIB, MIB);
     assert_eq!(host.fetched, 0);
+}
+
+#[test]
+fn only_a_file_that_is_loaded_again_makes_its_reader_wait_for_new_memory() {
+    let (mut host, mut weights) = (Host { is_growth_stuck: true, ..Host::new(1024) }, file(512 * MIB));
+    let kept_mib = [(); 2].map(|()| {
+        host.run(&mut weights, 0..512 * MIB, 4 * MIB);
+        host.cache.used_bytes().0 >> 20
+    });
+    assert_eq!(kept_mib, [64, 512]);
 }
 
 #[test]
