@@ -127,3 +127,4 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Two rolled-back drives](two-rolled-back-drives.md) | Noticing that a chain resumed without its last writes, and what can be restored without the operator |
 | [Drives that fill up, die and come back](drive-lifecycle.md) | Restarting one drive in a running server, numbers on the drives, and space held for the log and the index |
 | [Range digests](range-digests.md) | A restart that compares digests instead of listing the whole index: 5 s to 0.75 s for a million chunks |
+| [The host's cache](host-cache.md) | Sharing fetched bytes under the lease, and reading ahead by the lengths of earlier runs: from 2.1 bytes fetched for each used to 1.05 |

@@ -131,3 +131,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a manager outage during a meta failover could cost a client its lease | The client forgot a standby as soon as the manager stopped listing it | It keeps an address while the server answers, and for five minutes more | `an_unlisted_server_is_kept_until_it_has_long_been_silent_or_serves_another_volume` checks the rule; the outage was not reproduced |
 | The independent check: one `open` in 800,000 calls failed with `ESTALE` while another host exchanged two mapped files | The mount asked the kernel to repeat the `open` once for each file, and the kernel repeats a call only once | Repeated opens are recorded for each thread | `an_open_of_mapped_files_that_another_host_keeps_exchanging_never_fails` |
 | Simulator, seed 32715: **a cluster never came back after all its servers had restarted** with new addresses or with drives that had failed before | Each new process waited for its predecessor to be judged dead, and a manager that heard no admitted server judged nobody | A process that waits for admission shows that the manager is not cut off | `servers_that_all_return_on_new_addresses_are_admitted` |
+| DLIO's first epoch fell from 92% to about 20% accelerator use when the host's cache was added | Readers faulted in the growing cache's memory, at 2 s for each GiB in a virtual machine | Background threads fault it in, and set the pace of growth | `only_a_file_that_is_loaded_again_makes_its_reader_wait_for_new_memory` |

@@ -37,7 +37,7 @@ chunks are already fetched in parallel, by one thread.
 | `--size 100K` | 0.49 / **0.52** / 0.55 | 1.10 / **1.26** / 1.33 |
 | `--size 4M` | 1.56 / **1.78** / 1.82 at 0.61 | 2.08 / **2.17** / 2.21 at 0.89 |
 
-Read-ahead costs a copy, so a reader must earn it: three small reads in a row, or 24 MiB of large ones. The second limit is above 16 MiB because
+[The host's cache](host-cache.md) has since replaced this read-ahead. It cost a copy, so a reader had to earn it: three small reads in a row, or 24 MiB of large ones. The second limit is above 16 MiB because
 an older kernel cuts one random sample into consecutive requests, which look sequential.
 
 ## What went wrong
