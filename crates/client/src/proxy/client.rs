@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,9 +14,9 @@ use catena_wire::close_at_fork;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use super::Reader;
 use super::message::{Channel, FileId, Reply, Request};
 use super::window::{WINDOW_BYTES, Window};
+use super::{Reader, check_same_user};
 use crate::{Attributes, Error, Handle, ROOT, Result, interrupt};
 
 /// A call fails once this many new connections have broken before answering it.
@@ -120,13 +121,18 @@ impl ProxyClient {
 
     fn dial(&self) -> io::Result<Connection> {
         let stream = UnixStream::connect(&self.socket).or_else(|_| self.start_proxy())?;
+        check_same_user(&stream)?;
         close_at_fork(stream.as_fd());
         Ok(Connection { channel: Channel::new(stream), window: None, is_owed_reply: false })
     }
 
     /// Of the processes that find no proxy, the first to get the lock starts one. The rest queue at its listener.
     fn start_proxy(&self) -> io::Result<UnixStream> {
-        let lock = File::create(self.socket.with_extension("start"))?;
+        let lock = File::options()
+            .append(true)
+            .create(true)
+            .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
+            .open(self.socket.with_extension("start"))?;
         close_at_fork(lock.as_fd());
         lock.lock()?;
         match UnixStream::connect(&self.socket) {

@@ -7,18 +7,33 @@
 //! - Only calls that change nothing are served. Any of them may therefore be repeated through a new proxy.
 //! - A [`ProxyClient`] caches nothing and holds no lease. Each answer is the proxy's, made during the call, so pausing
 //!   or killing a loader can neither make an answer stale nor delay another host.
-//! - The proxy checks no permissions. Its socket must be in a directory that only its own user can enter.
+//! - The proxy checks no permissions, so it serves only processes of its own user, and they trust no other user's proxy.
 
 mod client;
 mod message;
 mod server;
+#[cfg(test)]
+mod tests;
 mod window;
+
+use std::io;
+use std::os::unix::net::UnixStream;
 
 use catena_types::InodeId;
 pub use client::ProxyClient;
 pub use server::serve_proxy;
 
 use crate::{Attributes, Client, Handle, OpenOptions, Result};
+
+/// The socket's directory is private when it is chosen. But a cleaner of `/tmp` may remove it while a job runs, and any
+/// user can then make it again.
+fn check_same_user(stream: &UnixStream) -> io::Result<()> {
+    if rustix::net::sockopt::socket_peercred(stream)?.uid == rustix::process::geteuid() {
+        Ok(())
+    } else {
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, "the other end belongs to another user"))
+    }
+}
 
 /// The calls that change nothing, as [`Client`] documents them. A [`ProxyClient`] has only these.
 pub trait Reader: Sync {

@@ -15,9 +15,9 @@ use tokio::io::unix::AsyncFd;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
-use super::Reader;
 use super::message::{Channel, FileId, INLINE_BYTES_MAX, Reply, Request};
 use super::window::Window;
+use super::{Reader, check_same_user};
 use crate::{Attributes, Client, Error, Handle, Result};
 
 /// How long a thread waits for a connection's next request.
@@ -66,6 +66,7 @@ struct Connection {
 impl Connection {
     async fn run(proxy: Arc<Proxy>, number: u64, stream: tokio::net::UnixStream) -> io::Result<()> {
         let stream = stream.into_std()?;
+        check_same_user(&stream)?;
         stream.set_nonblocking(false)?;
         let mut connection =
             Self { proxy, number, channel: Channel::new(stream), window: None, unsent: None };
