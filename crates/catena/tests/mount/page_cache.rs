@@ -114,8 +114,8 @@ fn a_mapping_is_refreshed_when_a_shared_lease_becomes_ownership() {
     std::thread::sleep(Duration::from_millis(100));
     assert_eq!(peek(&map, 0), 1);
     other.write_all_at(&[2], 0).unwrap();
-    // Only an owner can append this much at once.
-    appender.write_all(&vec![0; 2 * MIB]).unwrap();
+    // A write across the end needs ownership.
+    open(&here).write_all_at(&vec![0; 2 * MIB], 8192).unwrap();
     eventually(|| peek(&map, 0) == 2);
 }
 
