@@ -94,7 +94,9 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
             directory.display()
         );
         let roots = lab.mounts().iter().map(|mount| mount.join(format!("chaos-{name}"))).collect();
-        let script = Script::new(roots, menu.spared(), random.random(), &config.load);
+        let sees_callers = lab.plan().mounts_see_callers();
+        let script =
+            Script { sees_callers, ..Script::new(roots, menu.spared(), random.random(), &config.load) };
         let length = Duration::from_secs(config.seconds.div_ceil(rounds));
         let round = Round { binary, directory: &directory, script, length, gibps: config.load.gibps };
         fs::create_dir_all(&directory)?;

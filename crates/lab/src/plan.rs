@@ -104,6 +104,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Whether the mounts are sure to be allowed to inspect the processes that call them.
+    pub fn mounts_see_callers(&self) -> bool {
+        self.confine_mounts == Confinement::None && rustix::process::geteuid().is_root()
+    }
+
     pub(crate) fn new(options: &Options) -> Result<Self> {
         let servers = options.servers.unwrap_or(6);
         let (subnet, port) = vacant_addresses()?;

@@ -193,7 +193,8 @@ impl Stage {
             anyhow::Ok(Host { name, access: Access::Library(client), is_frail })
         };
         let mount = |(root, index)| {
-            let access = Access::Mount(root, Arc::new(Mapper::start(&std::env::current_exe()?)?));
+            let mapper = Arc::new(Mapper::start(&std::env::current_exe()?)?);
+            let access = Access::Mount { root, mapper, sees_callers: lab.plan().mounts_see_callers() };
             Ok(Host { name: format!("mount-{index}"), access, is_frail: false })
         };
         let mut sturdy: Vec<_> = lab.mounts().into_iter().zip(0..).map(mount).collect::<Result<_>>()?;

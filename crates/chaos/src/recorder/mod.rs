@@ -47,11 +47,14 @@ pub struct Script {
     pub seed: u64,
     pub workloads: Vec<String>,
     pub has_twins: bool,
+    /// The mounts can inspect their callers, so no call is ambiguous, and `EINTR` is an error like any other.
+    pub sees_callers: bool,
 }
 
 impl Script {
     pub fn new(roots: Vec<PathBuf>, spared: u16, seed: u64, load: &Load) -> Self {
-        Self { roots, spared, seed, workloads: load.workloads.clone(), has_twins: load.python.is_some() }
+        let (workloads, has_twins) = (load.workloads.clone(), load.python.is_some());
+        Self { roots, spared, seed, workloads, has_twins, sees_callers: false }
     }
 
     pub fn chosen(&self) -> Vec<&'static Workload> {
@@ -62,7 +65,11 @@ impl Script {
     fn hosts(&self, round: &Path, audit: bool) -> Result<BTreeMap<u16, Box<dyn Host>>> {
         let mut hosts: BTreeMap<u16, Box<dyn Host>> = BTreeMap::new();
         for (mount, root) in (0..).zip(&self.roots) {
-            hosts.insert(mount, Box::new(Mounted(root.clone(), Mapper::start(&std::env::current_exe()?)?)));
+            let mapper = Mapper::start(&std::env::current_exe()?)?;
+            hosts.insert(
+                mount,
+                Box::new(Mounted { root: root.clone(), mapper, sees_callers: self.sees_callers }),
+            );
             if self.has_twins && !audit {
                 let root = format!("/{}", root.file_name().unwrap_or_default().display());
                 hosts.insert(

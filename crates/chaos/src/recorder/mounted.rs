@@ -14,16 +14,27 @@ use crate::history::{Access, Flush, Kind, Mapped, Mode, Reply};
 
 const PERMISSIONS: fs::Mode = fs::Mode::RWXU;
 
-/// The round's directory, as the mount shows it, and the process for the mount's mappings.
-pub struct Mounted(pub PathBuf, pub Mapper);
+pub struct Mounted {
+    /// The round's directory, as the mount shows it.
+    pub root: PathBuf,
+    /// The process for the mount's mappings.
+    pub mapper: Mapper,
+    pub sees_callers: bool,
+}
 
 struct Opened {
     descriptor: OwnedFd,
     mode: Mode,
     mapping: Option<Mapping>,
+    sees_callers: bool,
 }
 
 impl Opened {
+    /// Only a mount that cannot inspect its callers may ask for a call to be repeated.
+    fn retried<T>(&self, mut call: impl FnMut() -> Result<T>) -> Result<T> {
+        if self.sees_callers { call() } else { io::retry_on_intr(call) }
+    }
+
     /// `None` where a mapping has no answer: it shows the end of the file as zeros, and does not say why a page failed.
     fn load(&self, bytes: &mut [u8], offset: u64) -> Result<Option<usize>> {
         let Some(mapping) = &self.mapping else { return Ok(None) };
@@ -45,27 +56,27 @@ fn errno(error: &std::io::Error) -> Errno {
 
 impl Host for Mounted {
     fn open(&self, path: &str, mode: Mode) -> Result<Box<dyn Descriptor>> {
-        let descriptor = fs::open(self.0.join(path), flags(mode), PERMISSIONS)?;
-        let map = || self.1.map(&descriptor, mode.access != Access::Read).map_err(|error| errno(&error));
+        let descriptor = fs::open(self.root.join(path), flags(mode), PERMISSIONS)?;
+        let map = || self.mapper.map(&descriptor, mode.access != Access::Read).map_err(|error| errno(&error));
         let mapping = match (mode.mapped != Mapped::No).then(map).transpose() {
             // Before Linux 6.6 there are no shared mappings.
             Err(Errno::NODEV) => None,
             mapping => mapping?,
         };
-        Ok(Box::new(Opened { descriptor, mode, mapping }))
+        Ok(Box::new(Opened { descriptor, mode, mapping, sees_callers: self.sees_callers }))
     }
 
     fn lstat(&self, path: &str) -> Result<Status> {
-        fs::lstat(self.0.join(path)).map(status)
+        fs::lstat(self.root.join(path)).map(status)
     }
 
     fn list(&self, path: &str) -> Result<Vec<String>> {
-        let directory = fs::open(self.0.join(path), OFlags::DIRECTORY, PERMISSIONS)?;
+        let directory = fs::open(self.root.join(path), OFlags::DIRECTORY, PERMISSIONS)?;
         fs::Dir::new(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
     }
 
     fn make(&self, path: &str, kind: Kind) -> Result<()> {
-        let place = self.0.join(path);
+        let place = self.root.join(path);
         match kind {
             Kind::File => {
                 fs::open(&place, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY, PERMISSIONS).map(drop)
@@ -76,19 +87,23 @@ impl Host for Mounted {
     }
 
     fn remove(&self, path: &str, kind: Kind) -> Result<()> {
-        if kind == Kind::Directory { fs::rmdir(self.0.join(path)) } else { fs::unlink(self.0.join(path)) }
+        if kind == Kind::Directory {
+            fs::rmdir(self.root.join(path))
+        } else {
+            fs::unlink(self.root.join(path))
+        }
     }
 
     fn link(&self, path: &str, to: &str) -> Result<()> {
-        fs::link(self.0.join(path), self.0.join(to))
+        fs::link(self.root.join(path), self.root.join(to))
     }
 
     fn rename(&self, path: &str, to: &str) -> Result<()> {
-        fs::rename(self.0.join(path), self.0.join(to))
+        fs::rename(self.root.join(path), self.root.join(to))
     }
 
     fn chmod(&self, path: &str, permissions: u32) -> Result<()> {
-        fs::chmod(self.0.join(path), fs::Mode::from_raw_mode(permissions))
+        fs::chmod(self.root.join(path), fs::Mode::from_raw_mode(permissions))
     }
 }
 
@@ -97,13 +112,13 @@ impl Descriptor for Opened {
         if let Some(mapping) = &self.mapping {
             return mapping.store(offset, bytes).map(|()| Reply::Done).map_err(|error| errno(&error));
         }
-        io::retry_on_intr(|| io::pwrite(&self.descriptor, bytes, offset)).map(|count| written(bytes, count))
+        self.retried(|| io::pwrite(&self.descriptor, bytes, offset)).map(|count| written(bytes, count))
     }
 
     fn append(&self, bytes: &[u8]) -> Result<Reply> {
         let count = match self.mode.access {
             Access::Append => io::write(&self.descriptor, bytes),
-            _ => io::retry_on_intr(|| {
+            _ => self.retried(|| {
                 io::pwritev2(&self.descriptor, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND)
             }),
         };
@@ -119,7 +134,7 @@ impl Descriptor for Opened {
     }
 
     fn truncate(&self, size: u64) -> Result<()> {
-        io::retry_on_intr(|| fs::ftruncate(&self.descriptor, size))
+        self.retried(|| fs::ftruncate(&self.descriptor, size))
     }
 
     fn sync(&self, data_only: bool) -> Result<()> {

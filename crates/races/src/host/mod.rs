@@ -26,7 +26,7 @@ pub struct Host {
 
 pub enum Access {
     Library(Client),
-    Mount(PathBuf, Arc<Mapper>),
+    Mount { root: PathBuf, mapper: Arc<Mapper>, sees_callers: bool },
     Package(Interpreter),
 }
 
@@ -35,8 +35,8 @@ impl Host {
     pub fn folder(&self, name: &str, new: bool) -> Result<Box<dyn Folder>> {
         Ok(match &self.access {
             Access::Library(client) => Box::new(library::Directory::enter(client, name, new)?),
-            Access::Mount(root, mapper) => {
-                Box::new(mounted::Directory::enter(root.join(name), mapper.clone(), new)?)
+            Access::Mount { root, mapper, sees_callers } => {
+                Box::new(mounted::Directory::enter(root.join(name), mapper.clone(), *sees_callers, new)?)
             }
             Access::Package(interpreter) => Box::new(package::Directory::enter(interpreter, name, new)?),
         })
@@ -46,7 +46,7 @@ impl Host {
     pub fn supports(&self, request: &Request) -> bool {
         match self.access {
             Access::Library(_) => !matches!(request, Request::Peek(_)),
-            Access::Mount(..) => true,
+            Access::Mount { .. } => true,
             Access::Package(_) => package::supports(request),
         }
     }

@@ -15,7 +15,11 @@ use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxF
 use super::{File, Folder, Status, TAG};
 use crate::history::{Cell, Opening, PERMISSIONS};
 
-pub struct Directory(PathBuf, Arc<Mapper>);
+pub struct Directory {
+    path: PathBuf,
+    mapper: Arc<Mapper>,
+    sees_callers: bool,
+}
 
 struct Descriptor {
     directory: PathBuf,
@@ -23,6 +27,8 @@ struct Descriptor {
     inode: u64,
     mapper: Arc<Mapper>,
     mapping: OnceCell<Mapping>,
+    /// Only a mount that cannot inspect its callers may ask for a write to be repeated.
+    sees_callers: bool,
 }
 
 fn status(metadata: fs::Metadata) -> Status {
@@ -40,11 +46,11 @@ fn whole(written: usize, bytes: &[u8]) -> Result<()> {
 }
 
 impl Directory {
-    pub fn enter(path: PathBuf, mapper: Arc<Mapper>, new: bool) -> Result<Self> {
+    pub fn enter(path: PathBuf, mapper: Arc<Mapper>, sees_callers: bool, new: bool) -> Result<Self> {
         if new {
             fs::create_dir(&path)?;
         }
-        Ok(Self(path, mapper))
+        Ok(Self { path, mapper, sees_callers })
     }
 }
 
@@ -55,25 +61,26 @@ impl Folder for Directory {
         flags.set(OFlags::EXCL, opening.exclusive);
         flags.set(OFlags::TRUNC, opening.truncate);
         flags.set(OFlags::SYNC, opening.sync);
-        let file = rustix::fs::open(self.0.join(name), flags, Mode::from_raw_mode(PERMISSIONS.into()))?;
+        let file = rustix::fs::open(self.path.join(name), flags, Mode::from_raw_mode(PERMISSIONS.into()))?;
         // A real `fstat` would refresh the size that the kernel remembers, and so hide what comes of a stale one.
         let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let inode = rustix::fs::statx(&file, "", unasked, StatxFlags::INO)?.stx_ino;
         Ok(Box::new(Descriptor {
-            directory: self.0.clone(),
+            directory: self.path.clone(),
             file: file.into(),
             inode,
-            mapper: self.1.clone(),
+            mapper: self.mapper.clone(),
+            sees_callers: self.sees_callers,
             mapping: OnceCell::new(),
         }))
     }
 
     fn find(&self, name: &str) -> Result<Status> {
-        fs::metadata(self.0.join(name)).map(status)
+        fs::metadata(self.path.join(name)).map(status)
     }
 
     fn unlink(&self, name: &str) -> Result<()> {
-        fs::remove_file(self.0.join(name))
+        fs::remove_file(self.path.join(name))
     }
 
     fn rename(&self, name: &str, new_name: &str, mode: RenameMode) -> Result<()> {
@@ -82,16 +89,16 @@ impl Folder for Directory {
             RenameMode::NoReplace => RenameFlags::NOREPLACE,
             RenameMode::Exchange => RenameFlags::EXCHANGE,
         };
-        Ok(rustix::fs::renameat_with(CWD, self.0.join(name), CWD, self.0.join(new_name), flags)?)
+        Ok(rustix::fs::renameat_with(CWD, self.path.join(name), CWD, self.path.join(new_name), flags)?)
     }
 
     fn list(&self) -> Result<Vec<(String, u64)>> {
         let entry = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry.ino());
-        fs::read_dir(&self.0)?.map(|found| found.map(entry)).collect()
+        fs::read_dir(&self.path)?.map(|found| found.map(entry)).collect()
     }
 
     fn remove(&self) -> Result<()> {
-        fs::remove_dir(&self.0)
+        fs::remove_dir(&self.path)
     }
 }
 
@@ -115,7 +122,8 @@ impl File for Descriptor {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        whole(rustix::io::retry_on_intr(|| rustix::io::pwrite(&self.file, bytes, offset))?, bytes)
+        let write = || rustix::io::pwrite(&self.file, bytes, offset);
+        whole(if self.sees_callers { write() } else { rustix::io::retry_on_intr(write) }?, bytes)
     }
 
     fn append(&self, bytes: &[u8], _asks_where: bool) -> Result<Option<u64>> {
