@@ -36,8 +36,10 @@ of 4 MiB and a byte, 256 MiB took 0.41, 0.27 and 0.29 s against 0.32, 0.21 and 0
 
 **Where the rest goes.** We timed each call on a busy machine. A file that was sized first took 192 to 240 ms, about as long as a file for each writer. A growing
 file took 222 to 393 ms, and most of the difference was in each rank's first two calls. The file's creator owns it, and must flush before the file can be shared.
-Meanwhile every first write extends the file, so a host's ranks queue on the kernel's exclusive lock. That should be a fixed cost of about a tenth of a second,
-but we did not measure a longer checkpoint on fast drives. Turning ownership into range leases without a flush would remove part of it.
+Meanwhile every first write extends the file, so a host's ranks queue on the kernel's exclusive lock. We expected that to be a fixed cost. But one
+run of 2 GiB on a busy machine gave 3.47 GiB/s against 4.89, which is 71% again, so there is a cost for each byte too. The likely cause is that unaligned calls
+are copied, one at a time under the file's lock in the mount, while a file for each writer is sent without a copy. Neither remedy was tried: copying outside
+that lock, and turning ownership into range leases without a flush.
 
 ## Why the writes have to be buffered
 
