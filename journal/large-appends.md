@@ -8,6 +8,37 @@ one byte more.
 meta grows the file over the records in order. If an appender dies first, meta drops its records and fences the file's end, and the living
 appenders write theirs again at their new offsets.
 
+**Figure.** Sixteen hosts appending records of 1 to 16 MiB reach 1.3 and 1.9 GiB/s, against 0.4 and 0.9 before. Each fixed size from 512 KiB to
+16 MiB reaches 1.9 to 2.5 GiB/s, where a checkpoint reaches about 3. A third run, on a VM that was starved of processors, was much slower.
+
+## Measurements
+
+    catena lab up /dev/shm/lab --mounts 16
+    catena bench checkpoint /dev/shm/lab/mnt/* --writers 16 --checkpoint-size 4G --seconds 3
+    catena bench append /dev/shm/lab/mnt/* --writers 16 --size 1M-16M --data 4G --seconds 1
+
+GiB/s in three alternating runs on an otherwise idle 32-core VM, with the drives in memory and every byte checked. In the third runs the VM
+waited 54 s and 185 s for its host's processors, against 1 to 10 s in the others.
+
+| Records | `c411024` | `3b48331` |
+|---|---|---|
+| 100 B (appends a second) | 30,622, 31,161, 8,112 | 29,676, 32,871, 11,872 |
+| 64 KiB | 0.95, 0.88, 0.22 | 0.68, 0.88, 0.22 |
+| 511 KiB | 0.86, 0.88, 0.23 | 0.83, 0.86, 0.31 |
+| 512 KiB | 0.92, 0.69, 0.22 | 2.03, 1.88, 0.64 |
+| 1 MiB | 0.90, 0.78, 0.26 | 2.36, 2.14, 0.79 |
+| 1 MiB and one byte | 0.70, 0.38, 0.12 | 1.94, 1.86, 0.71 |
+| 2 MiB | 0.80, 0.60, 0.12 | 2.50, 2.02, 1.00 |
+| 4 MiB | 0.74, 0.69, 0.22 | 2.48, 2.50, 0.99 |
+| 16 MiB | 1.01, 1.09, 0.47 | 2.05, 1.97, 1.11 |
+| 100 B to 2 MiB | 0.51, 0.39, 0.15 | 1.01, 1.25, 0.35 |
+| **1 to 16 MiB** | 0.36, 0.91, 0.74 | 1.29, 1.85, 0.80 |
+| Checkpoint | 0.72, 3.12, 2.81 | 0.93, 2.79, 0.79 |
+
+The checkpoint ran first, and its rate was unsteady; we suspect the VM's first use of its memory. Only the second run gives a fair ratio for
+1 to 16 MiB: 66%. Against that run's checkpoint, the first run's appends would be 46%. Records under 512 KiB still go through meta, and stay
+under 1 GiB/s.
+
 ## The options
 
 An appender can die after its offset is assigned, while later appenders' records lie behind it. The file must still have no hole.
