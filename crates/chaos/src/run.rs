@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use catena_lab::{Kind, Lab, Options};
+use catena_lab::{Flag, Kind, Lab, Options};
 use clap::value_parser;
 use rand::{RngExt, SeedableRng};
 
@@ -64,8 +64,15 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
         false => Lab::create(
             &config.directory,
             binary,
-            // So small a cache that reads keep meeting the faults of the drives.
-            &Options { etcd: true, mounts: Some(4), cache_mib: Some(1), ..Options::default() },
+            &Options {
+                etcd: true,
+                mounts: Some(4),
+                // The servers' caches are so small that reads keep meeting the faults of the drives. The mounts' caches
+                // hold the files that are checked, so that a stale one would be found.
+                cache_mib: Some(1),
+                flags: vec![Flag { kind: Kind::Mount, argument: "--cache-mib=64".into() }],
+                ..Options::default()
+            },
         )?,
     };
     let (plan, lab) = (lab.plan(), Arc::new(lab));
