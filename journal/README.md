@@ -11,6 +11,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [The job and the target](job-and-target.md) | A lock-step training run on 3,000 hosts, and what followed from it before any code |
 | [The baseline, and the peers](baseline.md) | The first commit that ran the main job, and how it, the latest and three other file systems compare |
 | [The benchmark](benchmark.md) | Checking every byte without measuring the check, and finding the rate that keeps accelerators busy |
+| [The main job from the drives](from-the-drives.md) | The figures in the README: whole reads against the ceiling and MooseFS, training with real loaders, and the aims that are missed |
 
 ## Chains
 

@@ -1,0 +1,61 @@
+# The main job from the drives, side by side
+
+**Summary.** These are the README's figures. They were taken at `e0b589c`, after the [server's read path](server-cache.md) and the
+[host's cache](host-cache.md) had landed. Whole reads from the drives now run at the ceiling, and the training job with real loaders runs
+1.9 times as fast as at `c411024`. Small calls and mappings are what holds it back.
+
+All runs were on one otherwise idle 32-core Intel Xeon VM with Linux 7.3: three servers, three mounts, three copies, checksums on.
+The twelve drives are ext4 on loop devices in memory. They have the throughput of NVMe drives, but not their latency.
+The systems took turns, three times, and every run is shown.
+
+## Whole reads
+
+48 `fio` readers of 1-8 MiB with `O_DIRECT`, on a corpus of 12 GiB. The *ceiling* is a C program that does the least that a networked
+FUSE file system can do for such a read. It is not in this repository. `scripts/from-drives --gib 12 read --readers 48` makes the same load on Catena.
+
+| | GiB/s | p99, ms | Servers, CPU-s/GiB | From the drives |
+|---|---|---|---|---|
+| Ceiling | 19.8, 20.6, 20.8 | 28, 27, 27 | | 100% |
+| **Catena** | 19.2, 20.4, 20.9 | 26, 25, 24 | 0.20, 0.20, 0.21 | 91% |
+| Catena, 192 readers | 21.5, 23.1, 21.8 | 69, 66, 70 | 0.21, 0.19, 0.21 | 91% |
+| `c411024` | 13.0, 13.9, 13.0 | 61, 58, 62 | 0.79, 0.76, 0.78 | 98-101% |
+| `70d43de`, the first working commit | 12.2, 13.0, 12.6 | 70, 67, 70 | 0.82, 0.78, 0.81 | 103% |
+| MooseFS | 6.5, 6.7, 6.6 | 75, 71, 74 | 1.71, 1.70, 1.74 | 97-98% |
+
+Catena's caches served 9% of its bytes, and the ceiling has no cache. That is how Catena can pass it. The ratio to MooseFS is 2.95, 3.07 and 3.17.
+On a Zen 3 VM with Linux 6.18 [the same comparison](server-cache.md#from-twelve-drives-in-memory) gave only 2.3, and 0.52 CPU-s/GiB.
+
+## Training
+
+`scripts/from-drives --server OLD --server NEW --repeats 3 train --seconds 8`, with a corpus of 8 GiB. Each cache holds a thirtieth of it.
+
+| Mixed loaders | `c411024` | Now |
+|---|---|---|
+| GiB/s, with accelerators over 90% busy | 5.9, 6.1, 5.9 | **11.1, 11.2, 11.4** |
+| Read p99.9, ms | 158, 122, 154 | 120, 109, 123 |
+| Longest read, ms | 271, 193, 229 | 210, 165, 262 |
+| The checkpoint meanwhile, GiB/s | 4.0, 4.2, 4.2 | 5.5, 5.6, 5.7 |
+| Bytes from the drives for each used, with the checkpoint's restore | 1.6 | 0.96 |
+
+| Each kind alone, GiB/s (bytes fetched for each used) | `c411024` | Now |
+|---|---|---|
+| Whole | 12.9, 12.9, 13.2 (1.01) | 20.3, 20.1, 20.3 (0.98) |
+| An open for each sample | 12.9, 12.9, 12.9 (1.01) | 18.2, 19.4, 19.3 (0.98) |
+| Calls of 32-256 KiB | 5.4, 5.7, 5.6 (2.18) | 10.3, 11.0, 11.2 (1.06) |
+| Mapped | 3.3, 3.3, 3.3 (2.31) | 5.2, 5.6, 5.8 (1.17) |
+
+With `--access direct` the job reaches 14.8, 18.0 and 18.5 GiB/s, which is 72 to 90% of the ceiling, with a p99.9 of 43 to 57 ms.
+
+**Three aims are missed on this machine.** The mixed rate is 1.84 to 1.94 times the old one, not 2. Small calls reach 51 to 55% of the rate of whole
+reads, not 70%, and mappings 26 to 28%, not 40%. On machines where whole reads are slower, the same code gave [66-75% and 32-42%](host-cache.md).
+A sample in small calls costs about 30 trips through FUSE where a whole one costs one. A mapped sample also has the kernel allocate, map and free
+each 4 KiB page. We did not profile them on this machine.
+
+## Checkpoints and large appends
+
+| | A file for each writer, GiB/s | One file | Appends of 1-16 MiB |
+|---|---|---|---|
+| 24 writers, the twelve drives, one run | 4.9 | 3.7 (76%) | |
+| 16 mounts, a default lab on tmpfs, four runs | 3.4, 3.6, 3.9, 3.8 | 4.5, 4.8, 4.7, 4.8 | 4.5, 4.4, 4.4, 4.5 |
+
+On tmpfs the files for each writer are the slowest of the three, and we have not found out why. The first row is the one to quote.
