@@ -28,11 +28,12 @@ impl Adapter {
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
         // The kernel starts over, and is shown a node that has nothing to ignore, or the one that has the pages.
-        let is_retry = self.retries.take(header.pid);
-        if self.files.may_have_misjudged(node, header.uid)
-            || (!is_retry && self.files.hands_over(inode, node, header.uid))
-        {
-            return Err(self.retries.request(header.pid));
+        let is_retry = self.retries.take(header.pid, node);
+        if self.files.may_have_misjudged(node, header.uid) {
+            return Err(self.retries.request(header.pid, None));
+        }
+        if !is_retry && let Some(heir) = self.files.hand_over(inode, node, header.uid) {
+            return Err(self.retries.request(header.pid, Some(heir)));
         }
         let is_alone = self.files.settle(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;

@@ -123,13 +123,13 @@ impl Files {
         node
     }
 
-    /// Whether the `open` of `node` should be repeated, because an older node that has the file's pages has now taken
-    /// over the name. Mappings from before and after another host's rename then share their pages.
-    pub fn hands_over(&self, inode: InodeId, node: u64, user: u32) -> bool {
+    /// Lets an older node that has the file's pages take over the name of `node`, and returns it. The `open` must then be
+    /// repeated. Mappings from before and after another host's rename so share their pages.
+    pub fn hand_over(&self, inode: InodeId, node: u64, user: u32) -> Option<u64> {
         let files = self.table.lock();
+        files.get(&node).filter(|opened| !opened.has_pages)?;
         let is_heir = |node| files.get(&node).is_some_and(|file| file.has_pages && file.suits(user));
-        files.get(&node).is_some_and(|opened| !opened.has_pages)
-            && self.nodes.hand_over(inode, node, is_heir).is_some()
+        self.nodes.hand_over(inode, node, is_heir)
     }
 
     /// Whether writes have begun since `user` was shown this mapped node, and may have kept its new mode from the kernel.

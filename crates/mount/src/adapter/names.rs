@@ -126,7 +126,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
             match self.open_existing(header, request, name) {
-                Ok(existing) => break existing.ok_or_else(|| self.retries.request(header.pid))?,
+                Ok(existing) => break existing.ok_or_else(|| self.retries.request(header.pid, None))?,
                 Err(Errno::NOENT | Errno::STALE) => {}
                 Err(errno) => return Err(errno),
             }

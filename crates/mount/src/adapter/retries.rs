@@ -3,7 +3,6 @@
 //! The kernel does that once, and gives a second `ESTALE` to the application. The repeated call may find another file
 //! under the name, so this is recorded for each thread and not for each file.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,22 +14,34 @@ const LONGEST_RETRY: Duration = Duration::from_secs(60);
 const ANY_HIDDEN_THREAD: u32 = 0;
 
 #[derive(Default)]
-pub struct Retries(Mutex<HashMap<u32, Instant>>);
+pub struct Retries(Mutex<Vec<Retry>>);
+
+struct Retry {
+    thread: u32,
+    /// The node that the repeated call will open, unless the name changes again.
+    expected_node: Option<u64>,
+    since: Instant,
+}
 
 impl Retries {
     /// Returns the error that makes the kernel repeat the thread's `open`.
-    pub fn request(&self, thread: u32) -> Errno {
-        let mut threads = self.0.lock();
-        threads.retain(|_, since| since.elapsed() < LONGEST_RETRY);
-        threads.insert(thread, Instant::now());
+    pub fn request(&self, thread: u32, expected_node: Option<u64>) -> Errno {
+        let mut retries = self.0.lock();
+        retries.retain(|retry| retry.thread != thread || retry.expected_node != expected_node);
+        retries.push(Retry { thread, expected_node, since: Instant::now() });
         Errno::STALE
     }
 
-    /// Whether the `open` that `thread` is making now may be a repeated one.
-    pub fn take(&self, thread: u32) -> bool {
-        let mut threads = self.0.lock();
-        let since =
-            if thread == ANY_HIDDEN_THREAD { threads.get(&thread).copied() } else { threads.remove(&thread) };
-        since.is_some_and(|since| since.elapsed() < LONGEST_RETRY)
+    /// Whether the `open` of `node` that `thread` is making now may be a repeated one. Hidden threads look alike, so
+    /// theirs counts as having come only when it names the expected node.
+    pub fn take(&self, thread: u32, node: u64) -> bool {
+        let mut retries = self.0.lock();
+        retries.retain(|retry| retry.since.elapsed() < LONGEST_RETRY);
+        let may_be_repeated = retries.iter().any(|retry| retry.thread == thread);
+        let is_this_call = |retry: &Retry| {
+            retry.thread == thread && (thread != ANY_HIDDEN_THREAD || retry.expected_node == Some(node))
+        };
+        retries.retain(|retry| !is_this_call(retry));
+        may_be_repeated
     }
 }
