@@ -5,6 +5,7 @@ server still sent heartbeats. **Choice.** One rule for drives, links and the pat
 part and a few peers each move 4 MiB at the same moment. A part that is four times slower for two seconds leaves its chains, spares
 replace it, and it returns only after passing such trials. **Figure.** Under the main job, no call waited longer than 5.0 s in 27 runs
 of nine faults on one machine, or 5.2 s on ten machines. One case is still missed: a lossy link among links that are all full.
+And in a later run, at `e0b589c` with other tests beside it, 30% loss between two servers stalled an overwrite for 7.1 s. We have not found out why.
 
 ## How we knew
 

@@ -59,3 +59,24 @@ each 4 KiB page. We did not profile them on this machine.
 | 16 mounts, a default lab on tmpfs, four runs | 3.4, 3.6, 3.9, 3.8 | 4.5, 4.8, 4.7, 4.8 | 4.5, 4.4, 4.4, 4.5 |
 
 On tmpfs the files for each writer are the slowest of the three, and we have not found out why. The first row is the one to quote.
+
+## Real programs
+
+`scripts/real-programs` on a default lab, on a quiet 32-core AMD EPYC VM with Linux 6.18. The first six rows ran with `--scale 0.5`, and the rest with
+`--scale 0.1`. The two versions took turns. A time limit cut the last run short, so three rows have only two figures for the new code.
+
+| | `c411024` | Now |
+|---|---|---|
+| A warm memmap beside opens, as a share of its rate alone | 1%, 1%, 1% | 100%, 104%, 90% |
+| A new memmap for each batch, second pass: samples/s (MiB fetched) | 1,981; 2,118; 1,853 (457) | 3,688; 4,137; 3,707 (0.03) |
+| Hugging Face, eight ranks: seconds (times fetched) | 0.50, 0.59, 0.58 (0.77) | 0.52, 0.52, 0.51 (0.70) |
+| safetensors, four ranks: seconds (times fetched) | 2.84, 1.52, 1.54 (2.7-3.2) | 0.99, 0.96, 0.97 (1.00) |
+| unet3d, accelerator use; the local disk gave 85.6% | 86.4, 89.5, 87.1% | 87.4, 91.8, 91.1% |
+| resnet50, accelerator use; the local disk gave 95.7% | 94.2, 96.0, 94.2% | 94.0, 93.6, 96.5% |
+| ImageFolder, second epoch, s | 2.57, 2.56, 2.63 | 1.26, 1.34, 1.70 |
+| A second `import torch`, s | 10.2, 7.6, 7.6 | 7.8, 9.8 |
+| `cp -r`, s | 15.1, 14.1, 14.4 | 16.2, 16.6 |
+| `rm -rf`, s | 6.6, 6.9, 7.2 | 5.4, 5.4 |
+
+The second pass of new memmaps is twice as fast where we aimed at five times, because [the kernel drops the pages at every `mmap`](mapped-reads.md).
+The unet3d row says little: at this load the local disk does not reach 95% either. `cp -r` has become 12% slower, and we have not found out why.
