@@ -211,3 +211,17 @@ fn copy_file_range_refuses_ranges_of_one_file_that_overlap() {
     assert_eq!([copy(3), copy(4)], [Err(rustix::io::Errno::INVAL), Ok(4)]);
     assert_eq!(fs::read(&there).unwrap(), b"abcdabcd");
 }
+
+#[test]
+fn a_truncating_open_of_a_running_program_fails_and_changes_nothing() {
+    use rustix::fs::{Mode, OFlags};
+    let (_lab, here, there) = lab();
+    // A child of another test could inherit a descriptor of ours, and hold the file open for writing.
+    assert!(std::process::Command::new("cp").arg("/bin/sleep").arg(&here).status().unwrap().success());
+    let mut program = std::process::Command::new(&here).arg("60").spawn().unwrap();
+    let outcome = rustix::fs::open(&here, OFlags::RDONLY | OFlags::TRUNC, Mode::empty()).map(drop);
+    program.kill().unwrap();
+    program.wait().unwrap();
+    assert_eq!(outcome, Err(rustix::io::Errno::TXTBSY));
+    assert!(std::fs::read(there).unwrap() == std::fs::read("/bin/sleep").unwrap());
+}

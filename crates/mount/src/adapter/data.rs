@@ -28,6 +28,7 @@ impl Adapter {
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
         // The kernel starts over, and is shown a node that has nothing to ignore, or the one that has the pages.
+        self.programs.check_open(inode, request.flags)?;
         let is_retry = self.retries.take(header.pid, node);
         if self.files.may_have_misjudged(node, header.uid) {
             return Err(self.retries.request(header.pid, None));
@@ -37,6 +38,7 @@ impl Adapter {
         }
         let is_alone = self.files.settle(node, || self.client.is_open_for_writing(inode));
         let open = self.open(inode, request)?;
+        self.programs.note_open(inode, request.flags, Handle(open.handle));
         if request.flags & libc::O_TRUNC != 0 {
             self.files.note_emptied(node, Handle(open.handle), is_alone);
         }
@@ -58,6 +60,7 @@ impl Adapter {
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         self.files.note_use(node, handle);
+        self.programs.note_release(handle);
         self.unprivileged.note_release(handle);
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
         self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));

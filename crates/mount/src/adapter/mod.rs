@@ -15,6 +15,7 @@ mod locks;
 mod names;
 mod nodes;
 mod privileges;
+mod programs;
 mod retries;
 mod sizes;
 mod truncate;
@@ -34,6 +35,7 @@ use self::baselines::Baselines;
 use self::files::Files;
 use self::nodes::Nodes;
 use self::privileges::Unprivileged;
+use self::programs::Programs;
 use self::retries::Retries;
 use self::windows::Windows;
 use crate::calls::Call;
@@ -52,6 +54,7 @@ pub struct Adapter {
     baselines: Arc<Baselines>,
     windows: Windows,
     approvals: Approvals,
+    programs: Programs,
     retries: Retries,
     unprivileged: Unprivileged,
     lock_waiters: AtomicUsize,
@@ -90,6 +93,7 @@ impl Adapter {
             baselines,
             windows: Windows::new(read_ahead),
             approvals: Approvals::default(),
+            programs: Programs::default(),
             retries: Retries::default(),
             unprivileged: Unprivileged::default(),
             lock_waiters: AtomicUsize::new(0),
