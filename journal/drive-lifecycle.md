@@ -54,3 +54,24 @@ We repeated this on five virtual machines (`scripts/machines`: four servers with
 |---|---|
 | One drive full for 19 s, under overwrites that the other mount verified | 497 rounds with no error and no wrong byte. The slowest took 0.37 s. The status named the drive when we first looked, after 5 s |
 | All four drives full for 27 s | A write gave `ENOSPC`. Reads worked, and 44 deleted files were collected. No drive failed, and a write succeeded 5 s after the space was freed |
+
+## A drive that Catena's own data has filled
+
+The rule above looked only for another program. Chains are balanced by their number and not by their bytes, so Catena can also fill one drive alone. New chunks
+avoided such a drive, and so did writes of whole chunks. But a write into an existing chunk has no other place to go.
+
+We put one of twelve 2 GiB drives on a tmpfs of 500 MiB, created 480 files of 4 KiB, and grew each to 4 MiB with a write and an `fsync`.
+
+| | Writes that failed | Longest write | Chains left on that drive, of 32 |
+|---|---|---|---|
+| Before | 31 with `ENOSPC`, and then we stopped. The cluster had 74% free, and its status said "healthy" | 6.1 s | 32 |
+| After, two runs | None | 0.35 and 0.25 s | 27 and 31 |
+
+| Option | Verdict |
+|---|---|
+| Treat it like a full file system, and leave every chain | Not built. It rebuilds a whole drive to gain a few gigabytes, and takes a copy from chains that nobody writes to |
+| Only move chains away, early | Not enough. A move takes minutes on a real drive, and writes fail if the space runs out meanwhile |
+| **Move one chain at a time below 2% free, and leave at once only the chains whose writes were refused** | Chosen. A move never lowers the number of copies |
+
+The drive reports the chains that it has refused until it has 2% free again, so it is not invited back as a former member, even by a new manager.
+A drive takes a chain in a move only if it keeps 4% free. Without that margin, balancing would see a drive with few chains, and fill it again.

@@ -366,7 +366,10 @@ impl Index for DriveIndex<'_> {
     fn reserve(&mut self, chunk: ChunkId, patch: Patch) -> bool {
         let prepared = self.prepared.take_if(|prepared| prepared.is_for(chunk, patch));
         match prepared.map_or_else(|| self.target.drive.reserve(self.chain, chunk, patch), Ok) {
-            Err(Error::NoSpace) => false,
+            Err(Error::NoSpace) => {
+                self.target.refused_chains.lock().insert(self.chain);
+                false
+            }
             outcome => {
                 self.target.check(outcome).map(|reservation| self.reserved.push(reservation)).is_some()
             }

@@ -1,6 +1,6 @@
 //! One drive, and the replicas on it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use catena_chain::{Envelope, Event, TICK};
 use catena_chunks::{Class, Drive, Error};
-use catena_types::heartbeat::{Grant, TargetReport};
+use catena_types::heartbeat::{Grant, TargetReport, low_space_bytes};
 use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
@@ -69,6 +69,8 @@ pub struct Target {
     /// The capacity and the free bytes at the last tick. Asking a hung drive's file system could block the heartbeat.
     space: Mutex<(u64, u64)>,
     background_turn: Mutex<()>,
+    /// See [`TargetReport::refused_chains`].
+    pub refused_chains: Mutex<BTreeSet<ChainId>>,
     failure: OnceLock<String>,
     is_damaged: AtomicBool,
 }
@@ -98,6 +100,7 @@ impl Target {
             mail,
             last_tick: Instant::now().into(),
             background_turn: Mutex::default(),
+            refused_chains: Mutex::default(),
             failure: OnceLock::new(),
             is_worn: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
@@ -160,6 +163,7 @@ impl Target {
             capacity_bytes,
             free_bytes,
             is_host_full: self.drive.is_host_full(),
+            refused_chains: self.refused_chains.lock().iter().copied().collect(),
             has_lost_blocks: self.lost_chunks.any(),
             failure: self.failure(),
             warning: self.warning(),
@@ -219,6 +223,14 @@ impl Target {
         (!self.has_failed()).then(|| slots.entry(chain).or_insert_with(new).clone())
     }
 
+    fn measure_space(&self) {
+        let (capacity_bytes, free_bytes) = self.drive.space();
+        *self.space.lock() = (capacity_bytes, free_bytes);
+        if free_bytes >= low_space_bytes(capacity_bytes) {
+            self.refused_chains.lock().clear();
+        }
+    }
+
     fn read_mail(&self, mailbox: &Receiver<Mail>) {
         let mut tick_at = Instant::now();
         while !self.has_failed() {
@@ -235,8 +247,7 @@ impl Target {
             if Instant::now() >= tick_at {
                 self.slots().iter().filter(|slot| slot.is_busy()).for_each(|slot| slot.step(Event::Tick));
                 self.drive.failure().into_iter().for_each(|reason| self.fail(reason));
-                let space = self.drive.space();
-                *self.space.lock() = space;
+                self.measure_space();
                 *self.last_tick.lock() = Instant::now();
                 tick_at = Instant::now() + TICK;
             }

@@ -83,6 +83,8 @@ pub struct TargetReport {
     pub free_bytes: u64,
     /// Another program has filled the drive's file system, so the drive refuses every write but deletions.
     pub is_host_full: bool,
+    /// The chains whose writes it has refused for lack of space, since it last had its [`low_space_bytes`] free.
+    pub refused_chains: Vec<ChainId>,
     /// It holds a chunk with a block of which no member has a good copy.
     pub has_lost_blocks: bool,
     /// Why the target has stopped for the rest of this opening, if it has.
@@ -101,6 +103,11 @@ pub struct TargetReport {
     pub hot_files: Option<Vec<FileTraffic>>,
     /// Repeated in every heartbeat for as long as they hold.
     pub notes: Vec<ReplicaNote>,
+}
+
+/// A drive with less than this free is nearly full: new chunks avoid it, and it hands chains to other drives.
+pub fn low_space_bytes(capacity_bytes: u64) -> u64 {
+    capacity_bytes / 50
 }
 
 /// How far a record has come, and which record it is. Whoever depends on a store keeps one of these elsewhere,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use catena_types::heartbeat::{
     BayInfo, Counters, GrantId, Holding, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
+    low_space_bytes,
 };
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, TargetId, Version};
@@ -91,6 +92,8 @@ pub(super) struct Usage {
     pub heads: i32,
     pub tails: i32,
     pub turning: i32,
+    /// The chains that are moving from it to another target.
+    pub outgoing: i32,
     /// How many of its chains have a member on each other server.
     pub partners: BTreeMap<SocketAddr, i32>,
     /// What it has to read and write for the chains that have lost a member.
@@ -112,6 +115,7 @@ pub(super) struct Report {
     pub free_bytes: u64,
     pub failure: Option<String>,
     pub is_host_full: bool,
+    pub refused_chains: Vec<ChainId>,
     pub has_lost_blocks: bool,
     pub warning: Option<String>,
     pub holdings: Option<BTreeMap<ChainId, Holding>>,
@@ -130,6 +134,7 @@ impl Report {
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
         self.is_host_full = report.is_host_full;
+        self.refused_chains.clone_from(&report.refused_chains);
         self.has_lost_blocks = report.has_lost_blocks;
         self.warning.clone_from(&report.warning);
         self.stuck_us = report.stuck_us;
@@ -151,7 +156,34 @@ impl Report {
 
 impl Target {
     pub fn is_nearly_full(&self) -> bool {
-        self.report.is_host_full || self.report.free_bytes < self.record.capacity_bytes / 50
+        self.report.is_host_full || self.report.free_bytes < low_space_bytes(self.record.capacity_bytes)
+    }
+
+    /// Writes to the chain fail for as long as this target is in it.
+    pub fn refuses_writes_to(&self, chain: ChainId) -> bool {
+        self.report.is_host_full || self.is_nearly_full() && self.report.refused_chains.contains(&chain)
+    }
+
+    /// It is nearly full, and will still be after discarding the chains that it has left. It hands over one chain at
+    /// a time, so that no more data moves than is needed.
+    pub fn should_shed_a_chain(&self) -> bool {
+        let will_have_bytes = || {
+            let holdings = self.report.holdings.iter().flat_map(BTreeMap::values);
+            let left = holdings.filter(|holding| !self.usage.chains.contains(&holding.chain));
+            left.map(|holding| holding.bytes).fold(self.report.free_bytes, u64::saturating_add)
+        };
+        self.is_nearly_full()
+            && self.usage.outgoing == 0
+            && will_have_bytes() < low_space_bytes(self.record.capacity_bytes)
+    }
+
+    /// It could take this many bytes of the chain, beside the copies that it is receiving, and still have twice the
+    /// space at which it would shed a chain. The margin keeps chains from moving back and forth.
+    pub fn has_ample_room(&self, chain: ChainId, bytes: u64) -> bool {
+        let missing = bytes.saturating_sub(self.report.holding(chain).map_or(0, |holding| holding.bytes));
+        let arriving = bytes.saturating_mul(self.usage.inbound.copying as u64);
+        let left = self.report.free_bytes.saturating_sub(missing).saturating_sub(arriving);
+        left >= 2 * low_space_bytes(self.record.capacity_bytes)
     }
 }
 
@@ -430,6 +462,7 @@ impl Fleet {
         for seat in &chain.members {
             let usage = self.usage(seat.target);
             usage.memberships += sign;
+            usage.outgoing += sign * i32::from(chain.outgoing == Some(seat.target));
             usage.turning += sign * i32::from(chain.is_turning);
         }
         for (seat, other) in

@@ -171,7 +171,7 @@ impl Planner {
         let former = chain.former.iter().map(|target| &self.fleet.targets[target]);
         let awaited = former.filter(|target| {
             let is_hopeless = target.report.failure.is_some()
-                || target.report.is_host_full
+                || target.refuses_writes_to(chain.id)
                 || self.fleet.is_retired(target)
                 || self.is_due_for_replacement(target, &chain.members)
                 || self.shares_domain(target.record.id, &chain.members);
@@ -200,15 +200,21 @@ impl Planner {
             let emptiest = &self.fleet.targets[&emptiest?];
             self.fullest_member(chain).filter(|fullest| is_worth_moving(fullest, emptiest))
         };
-        let Some(outgoing) = misplaced.or_else(overloaded) else { return };
+        let bytes = || self.fleet.size_of(chain).unwrap_or(0);
+        let nearly_full = members().find(|target| target.should_shed_a_chain() && bytes() > 0);
+        let Some(outgoing) = misplaced.or(nearly_full).or_else(overloaded) else { return };
         // If small chains could jump the queue, a new server would get its share of chains but not of bytes.
         let pass = Pass { is_brief: holds_small_chains(outgoing), ..self.pass(chain, None, MOVE_LIMIT) };
         if !pass.fits(self.source_joins(chain)) {
             return;
         }
         let moving = ChainRecord { outgoing: Some(outgoing.record.id), ..chain.clone() };
+        let is_improvement = |spare: &Target| {
+            spare.has_ample_room(chain.id, bytes())
+                && (nearly_full.is_some() || is_worth_moving(outgoing, spare))
+        };
         if let Some(spare) = self.pick_spare(&moving, Some(pass))
-            && (misplaced.is_some() || is_worth_moving(outgoing, spare))
+            && (misplaced.is_some() || is_improvement(spare))
         {
             *chain = ChainRecord { joiner: Some((self.fleet.seat(spare.record.id), pass.stage)), ..moving };
         }

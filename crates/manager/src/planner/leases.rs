@@ -84,6 +84,10 @@ impl Planner {
                 );
                 self.watched.extend(&target.usage.chains);
             }
+            if report.refused_chains != target.report.refused_chains {
+                self.watched
+                    .extend(report.refused_chains.iter().filter(|it| target.usage.chains.contains(it)));
+            }
             target.report.absorb(report);
             let noted = report.notes.iter().filter(|note| !matches!(note.note, Note::Silent(_)));
             self.watched

@@ -169,13 +169,17 @@ impl Planner {
         (members.len() > least_copies.max(2) || blocks_the_rest()).then_some(worst)
     }
 
-    /// A member whose file system is full fails every write to the chain. It leaves if another drive has room for the
+    /// A member that has no space fails every write to the chain. It leaves if another drive has room for the
     /// chain, and otherwise stays to serve reads and deletes. It also stays while copies are compared after an outage.
     pub(super) fn is_full_and_replaceable(&self, chain: &ChainRecord, target: &Target) -> bool {
-        target.report.is_host_full
+        let has_substitute = || {
+            let bytes = self.fleet.size_of(chain).unwrap_or(0);
+            self.substitutes(chain, target.record.id).any(|spare| spare.has_ample_room(chain.id, bytes))
+        };
+        target.refuses_writes_to(chain.id)
             && chain.witnesses.is_empty()
             && !chain.is_suspect
-            && self.has_substitute(chain, target.record.id)
+            && has_substitute()
     }
 
     fn surplus(&self, chain: &ChainRecord, members: &[Seat]) -> TargetId {

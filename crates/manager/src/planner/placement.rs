@@ -3,7 +3,7 @@
 //! One rule places new chains, spares and moves: take the target with the fewest chains for its size, among
 //! those in a failure domain that the chain does not use yet. A large fleet is sampled, not searched. Ties
 //! fall by a hash, which is what gives every target many different partners. A repair alone puts speed before
-//! balance, and takes the target with the least repair work.
+//! balance, and takes the target with the least repair work. A target that the copy would leave short of space comes last.
 
 use std::collections::BTreeSet;
 
@@ -127,6 +127,7 @@ impl Planner {
             let traffic = if is_repair { target.usage.repair_bytes } else { 0 };
             (
                 !self.is_in_good_standing(target),
+                !target.has_ample_room(chain.id, bytes),
                 is_new,
                 traffic,
                 fullness(target, 1),
@@ -180,9 +181,13 @@ impl Planner {
 
     /// Whether some healthy target could join the chain in the place of `leaver`.
     pub(super) fn has_substitute(&self, chain: &ChainRecord, leaver: TargetId) -> bool {
+        self.substitutes(chain, leaver).next().is_some()
+    }
+
+    pub(super) fn substitutes(&self, chain: &ChainRecord, leaver: TargetId) -> impl Iterator<Item = &Target> {
         let members = chain.members.iter().copied().filter(|seat| seat.target != leaver).collect();
         let rest = ChainRecord { members, ..chain.clone() };
-        self.usable_targets().any(|target| !target.is_nearly_full() && self.can_join(&rest, target))
+        self.usable_targets().filter(move |target| !target.is_nearly_full() && self.can_join(&rest, target))
     }
 
     pub(super) fn shares_domain(&self, target: TargetId, members: &[Seat]) -> bool {

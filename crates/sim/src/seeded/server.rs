@@ -100,6 +100,7 @@ impl Bay {
             free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },
             failure: self.has_failed.then(|| "a sync failed".to_owned()),
             is_host_full: drive.is_full,
+            refused_chains: Vec::new(),
             has_lost_blocks: false,
             warning: None,
             holdings: with_holdings.then(|| drive.holdings()),

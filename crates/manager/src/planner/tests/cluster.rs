@@ -561,6 +561,11 @@ impl Cluster {
 }
 
 impl Node {
+    /// How many chains have data on one of its drives.
+    pub fn copies_on(&self, slot: usize) -> u64 {
+        self.held.iter().filter(|(target, _)| *target == self.heartbeat.targets[slot].id).count() as u64
+    }
+
     fn has_drive(&self, target: TargetId) -> bool {
         self.heartbeat.targets.iter().any(|drive| drive.id == target && drive.failure.is_none())
     }

@@ -248,3 +248,55 @@ fn heads_even_out_after_a_rolling_restart_and_no_chain_is_ever_short_for_it() {
     cluster.run(seconds(20));
     assert_eq!(cluster.chains(), settled);
 }
+
+/// Runs for 30 s, in which the first drive's free space is what its chains and `other_bytes` leave of 1 TiB.
+fn run_with_space(cluster: &mut Cluster, other_bytes: u64, check: impl Fn(&Cluster)) {
+    for _ in 0..300 {
+        let held_bytes = cluster.nodes[0].copies_on(0) * cluster.chain_bytes;
+        cluster.nodes[0].heartbeat.targets[0].free_bytes =
+            (1u64 << 40).saturating_sub(other_bytes + held_bytes);
+        cluster.run(ms(100));
+        check(cluster);
+    }
+}
+
+#[test]
+fn a_nearly_full_drive_hands_over_as_few_chains_as_will_do_and_takes_none_back() {
+    let mut cluster = with_large_chains(6);
+    cluster.chain_bytes = 8 << 30;
+    cluster.run(seconds(2));
+    let before = cluster.nodes[0].copies_on(0);
+    // It has 1 GiB free and needs 20.5, which takes three chains.
+    let other_bytes = (1023 << 30) - before * cluster.chain_bytes;
+    run_with_space(&mut cluster, other_bytes, never_short);
+    assert_eq!(cluster.nodes[0].copies_on(0), before - 3);
+
+    let settled = cluster.chains();
+    run_with_space(&mut cluster, other_bytes, |cluster| assert_eq!(cluster.chains(), settled));
+}
+
+#[test]
+fn a_full_drive_leaves_only_the_chain_whose_write_it_refused_and_only_if_another_has_room() {
+    let mut cluster = with_large_chains(6);
+    let (before, head) = (cluster.chains(), cluster.chain(CHAIN).members[0].target);
+    let set_space = |cluster: &mut Cluster, free_bytes| {
+        let drives = cluster.nodes.iter_mut().flat_map(|node| &mut node.heartbeat.targets);
+        drives.filter(|drive| drive.id != head).for_each(|drive| drive.free_bytes = free_bytes);
+    };
+    set_space(&mut cluster, 30 << 30);
+    cluster.run(ms(200));
+    let mut drives = cluster.nodes.iter_mut().flat_map(|node| &mut node.heartbeat.targets);
+    let full = drives.find(|drive| drive.id == head).unwrap();
+    (full.free_bytes, full.refused_chains) = (0, vec![CHAIN]);
+    cluster.run(seconds(5));
+    assert_eq!(cluster.chains(), before, "the others would be nearly full themselves");
+
+    set_space(&mut cluster, 500 << 30);
+    cluster
+        .until(seconds(1), |cluster| !cluster.chain(CHAIN).has_member(head) && cluster.takes_writes(CHAIN));
+    cluster.until(seconds(5), |cluster| {
+        assert!(cluster.chains().iter().all(|chain| chain.id == CHAIN || chain.members.len() >= 3));
+        cluster.chain(CHAIN).members.len() == 3
+    });
+    assert!(!cluster.chain(CHAIN).has_member(head));
+}
