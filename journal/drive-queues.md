@@ -24,6 +24,16 @@ the device. A limit at the device alone would miss most of those places, so the 
 Each drive has one share for reads, and one each for small and large writes at each hop of a chain. Hops are kept apart because a
 write waits for the next hop: if the writes that wait at the middle could take the threads of the tail, two servers could block each other.
 
+### Limited clients
+
+At first all clients were counted together. A client that was limited to one volume could then fill a drive's share with 820 reads whose answers
+it did not take, and every other client got `Busy` from that drive. Now each set of limited credentials is counted apart in every share, and may hold
+at most half of the server's threads over all shares. Unlimited credentials take no lock for this. Limited ones take two, each for one change to a small map.
+
+Our first rule let a limited set hold as many threads as the share had left. A unit test defeated it: the client fills one share while the server is idle,
+and then the other drives' shares. That lowers every share's limit to below what it already holds in the first. The cap over all shares is needed for a similar
+reason: filling sixty shares in turn, each to a fifth of what is free, leaves nothing. Several hostile sets together can still do that, each taking half of the rest.
+
 ## The I/O queue
 
 The queue replaces [the write window](slow-disks.md), and keeps its idea: the device is given what it can finish in 40 ms, because

@@ -246,7 +246,7 @@ impl Server {
         let slot = self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
         let slot = slot.ok_or(io::ErrorKind::NotFound)?;
         let share = slot.target.shares.for_write(hop, origin.class(length));
-        let _admitted = self.admission.admit(share).ok_or(io::ErrorKind::ResourceBusy)?;
+        let _admitted = self.admission.admit(share, &lane.peer()).ok_or(io::ErrorKind::ResourceBusy)?;
         let budget = slot.target.budget(hop);
         let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
         let payload =

@@ -12,7 +12,7 @@ use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Data, MAX_LISTED, Read, Request, Response, Route};
-use catena_wire::{Lane, LaneHandler, Role};
+use catena_wire::{Lane, LaneHandler, Peer, Role};
 use parking_lot::FairMutex;
 
 use crate::admission::Admitted;
@@ -46,13 +46,15 @@ impl LaneHandler for Server {
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_parcel(lane),
             Request::Probe if role == Role::Server => crate::probe::answer(lane),
-            Request::List { route, after, limit } if role != Role::Client => {
-                lane.send(&self.list(route, after, limit).map_or_else(Response::Refused, Response::Listed))
-            }
+            Request::List { route, after, limit } if role != Role::Client => lane.send(
+                &self
+                    .list(&lane.peer(), route, after, limit)
+                    .map_or_else(Response::Refused, Response::Listed),
+            ),
             Request::Inspect { route, after, reads_data } if role == Role::Admin => {
                 let slot = self.route(route).ok_or(Refusal::Unavailable);
                 let page = slot.and_then(|slot| {
-                    let _admitted = self.admit_reader(&slot.target)?;
+                    let _admitted = self.admit_reader(&slot.target, &lane.peer())?;
                     slot.may_serve(route.version).and_then(|()| slot.inspect(after, reads_data))
                 });
                 lane.set_deadline(Instant::now() + LONGEST_WAIT);
@@ -78,12 +80,12 @@ impl Server {
         self.find(route.target, route.chain, route.version)
     }
 
-    fn admit_reader<'a>(&'a self, target: &'a Target) -> Result<Admitted<'a>, Refusal> {
+    fn admit_reader<'a>(&'a self, target: &'a Target, sender: &Peer) -> Result<Admitted<'a>, Refusal> {
         let reads = &target.shares.reads;
         if reads.held() >= READERS_OF_A_STALLED_DRIVE && target.drive.queue().is_stalled() {
             return Err(Refusal::Busy);
         }
-        self.admission.admit(reads).ok_or(Refusal::Busy)
+        self.admission.admit(reads, sender).ok_or(Refusal::Busy)
     }
 
     fn read(&self, lane: &mut Lane, read: &Read) -> io::Result<()> {
@@ -91,7 +93,9 @@ impl Server {
             return self.refuse(lane, Refusal::Forbidden);
         }
         let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
-        let Ok(_admitted) = self.admit_reader(&slot.target) else { return self.refuse(lane, Refusal::Busy) };
+        let Ok(_admitted) = self.admit_reader(&slot.target, &lane.peer()) else {
+            return self.refuse(lane, Refusal::Busy);
+        };
         if let Some(loan) = self.answer_read(lane, &slot, read)?
             && lane.peer_speaks_within(RECEIPT_WAIT)
         {
@@ -169,7 +173,7 @@ impl Server {
             let head = slot.chain().head().filter(|head| head.target != route.target);
             let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
             let share = slot.target.shares.for_write(hop, origin.class(length));
-            let thread = self.admission.admit(share).ok_or(Refusal::Busy)?;
+            let thread = self.admission.admit(share, &lane.peer()).ok_or(Refusal::Busy)?;
             slot.may_serve(route.version)?;
             let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
             let charges = take(&slot.budget).and_then(|own| Some((own, take(slot.target.budget(hop))?)));
@@ -241,9 +245,15 @@ impl Server {
         Err(io::Error::other(refusal))
     }
 
-    fn list(&self, route: Route, mut after: Option<ChunkId>, limit: u32) -> Result<Vec<ChunkId>, Refusal> {
+    fn list(
+        &self,
+        sender: &Peer,
+        route: Route,
+        mut after: Option<ChunkId>,
+        limit: u32,
+    ) -> Result<Vec<ChunkId>, Refusal> {
         let slot = self.route(route).ok_or(Refusal::Unavailable)?;
-        let _admitted = self.admit_reader(&slot.target)?;
+        let _admitted = self.admit_reader(&slot.target, sender)?;
         loop {
             slot.may_serve(route.version)?;
             let page = slot.target.drive.list(route.chain, after, limit.clamp(1, MAX_LISTED) as usize);
