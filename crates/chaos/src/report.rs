@@ -5,12 +5,15 @@ use std::fmt::{self, Write};
 
 use crate::check::stalls::{self, Tally};
 use crate::check::{self, Violation};
+use crate::faults::FAILOVER;
 use crate::history::{Call, History, NEVER, Reply, SECOND, Time, Timeline};
 use crate::python::FIRST_TWIN;
 use crate::workloads::Workload;
 
 /// Of each kind of violation, in each round.
 const EXAMPLES: usize = 3;
+/// The start and the end of three faults.
+const NOTES_OF_AN_EPISODE: usize = 6;
 const LONGEST_REPLY: usize = 300;
 
 #[derive(Default, serde::Serialize)]
@@ -18,6 +21,9 @@ pub struct Report {
     answered: BTreeMap<&'static str, usize>,
     excused_errors: usize,
     stalls: BTreeMap<String, Tally>,
+    /// The longest wait that no limit applied to, and the faults that it overlapped.
+    #[serde(skip)]
+    longest_unjudged: (Time, Vec<String>),
     rounds: usize,
     pub violations: usize,
 }
@@ -42,6 +48,11 @@ impl Report {
         violations.extend(stalls.too_long.into_iter().filter(|_| !ignore_stalls));
         mishaps.extend(stalls::named_late(history).filter(|_| !ignore_stalls));
         stalls.by_kind.into_iter().for_each(|(kind, tally)| self.stalls.entry(kind).or_default().add(tally));
+        if let Some((wait, call)) =
+            stalls.longest_unjudged.filter(|(wait, _)| *wait > self.longest_unjudged.0)
+        {
+            self.longest_unjudged = (wait, story(&[call], &history.timeline));
+        }
         self.rounds += 1;
         self.violations += violations.len() + mishaps.len();
         let mishaps = mishaps.iter().map(|mishap| format!("VIOLATION: {mishap}\n"));
@@ -61,6 +72,9 @@ impl fmt::Display for Report {
             let (read, call) = (seconds(tally.longest_read), seconds(tally.longest));
             let named = tally.named_after.map_or("-".into(), |after| format!("{:.1} s", seconds(after)));
             writeln!(out, "{kind:<36}{:>6}{read:>13.2} s{call:>13.2} s{limit:>8}{named:>13}", tally.faults)?;
+        }
+        if self.longest_unjudged.0 > FAILOVER {
+            writeln!(out, "The longest call with no limit:\n{}", self.longest_unjudged.1.join("\n"))?;
         }
         let each: Vec<_> = self.answered.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "Calls checked: {} ({})", self.answered.values().sum::<usize>(), each.join(", "))?;
@@ -88,7 +102,7 @@ fn counterexamples(violations: &[Violation], timeline: &Timeline) -> String {
 fn story(calls: &[Call], timeline: &Timeline) -> Vec<String> {
     let since = |time: Time| seconds(time.saturating_sub(timeline.origin()));
     let end = calls.iter().map(|call| call.end).max().unwrap_or(NEVER);
-    let notes = timeline.notes.iter().filter(|(time, _)| *time < end).rev().take(4);
+    let notes = timeline.notes.iter().filter(|(time, _)| *time < end).rev().take(NOTES_OF_AN_EPISODE);
     let mut lines: Vec<_> = notes.map(|(time, note)| (*time, format!("-- {note}"))).collect();
     for call in calls {
         let end = if call.end == NEVER { "never".into() } else { format!("{:.6}", since(call.end)) };

@@ -29,6 +29,8 @@ pub struct Stalls {
     /// The worst call of each episode that passed its limit.
     pub too_long: Vec<Violation>,
     pub hung: Vec<Violation>,
+    /// The longest wait in the episodes that have no limit, and its call.
+    pub longest_unjudged: Option<(Time, Call)>,
 }
 
 impl Tally {
@@ -75,6 +77,9 @@ pub fn measure(history: &History) -> Stalls {
             named_after: episode.named_after,
         };
         stalls.by_kind.entry(episode.kind.clone()).or_default().add(tally);
+        if limit.is_none() && stalls.longest_unjudged.as_ref().is_none_or(|(wait, _)| longest > *wait) {
+            stalls.longest_unjudged = Some((longest, worst.clone()));
+        }
         if limit.is_some_and(|limit| longest > limit) {
             stalls.too_long.push(Violation::new("a call stalled for longer than is promised", [worst]));
         }
