@@ -15,3 +15,19 @@ The first three were ruled out by argument, not built. The price of the last is 
 
 `catena lab chaos DIR --seconds 150 --seed 31 --on meta,mount,etcd --ignore-stalls`, 26 faults: 2 violations in 268,986 calls before, none in
 257,832 after. `tests/mount/moved_directories.rs` has the case with no faults.
+
+## A rename within one parent
+
+The cure for [renames with two winners](rename-races.md) gave a directory a new node whenever another host renamed it. A process inside kept the old node, so its
+`getcwd` never recovered. The kernel moves its record of a directory only if a lookup of the new name returns the *old* node. That is unsafe only when the lookup is the
+second of a rename whose first found the same node.
+
+| Option | Verdict |
+|---|---|
+| Show a new node, and give the name back to the old node once the parent's lock has been free | Not built. Processes that entered the new node meanwhile would lose their `getcwd` instead |
+| Read the caller's system call from `/proc` | The earlier design. It cannot see io_uring or hidden callers |
+| Trust a lookup that follows a `GETATTR` of the parent | Not built. The kernel's NFS server checks the parent's permissions between a rename's two lookups |
+| **Record the threads that have found the directory, until each sends `GETATTR` for it** | Chosen |
+
+Both lookups of a rename come from one thread, and it sends no `GETATTR` for the directory between them. `cd`, `stat` and every path through the directory do send one. A thread that is still on
+record under another name gets a new node, as before. Threads outside the mount's PID namespace all have ID 0, so they stay on record, and `getcwd` does not recover for directories that they use.

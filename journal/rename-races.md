@@ -34,7 +34,7 @@ inode's names, and asks meta when it has none. A file with one name needs no che
 | The size that the kernel remembers | One for each node. The mount already allowed for that, since another host's `chmod` also makes a second node |
 | Invalidation | `Nodes::all` gives every node of an inode, of any kind |
 | This host's own renames | They keep the node. The kernel holds both directories' locks, so no other rename is between its lookups |
-| A directory that another host renames | A new node, as it already was for [a move to a new parent](moved-directories.md). A process inside keeps working, but `getcwd` no longer recovers. This is the price |
+| A directory that another host renames | At first a new node, so `getcwd` inside it never recovered. Within one parent it now [keeps its node](moved-directories.md#a-rename-within-one-parent) |
 | Mappings | See below |
 
 ## Keeping one set of pages

@@ -16,6 +16,7 @@ mod names;
 mod nodes;
 mod privileges;
 mod programs;
+mod renamers;
 mod retries;
 mod sizes;
 mod truncate;
@@ -172,6 +173,7 @@ impl Adapter {
             opcode::FSYNCDIR => Ok(Vec::new()),
 
             opcode::GETATTR => {
+                self.nodes.note_getattr(inode, node, header.pid);
                 self.files.report(node, header.pid, || client.getattr(inode).errno()).map(attributes::alone)
             }
             opcode::SETATTR => self.setattr(node, header, arguments.take()?),

@@ -12,7 +12,7 @@ use super::nodes::Place;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
-    CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn,
+    CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn, opcode,
 };
 
 /// More entries than this in one reply would only be memory held.
@@ -89,13 +89,16 @@ impl Adapter {
 
     fn show(&self, header: InHeader, place: &Place, attributes: Attributes, asked: Instant) -> Vec<u8> {
         let Attributes { inode, kind, .. } = attributes;
+        if kind == Kind::Directory {
+            let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
+            return entry_as(self.nodes.show_directory(inode, place, thread), attributes);
+        }
         // After an error the answer is no, which costs a second node and is always safe.
         let are_links = |places: &[Place]| {
             let names = Vec::from_iter(places.iter().map(|place| (place.parent, &*place.name)));
             self.client.has_names(inode, &names).unwrap_or(false)
         };
-        let verified =
-            if kind == Kind::Directory { Vec::new() } else { self.nodes.verify(inode, place, are_links) };
+        let verified = self.nodes.verify(inode, place, are_links);
         let node = match kind {
             Kind::File => self.files.show(&attributes, asked, header.uid, place, &verified),
             _ => self.nodes.show(inode, place, &verified, |_| true),

@@ -14,13 +14,18 @@
 //!   no other rename is between its lookups there.
 //!
 //! A directory's node never has two places. The kernel allows a directory one parent, and fails a `rename` with `ESTALE`
-//! if it finds the node under another. `files` also asks for a new node when another host changes a file's owner or mode.
+//! if it finds the node under another. Within one parent the node follows another host's rename, so that `getcwd` does
+//! too, unless the lookup may be a rename's second: see [`Nodes::show_directory`].
+//!
+//! `files` also asks for a new node when another host changes a file's owner or mode.
 
 use std::collections::HashMap;
 
 use catena_client::InodeId;
 use catena_types::Era;
 use parking_lot::Mutex;
+
+use super::renamers::Renamers;
 
 /// No inode's number has this bit.
 const ALIAS_BIT: u64 = 1 << 47;
@@ -59,6 +64,8 @@ struct Known {
     made_at: Option<u64>,
     /// When it last lost its places.
     lost_at: Option<u64>,
+    /// Kept for directories only.
+    renamers: Renamers,
 }
 
 impl Known {
@@ -87,10 +94,17 @@ impl Table {
         let is_number_taken = self.nodes(inode).any(|known| known.node == inode.0);
         let node = if is_number_taken { ALIAS_BIT | self.clock } else { inode.0 };
         self.aliases.extend(is_number_taken.then_some((node, inode)));
-        let known =
-            Known { node, lookups: 1, places: vec![place.clone()], made_at: Some(self.clock), lost_at: None };
+        let (places, made_at) = (vec![place.clone()], Some(self.clock));
+        let known = Known { node, lookups: 1, places, made_at, lost_at: None, renamers: Renamers::default() };
         self.known.entry(inode).or_insert_with(|| Vec::with_capacity(1)).push(known);
         node
+    }
+
+    /// The node that is at `place`, or else one that has another name in the same parent.
+    fn directory_for(&mut self, inode: InodeId, place: &Place) -> Option<&mut Known> {
+        let is_in_parent =
+            |known: &&mut Known| known.places.iter().any(|it| it.parent_node == place.parent_node);
+        self.nodes(inode).filter(is_in_parent).min_by_key(|known| !known.is_only_at(place))
     }
 
     fn lose_places(&mut self, inode: InodeId, node: u64) {
@@ -152,6 +166,38 @@ impl Nodes {
         known.node
     }
 
+    /// As [`Self::show`], for a directory. `thread` made the request, if that is a lookup. Both lookups of a rename come
+    /// from one thread, so it is enough that a thread which may be renaming the node never finds it under a second name.
+    pub fn show_directory(&self, inode: InodeId, place: &Place, thread: Option<u32>) -> u64 {
+        let table = &mut *self.0.lock();
+        let node = match table.directory_for(inode, place) {
+            Some(known)
+                if thread.is_some_and(|thread| known.renamers.may_be_moving_to(thread, &place.name)) =>
+            {
+                let refused = known.node;
+                table.lose_places(inode, refused);
+                table.add(inode, place)
+            }
+            Some(known) => {
+                known.lookups += 1;
+                known.places[0].clone_from(place);
+                known.node
+            }
+            None => table.add(inode, place),
+        };
+        if let Some((known, thread)) = table.nodes(inode).find(|known| known.node == node).zip(thread) {
+            known.renamers.note_lookup(thread, &place.name);
+        }
+        node
+    }
+
+    /// `thread` has asked for the attributes of `node`.
+    pub fn note_getattr(&self, inode: InodeId, node: u64, thread: u32) {
+        if let Some(known) = self.0.lock().nodes(inode).find(|known| known.node == node) {
+            known.renamers.rule_out(thread);
+        }
+    }
+
     /// Gives the place of `opened`, a node that the kernel is opening, to an older node for which `is_heir` holds, and
     /// returns that one.
     ///
@@ -185,6 +231,9 @@ impl Nodes {
     /// This host has renamed `inode`, and the kernel moves its own record.
     pub fn note_move(&self, inode: InodeId, from: &Place, to: &Place) {
         for known in self.0.lock().nodes(inode) {
+            if known.places.contains(from) {
+                known.renamers = Renamers::default();
+            }
             known.places.retain(|place| place != to);
             known.places.iter_mut().filter(|place| *place == from).for_each(|place| place.clone_from(to));
         }
@@ -255,6 +304,21 @@ mod tests {
         let third = look_up(&nodes, b'c', b"bc");
         assert_eq!(look_up(&nodes, b'c', b"c"), third);
         assert_eq!(nodes.hand_over(FILE, third, |node| node == 7), None);
+    }
+
+    #[test]
+    fn a_directory_keeps_its_node_under_a_new_name_unless_the_thread_may_be_renaming_it() {
+        let nodes = Nodes::default();
+        let look_up = |name, thread| nodes.show_directory(FILE, &place(name), Some(thread));
+        assert_eq!([look_up(b'a', 1), look_up(b'a', 2)], [7, 7]);
+        nodes.note_getattr(FILE, 7, 1);
+        assert_eq!(look_up(b'b', 1), 7);
+        let second = look_up(b'b', 2);
+        assert_ne!(second, 7);
+        // Hidden threads look alike, so the GETATTR of one says nothing about another.
+        assert_eq!(look_up(b'b', 0), second);
+        nodes.note_getattr(FILE, second, 0);
+        assert_ne!(look_up(b'c', 0), second);
     }
 
     #[test]
