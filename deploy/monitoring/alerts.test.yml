@@ -44,6 +44,7 @@ tests:
       - {series: 'catena_meta_leads{volume="0"}', values: 1x40}
       - {series: 'catena_meta_leads{volume="1"}', values: 1 stale}
       - {series: 'catena_cluster_server_up{server="s"}', values: 0x40}
+      - {series: catena_cluster_cut_off_hosts, values: 0x39 1 1}
       - {series: 'catena_cluster_unreachable_from{office="meta", address="m"}', values: _x39 3 3}
       - {series: 'up{job="catena-mount", instance="a"}', values: 0x40}
       - {series: 'up{job="catena-mount", instance="b"}', values: 0x40}
@@ -85,6 +86,7 @@ tests:
           - {labels: '{alertname="CatenaNoManagerLeads"}', value: 1}
           - {labels: '{alertname="CatenaNoMetaLeads"}', value: 1}
           - {labels: '{alertname="CatenaLeaderOrStandbyUnreachable"}', value: 1}
+          - {labels: '{alertname="CatenaHostCutOff"}', value: 1}
           - {labels: '{alertname="CatenaCallsStall"}', value: 1}
           - {labels: '{alertname="CatenaApplicationErrors"}', value: 1}
           - {labels: '{alertname="CatenaDataCorrupt"}', value: 1}

@@ -59,6 +59,13 @@ groups:
           summary: "{{ $value }} machines cannot reach the {{ $labels.office }} server at {{ $labels.address }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaleaderorstandbyunreachable
 
+      - alert: CatenaHostCutOff
+        expr: max without (instance) (catena_cluster_cut_off_hosts) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts cannot reach a storage server that is up"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenahostcutoff
+
       - alert: CatenaCallsStall
         expr: count(catena_mount_oldest_call_seconds > 30)
         for: 1m

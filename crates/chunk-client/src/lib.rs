@@ -13,6 +13,7 @@ mod load;
 mod patience;
 mod placement;
 mod read;
+mod relay;
 mod table;
 mod write;
 
@@ -23,12 +24,15 @@ use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, ChunkId, Epoch, InodeId, Operation, Payload, Version};
 use catena_wire::manager::{Manager, Space};
+use catena_wire::meta::RelayedWrite;
+use catena_wire::storage::{Response, Route};
 use catena_wire::{Endpoint, LanePool, Leader};
 pub use counters::Counters;
 pub use error::Error;
 use parking_lot::Mutex;
 pub use patience::Patience;
 pub use read::{Outcome, Piece, sharing};
+pub use relay::Relay;
 
 use crate::liveness::Liveness;
 use crate::load::Load;
@@ -49,6 +53,7 @@ struct Shared {
     reads: AtomicUsize,
     crowds: Mutex<read::Crowds>,
     turns: Turns,
+    relay_history: relay::RelayHistory,
     repairs: read::Repairs,
     counters: Mutex<Counters>,
 }
@@ -57,15 +62,17 @@ impl ChunkClient {
     /// Returns at once. The chain table is fetched in the background, and calls wait for it.
     pub fn new(endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
         let lanes = LanePool::new(endpoint);
+        let manager = Leader::new(endpoint, managers);
         Self(Arc::new(Shared {
-            table: Table::follow(Leader::new(endpoint, managers)),
-            liveness: Liveness::new(lanes.clone()),
+            table: Table::follow(manager.clone()),
+            liveness: Liveness::new(lanes.clone(), manager),
             lanes,
             load: Mutex::default(),
             recent: Mutex::default(),
             reads: AtomicUsize::new(0),
             crowds: Mutex::default(),
             turns: Turns::new(),
+            relay_history: relay::RelayHistory::default(),
             repairs: read::Repairs::default(),
             counters: Mutex::default(),
         }))
@@ -103,6 +110,21 @@ impl ChunkClient {
         patience: Patience<'_>,
     ) -> Result<Version, Error> {
         write::write(&self.0, write::Change { chain, chunk, epoch, operation, payload }, patience)
+    }
+
+    /// Meta's side of [`Relay::pass_on`]. The caller must have checked that the client may write the chunk.
+    pub fn deliver(
+        &self,
+        route: Route,
+        write: Option<&RelayedWrite>,
+        patience: Patience<'_>,
+    ) -> Option<Response> {
+        relay::deliver(&self.0, route, write, patience)
+    }
+
+    /// Whether no member of the chain answers this client.
+    pub fn is_out_of_reach(&self, chain: ChainId) -> bool {
+        self.chain(chain).is_some_and(|chain| relay::is_out_of_reach(&self.0, &chain))
     }
 
     /// Succeeds whether or not the chunk exists. It obeys the file's fence, as any write does.

@@ -3,6 +3,7 @@
 //! A late answer cannot tell them apart, and treating it as death would double the load on an overloaded
 //! cluster. So a quiet server is pinged on another lane, in the background. A busy one answers at once,
 //! because a ping touches no drive. Nothing here affects correctness, only where requests go.
+//! The manager is told of the servers that keep failing their probes, so that its status can name a host that is cut off.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -10,8 +11,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_wire::LanePool;
+use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Request, Response};
+use catena_wire::{LanePool, Leader, REPORT_INTERVAL, runtime};
 use parking_lot::Mutex;
 
 /// A server that owes an answer is probed once it has said nothing, to any thread, for this long.
@@ -29,6 +31,8 @@ const PROBES_REMEMBERED: usize = 8;
 const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// After a probe has failed.
+const REPORTED_FOR: Duration = Duration::from_secs(3);
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,11 +89,14 @@ pub struct Liveness {
     lanes: LanePool,
     servers: Arc<Mutex<HashMap<SocketAddr, Server>>>,
     answers: Arc<Mutex<Answers>>,
+    manager: Leader<Manager>,
+    next_report: Arc<Mutex<Instant>>,
 }
 
 impl Liveness {
-    pub fn new(lanes: LanePool) -> Self {
-        Self { lanes, servers: Arc::default(), answers: Arc::default() }
+    pub fn new(lanes: LanePool, manager: Leader<Manager>) -> Self {
+        let next_report = Arc::new(Mutex::new(Instant::now()));
+        Self { lanes, servers: Arc::default(), answers: Arc::default(), manager, next_report }
     }
 
     pub fn heard(&self, address: SocketAddr, now: Instant) {
@@ -156,8 +163,23 @@ impl Liveness {
         match outcome {
             Ok(()) if was_down => tracing::info!(%address, "a storage server answers again"),
             Err(error) if !was_down => tracing::warn!(%error, %address, "a storage server does not answer"),
-            _ => {}
+            Err(_) => self.report(now),
+            Ok(()) => {}
         }
+    }
+
+    fn report(&self, now: Instant) {
+        let mut next_report = self.next_report.lock();
+        if now < *next_report {
+            return;
+        }
+        *next_report = now + REPORT_INTERVAL;
+        let is_failing = |server: &Server| server.failed > server.heard.max(now.checked_sub(REPORTED_FOR));
+        let servers = self.servers.lock();
+        let failing = servers.iter().filter(|(_, server)| is_failing(server)).map(|(address, _)| *address);
+        let (report, manager) =
+            (manager::Request::UnreachableStorage(failing.collect()), self.manager.clone());
+        runtime().spawn(async move { manager.round(&report, REPORT_INTERVAL, now + REPORTED_FOR).await });
     }
 
     fn ping(&self, address: SocketAddr, began: Instant) -> io::Result<()> {

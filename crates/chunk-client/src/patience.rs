@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use crate::Error;
+use crate::{Error, Relay};
 
 /// How often a stalled call looks up from its sockets.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
@@ -14,6 +14,7 @@ pub struct Patience<'a> {
     deadline: Instant,
     cancelled: &'a dyn Fn() -> bool,
     pub(crate) waits_for_copies: bool,
+    pub(crate) relay: Option<&'a dyn Relay>,
 }
 
 impl Default for Patience<'_> {
@@ -25,7 +26,7 @@ impl Default for Patience<'_> {
 
 impl<'a> Patience<'a> {
     pub fn until(deadline: Instant) -> Self {
-        Self { deadline, cancelled: &|| false, waits_for_copies: true }
+        Self { deadline, cancelled: &|| false, waits_for_copies: true, relay: None }
     }
 
     pub fn within(limit: Duration) -> Self {
@@ -41,6 +42,11 @@ impl<'a> Patience<'a> {
     /// Lets a write fail with `TooFewCopies`, for a caller that can put the data on another chain.
     pub fn without_waiting_for_copies(self) -> Self {
         Self { waits_for_copies: false, ..self }
+    }
+
+    /// Lets a write go through `relay` while no member of its chain answers.
+    pub fn relaying_through(self, relay: &'a dyn Relay) -> Self {
+        Self { relay: Some(relay), ..self }
     }
 
     pub(crate) fn check(&self, awaited: impl Display) -> Result<(), Error> {

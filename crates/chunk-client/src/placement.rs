@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use catena_types::{Chain, ChainId, TargetId};
 
-use crate::Shared;
 use crate::liveness::Standing;
+use crate::{Shared, relay};
 
 /// A large table is sampled. Each client draws its own sample, which also keeps them from herding.
 const SAMPLE_FOR_EACH_CHAIN: usize = 8;
@@ -32,7 +32,9 @@ pub fn looks_healthy(shared: &Shared, id: ChainId) -> bool {
 
 pub fn has_gone_silent(shared: &Shared, id: ChainId) -> bool {
     let (Some(chain), now) = (shared.table.chain(id), Instant::now()) else { return false };
-    chain.write_path().any(|member| shared.liveness.has_stopped(member.address, now))
+    // Another copy would only take the same way through meta.
+    let is_relayed = shared.relay_history.works() && relay::is_out_of_reach(shared, &chain);
+    !is_relayed && chain.write_path().any(|member| shared.liveness.has_stopped(member.address, now))
 }
 
 pub fn is_avoided(shared: &Shared, chain: &Chain) -> bool {

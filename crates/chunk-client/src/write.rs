@@ -11,13 +11,14 @@ use catena_types::{
     BLOCK_BYTES, CHUNK_BYTES, Chain, ChainId, ChunkId, ClientId, Epoch, Member, Operation, Payload, Refusal,
     RequestId, Version, Write,
 };
+use catena_wire::meta::RelayedWrite;
 use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
 use crate::call::{Call, Ending, route};
 use crate::liveness::Standing;
 use crate::patience::{Backoff, TICK};
-use crate::{Error, Patience, Shared};
+use crate::{Error, Patience, Shared, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
 const RETRIES_WHEN_CORRUPT: u32 = 30;
@@ -96,12 +97,17 @@ impl Writing<'_> {
         let Some(head) = chain.head().filter(|_| chain.members.len() >= usize::from(chain.min_copies)) else {
             return self.refused(Refusal::TooFewCopies).map(|()| None);
         };
-        let large = self.change.payload.bytes().len() > BLOCK_BYTES as usize;
-        let relay = self.relay(chain, head);
-        if relay.is_none() && self.head_was_unavailable && large && !self.head_serves(chain, head)? {
-            return Ok(None);
-        }
-        match self.send(chain, head, relay.unwrap_or(head))? {
+        let ending = if self.is_relayed(chain) {
+            self.send_through_meta(chain, head)
+        } else {
+            let large = self.change.payload.bytes().len() > BLOCK_BYTES as usize;
+            let relay = self.relay(chain, head);
+            if relay.is_none() && self.head_was_unavailable && large && !self.head_serves(chain, head)? {
+                return Ok(None);
+            }
+            self.send(chain, head, relay.unwrap_or(head))?
+        };
+        match ending {
             Ending::Answered(Response::Written { version }) => return Ok(Some(version)),
             Ending::Answered(Response::Refused(refusal)) => self.refused(refusal)?,
             Ending::Answered(_) | Ending::Unanswered => self.in_doubt = true,
@@ -130,13 +136,29 @@ impl Writing<'_> {
         chain.members.iter().copied().find(|member| standing(member) == Standing::Answering)
     }
 
-    fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<Ending, Error> {
-        let Change { chunk, epoch, operation, payload, .. } = self.change;
+    /// A probe ends this state as soon as a member answers again.
+    fn is_relayed(&self, chain: &Chain) -> bool {
+        self.patience.relay.is_some() && relay::is_out_of_reach(self.shared, chain)
+    }
+
+    fn send_through_meta(&mut self, chain: &Chain, head: Member) -> Ending {
+        let (write, payload) = (self.next_attempt(chain), self.change.payload);
+        let write =
+            RelayedWrite { write, checksums: payload.checksums().into(), bytes: payload.bytes().clone() };
+        relay::send(self.shared, route(chain, head), write, self.patience)
+    }
+
+    fn next_attempt(&mut self, chain: &Chain) -> Write {
+        let Change { chunk, epoch, operation, .. } = self.change;
         if !self.in_doubt {
             // A head numbers a write above this, or refuses it for naming another chain version.
             self.floor = self.floor.max(Version { chain: chain.version, sequence: 0 });
         }
-        let write = Write { request: self.request, chunk, epoch, floor: self.floor, operation };
+        Write { request: self.request, chunk, epoch, floor: self.floor, operation }
+    }
+
+    fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<Ending, Error> {
+        let (write, payload) = (self.next_attempt(chain), self.change.payload);
         let request =
             Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
 
@@ -171,7 +193,8 @@ impl Writing<'_> {
         })
     }
 
-    /// A head that keeps its place in a new version carries the write on, so only a new head ends the wait.
+    /// A head that keeps its place in a new version carries the write on, so only a new head ends the wait, or a
+    /// chain that has gone out of reach.
     fn ask_head(&self, head: Member, entry: Member, request: Request, bytes: &[u8]) -> Result<Ending, Error> {
         let Ok(call) = Call::start(self.shared, entry.address, request, bytes) else {
             return Ok(Ending::Unsent);
@@ -181,7 +204,8 @@ impl Writing<'_> {
             if began.elapsed() >= WATCHFUL_AFTER {
                 self.shared.table.watch();
             }
-            self.shared.table.chain(self.change.chain).is_some_and(|now| now.head() == Some(head))
+            let chain = self.shared.table.chain(self.change.chain);
+            chain.is_some_and(|now| now.head() == Some(head) && !self.is_relayed(&now))
         };
         call.complete(self.patience, is_head)
     }

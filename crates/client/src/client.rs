@@ -12,6 +12,7 @@ use catena_types::{InodeId, Moment, Stripe, default_host_cache_mib};
 use catena_wire::meta::{self, Reply, Request, Tenure, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
 use crate::cache::Cache;
@@ -23,7 +24,8 @@ use crate::roster::Rosters;
 use crate::session::{Keeper, Session};
 use crate::upkeep::{CHORE_THREADS, RECALL_THREADS};
 use crate::write::{
-    APPEND_THREADS, DIRECT_KEPT_BYTES_MAX, Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites, SENDERS,
+    APPEND_THREADS, DIRECT_KEPT_BYTES_MAX, Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites,
+    RELAYED_CHUNKS_MAX, SENDERS,
 };
 use crate::{Error, ROOT, Result, arrival, interrupt};
 
@@ -162,6 +164,8 @@ pub(crate) struct Core {
     /// The chains that large appends offer to meta, and when they were chosen.
     pub append_stripe: Mutex<Option<(Moment, Stripe)>>,
     pub chores: Arc<Pool>,
+    /// For chunks that go by way of meta.
+    pub relay_turns: Semaphore,
     stopped: AtomicBool,
 }
 
@@ -273,6 +277,7 @@ impl Core {
             recalls: Pool::new("recall", RECALL_THREADS),
             appenders: Pool::new("append", APPEND_THREADS),
             append_stripe: Mutex::default(),
+            relay_turns: Semaphore::new(RELAYED_CHUNKS_MAX),
             chores: Pool::new("chore", CHORE_THREADS),
             stopped: AtomicBool::new(false),
         }
@@ -292,6 +297,11 @@ impl Core {
         spawn("session", move || keeper.run())?;
         sessions.insert(volume, session.clone());
         Ok(session)
+    }
+
+    /// Nothing, unless the volume has been used.
+    pub fn open_session(&self, volume: VolumeId) -> Option<Arc<Session>> {
+        self.sessions.lock().get(&volume).cloned()
     }
 
     pub fn sessions(&self) -> Vec<Arc<Session>> {
@@ -319,7 +329,7 @@ impl Core {
         call: impl FnOnce(Patience<'_>) -> Result<T, catena_chunk_client::Error>,
     ) -> Result<T> {
         let cancelled = || self.is_stopped() || interrupt::check().is_err() || cancelled();
-        let outcome = call(Patience::within(FOR_EVER).unless(&cancelled));
+        let outcome = call(Patience::within(FOR_EVER).unless(&cancelled).relaying_through(self));
         outcome.map_err(|error| if self.is_stopped() { Error::stopped() } else { error.into() })
     }
 

@@ -4,6 +4,7 @@
 //! `office` wins elections and commits the planner's batches, and `service` answers the network. `restore`
 //! fills a new store when the old one is lost. `metrics` and `page` show what `lookout` sees.
 
+mod cut_off_hosts;
 mod expiries;
 mod hot_files;
 mod lookout;

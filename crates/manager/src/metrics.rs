@@ -37,6 +37,7 @@ pub fn measure(office: &Office, status: Option<&Status>, sheet: &mut Sheet) {
         let labels: Labels = &[("office", &server.office), ("address", &server.address)];
         sheet.gauge("catena_cluster_unreachable_from", labels, server.machines, "Machines that cannot reach a manager or a meta server.");
     }
+    sheet.gauge("catena_cluster_cut_off_hosts", &[], status.cut_off_hosts.len(), "Hosts that cannot reach a storage server which is up.");
     measure_work(status, sheet);
     measure_fleet(status, sheet);
 }

@@ -1,6 +1,6 @@
 //! Answers the network, and checks who may ask what.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use catena_wire::meta::VolumeId;
 use catena_wire::{Handler, Peer, Role, Scope};
 use parking_lot::Mutex;
 
+use crate::cut_off_hosts::CutOffHosts;
 use crate::expiries::Expiries;
 use crate::hot_files::HotFiles;
 use crate::office::{FORMAT, Office, PLAN_INTERVAL, stored_records};
@@ -29,6 +30,8 @@ const ORDER_CHECKS: usize = 50;
 /// carries the leases. No call waits for these pages: one that is stuck asks for its own chain.
 const PAGE_BYTES_PER_SECOND: f64 = 400e6;
 const PAGE_BURST: Duration = Duration::from_millis(10);
+/// A whole rack may be cut off, and its hosts must not crowd out the other warnings.
+const HOSTS_NAMED_MAX: usize = 8;
 
 pub struct Service {
     pub office: Arc<Office>,
@@ -37,6 +40,7 @@ pub struct Service {
     expiries: Expiries,
     hot_files: HotFiles,
     unreachable: Reports,
+    cut_off_hosts: CutOffHosts,
     statuses: Pooled<Option<Status>>,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
@@ -63,14 +67,22 @@ impl Handler<Manager> for Service {
             (Request::NoteVolume(volume, lineage), Role::Server | Role::Admin) => {
                 self.durably(|planner, _| planner.note_volume(volume, lineage)).await
             }
-            (Request::Status | Request::Volume(_) | Request::Unreachable(..), _)
-                if peer.scope.is_limited() =>
-            {
-                Some(needs("unlimited"))
-            }
+            (
+                Request::Status
+                | Request::Volume(_)
+                | Request::Unreachable(..)
+                | Request::UnreachableStorage(_),
+                _,
+            ) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Unreachable(office, server), _) => {
                 let now = self.in_turn(|_, now| now).await;
                 now.map(|now| self.unreachable.heard(office, server, peer.address.ip(), now))
+                    .map(|()| Response::Done)
+            }
+            (Request::UnreachableStorage(servers), _) => {
+                let servers = HashSet::from_iter(servers);
+                let up = self.in_turn(|planner, now| (planner.up_among(&servers), now)).await;
+                up.map(|(up, now)| self.cut_off_hosts.heard(peer.address.ip(), &up, now))
                     .map(|()| Response::Done)
             }
             (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
@@ -117,6 +129,7 @@ impl Service {
             expiries: Expiries::default(),
             hot_files: HotFiles::default(),
             unreachable: Reports::default(),
+            cut_off_hosts: CutOffHosts::default(),
             statuses: Pooled::default(),
             turnstile: tokio::sync::Mutex::default(),
             pages_sent_at: Instant::now().into(),
@@ -165,10 +178,12 @@ impl Service {
             sent_bytes,
             metas: self.metas(now),
             unreachable: self.unreachable.current(now),
+            cut_off_hosts: self.cut_off_hosts.current(now),
             file_traffic: self.hot_files.busiest(now),
             ..status
         };
         status.warnings.extend(status.unreachable.iter().map(ToString::to_string));
+        status.warnings.extend(status.cut_off_hosts.iter().take(HOSTS_NAMED_MAX).map(ToString::to_string));
         let volumes = status.volumes();
         status.warnings.extend(founded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
             format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")

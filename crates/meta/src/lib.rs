@@ -8,6 +8,7 @@
 //! - `lineage` makes sure that the store is the volume's own, and `restore` fills a new one from a backup.
 //! - `check` compares a running cluster with itself, for `catena fsck`.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
+//! - `relay` passes on the writes of hosts that cannot reach the chains.
 
 pub mod check;
 mod collector;
@@ -15,6 +16,7 @@ mod lineage;
 mod log;
 mod metrics;
 mod office;
+mod relay;
 pub mod restore;
 mod term;
 mod tree;

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::lineage::Witness;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::Metrics;
+use crate::relay::Relay;
 use crate::term::Term;
 use crate::volume::Settings;
 use crate::{OnDrop, collector};
@@ -35,12 +36,14 @@ pub struct Office {
     chunks: ChunkClient,
     settings: Settings,
     term: watch::Sender<Option<Arc<Term>>>,
+    relay: Relay,
     metrics: Metrics,
 }
 
 impl Office {
     pub fn new(address: SocketAddr, role: Role, chunks: ChunkClient, settings: Settings) -> Self {
-        Self { address, role, chunks, settings, term: watch::Sender::new(None), metrics: Metrics::default() }
+        let (term, relay) = (watch::Sender::new(None), Relay::new(settings.volume));
+        Self { address, role, chunks, settings, term, relay, metrics: Metrics::default() }
     }
 
     pub fn measure(&self, sheet: &mut Sheet) {
@@ -177,6 +180,10 @@ impl Handler<Meta> for Office {
         let _timer = self.metrics.time(&request);
         let response = match request {
             Request::Backup { from } => self.back_up(&term, from).await,
+            Request::Relay { route, write } => self.relay.pass_on(term, &peer.scope, route, write).await,
+            Request::RelayRead { chain, chunk, range } => {
+                self.relay.read(term, &peer.scope, chain, chunk, range).await
+            }
             request => term.request(peer.scope, request).await,
         };
         self.metrics.answered(&response);

@@ -84,6 +84,8 @@ pub enum Request {
     CheckIn(CheckIn),
     /// The sender has been unable to reach this manager or meta server for some seconds. Answered by `Done`.
     Unreachable(Office, SocketAddr),
+    /// These storage servers keep failing the sender's probes. Answered by `Done`.
+    UnreachableStorage(Vec<SocketAddr>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +132,27 @@ impl fmt::Display for Office {
             Self::Manager => "manager",
             Self::Meta => "meta",
         })
+    }
+}
+
+/// A host that cannot reach storage servers which are up. As text, it is a warning for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutOffHost {
+    pub address: IpAddr,
+    /// How many servers it has tried and failed to reach.
+    pub servers: u32,
+    /// One of them.
+    pub example: SocketAddr,
+}
+
+impl fmt::Display for CutOffHost {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { address, servers, example } = self;
+        write!(formatter, "The host at {address} cannot reach the storage server at {example}")?;
+        if *servers > 1 {
+            write!(formatter, " and {} more", servers - 1)?;
+        }
+        formatter.write_str(", so its reads may stall: check the network between them.")
     }
 }
 
@@ -299,6 +322,8 @@ pub struct Status {
     pub metas: Vec<MetaServer>,
     /// Each of these is in `warnings` too.
     pub unreachable: Vec<Unreachable>,
+    /// The first few of these are in `warnings` too.
+    pub cut_off_hosts: Vec<CutOffHost>,
     /// The busiest first.
     pub file_traffic: Vec<FileTraffic>,
     pub faulty_parts: Vec<FaultyPart>,

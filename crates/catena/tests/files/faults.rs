@@ -246,6 +246,46 @@ fn a_read_that_outlasts_its_lease_is_redone() {
 }
 
 #[test]
+fn a_host_that_reaches_only_meta_holds_nobody_up_loses_nothing_and_is_named() {
+    if !may_cut() {
+        return;
+    }
+    let cluster = Cluster::up();
+    // The host takes the address that a mount would have.
+    let neighbour = Kind::Mount.node(0);
+    let address = cluster.plan().address(neighbour).ip();
+    let (cut_off, healthy) = (cluster.client_at(address), cluster.client());
+    let (mut patched, large) = (pattern(1, MIB), pattern(2, CHUNK + MIB));
+    store(&healthy, "patched", &patched);
+    let logs = [&cut_off, &healthy].map(|client| File::open(client, "log"));
+    let append =
+        |host: usize, bytes: &[u8]| [&cut_off, &healthy][host].append(logs[host].handle, bytes).unwrap();
+    let servers = cluster.plan().nodes(Kind::Storage);
+    cluster.cut_all(&Vec::from_iter(servers.iter().map(|&server| Cut::between(neighbour, server)))).unwrap();
+
+    // Appends in turn make the file shared, so the large record is its own host's to write.
+    let records = [&b"a"[..], b"b", b"c", b"d", &large, b"e"];
+    records.iter().enumerate().for_each(|(turn, record)| _ = append(turn % 2, record));
+    assert_same(&logs[1].contents(), &records.concat());
+
+    // Buffered writes: new chunks, and overwrites so scattered that their flush must read what lies between them.
+    let [new, scattered] = ["new", "patched"].map(|name| File::open(&cut_off, name));
+    new.write(0, &large);
+    for offset in (0..8).map(|step| step * 100_000) {
+        scattered.write(offset, b"patch");
+        patched[offset..][..5].copy_from_slice(b"patch");
+    }
+    assert_same(&load(&healthy, "new"), &large);
+    assert_same(&load(&healthy, "patched"), &patched);
+    eventually("the status names the host", || {
+        new.write(0, b"again");
+        new.sync();
+        let named = format!("The host at {address} cannot reach");
+        cluster.status().unwrap().warnings.iter().any(|warning| warning.contains(&named))
+    });
+}
+
+#[test]
 fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     if !may_cut() {
         return;

@@ -203,6 +203,13 @@ impl Session {
         })
     }
 
+    /// As [`Self::ask`], but gives nothing where that would try again.
+    pub async fn ask_once(&self, request: &Request) -> Option<meta::Response> {
+        let mut links = self.link.subscribe();
+        let Link::Joined(joined) = links.borrow_and_update().clone() else { return None };
+        attempt(&joined, request, &mut links, false).await.ok()?
+    }
+
     pub fn ticket(&self) -> Ticket {
         let mut calls = self.calls.lock();
         calls.latest += 1;

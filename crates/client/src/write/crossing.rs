@@ -73,7 +73,7 @@ impl Core {
         }
         let piece = piece_of(&(0..state.attributes.size), index);
         let mut bytes = Buffer::new(piece.length as usize);
-        Guard::unlocked(state, || self.fetch(inode.id, &[(piece, place)], &mut bytes))?;
+        Guard::unlocked(state, || self.fetch_as_writer(inode.id, piece, place, &mut bytes))?;
         if state.tenure != tenure {
             return Ok(false);
         }

@@ -229,8 +229,8 @@ impl Core {
             }
             interrupt::wait(&inode.changed, state)?;
         };
-        let map = [(piece, state.layout.place(piece.index))];
-        let outcome = Guard::unlocked(state, || self.fetch(inode.id, &map, into));
+        let place = state.layout.place(piece.index);
+        let outcome = Guard::unlocked(state, || self.fetch_as_writer(inode.id, piece, place, into));
         if let Some(slot) = state.owner_at(epoch).and_then(|owner| owner.outbox.slots.get_mut(&piece.index)) {
             // The send may have ended meanwhile, after the chain was read.
             let views = sending.iter().map(|frozen| frozen.view()).chain(slot.dirty.iter().map(Dirty::view));

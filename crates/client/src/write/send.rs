@@ -208,11 +208,8 @@ impl Core {
         }
         let (offset, end) = (runs[0].start, runs[runs.len() - 1].end);
         let mut merged = Buffer::new((end - offset) as usize);
-        self.fetch(
-            send.inode.id,
-            &[(Piece { index: send.index, offset, length: end - offset }, Some(place))],
-            &mut merged,
-        )?;
+        let piece = Piece { index: send.index, offset, length: end - offset };
+        self.fetch_as_writer(send.inode.id, piece, Some(place), &mut merged)?;
         send.bytes.view().overlay(offset, &mut merged);
         overwrite(Payload::seal(offset, merged.freeze()))
     }

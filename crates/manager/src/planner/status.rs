@@ -1,6 +1,7 @@
 //! What clients and operators are told. Nothing here decides anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddr;
 
 use catena_types::heartbeat::BayInfo;
 use catena_types::{ChainId, Moment, TargetId};
@@ -85,6 +86,12 @@ impl Planner {
             warnings: self.warnings(),
             ..Status::default()
         }
+    }
+
+    /// Those of `addresses` at which a storage server is up.
+    pub fn up_among(&self, addresses: &HashSet<SocketAddr>) -> Vec<SocketAddr> {
+        let up = self.fleet.servers.values().filter(|server| self.fleet.answers(server));
+        up.map(|server| server.record.address).filter(|address| addresses.contains(address)).collect()
     }
 
     pub(super) fn update_advice(&mut self) {

@@ -252,7 +252,10 @@ impl Volume {
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             // These are answered by the store.
-            Request::Backup { .. } | Request::CheckIn(_) => self.reply(ticket, Err(Error::Invalid)),
+            Request::Backup { .. }
+            | Request::CheckIn(_)
+            | Request::Relay { .. }
+            | Request::RelayRead { .. } => self.reply(ticket, Err(Error::Invalid)),
             Request::SetQuota(limits) => {
                 limits.into_iter().for_each(|limit| self.set_limit(limit));
                 self.reply_when_durable(ticket, Ok(Reply::Usage(self.usage())));

@@ -46,7 +46,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::{ChainId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe};
+use catena_types::{ChainId, ChunkId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe, Write};
 pub use error::Error;
 pub use inode::*;
 pub use lease::*;
@@ -55,6 +55,7 @@ use serde::{Deserialize, Serialize};
 pub use usage::*;
 
 use crate::manager::Office;
+use crate::storage;
 use crate::{CheckIn, Elected, Receipt, Service};
 
 pub const SESSION_LEASE: Duration = Duration::from_secs(10);
@@ -130,6 +131,27 @@ pub enum Request {
     Layout(InodeId),
     /// Answered with [`Reply::Receipt`], by standbys too. Needs no session.
     CheckIn(CheckIn),
+    /// Passes a write on to a chain's head, which the client cannot reach. Without a write, pings the head. Answered
+    /// with [`Reply::Relayed`]. Needs no session.
+    Relay {
+        route: storage::Route,
+        write: Option<RelayedWrite>,
+    },
+    /// Reads part of a chunk for a writer that cannot reach its chain. Answered with [`Reply::RelayedBytes`], or with
+    /// [`Error::Damaged`] if the chunk is missing or corrupt. Needs no session.
+    RelayRead {
+        chain: ChainId,
+        chunk: ChunkId,
+        range: Range<u32>,
+    },
+}
+
+/// What a client would have sent to a storage server as [`storage::Request::Write`]. It must be a patch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayedWrite {
+    pub write: Write,
+    pub checksums: Vec<u32>,
+    pub bytes: Bytes,
 }
 
 pub type Response = Result<Reply, Error>;
@@ -540,6 +562,10 @@ pub enum Reply {
     Conflict(Option<Lock>),
     Usage(Usage),
     Receipt(Receipt),
+    /// The storage server's answer. If there is none, the write may yet take effect.
+    Relayed(Option<storage::Response>),
+    /// Fewer than were asked for, if the chunk ends sooner.
+    RelayedBytes(Bytes),
     /// Paths from the volume's root. Ask again from `next`, if there is one.
     Survey {
         paths: Vec<Name>,

@@ -1,0 +1,143 @@
+//! Writes that go by way of meta, from a host that reaches no member of their chain.
+//!
+//! Such a host keeps its leases, so other hosts wait for its buffered writes and its ordered appends, and those must
+//! not be dropped. The relay only carries the request: the head sees the client's own identity, sequence number and
+//! epoch, so a write still takes effect once and obeys fences, by whichever ways its attempts arrive.
+
+use std::time::{Duration, Instant};
+
+use catena_types::{Chain, Operation};
+use catena_wire::meta::{RelayedWrite, VolumeId};
+use catena_wire::storage::{Request, Response, Route};
+use parking_lot::Mutex;
+
+use crate::call::{Call, Ending};
+use crate::liveness::Standing;
+use crate::{Patience, Shared};
+
+/// If the servers are really down, thousands of hosts ask meta at once. Each does so no more often than this.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const WORKS_FOR: Duration = Duration::from_secs(2);
+const PING_LIMIT: Duration = Duration::from_secs(1);
+
+/// A client's way to the meta leaders.
+pub trait Relay {
+    /// Has the volume's leader pass `write` on, or ping the server if there is none. Returns the server's answer, or
+    /// nothing if there was none by the time that `is_wanted` turned false.
+    fn pass_on(
+        &self,
+        volume: VolumeId,
+        route: Route,
+        write: Option<RelayedWrite>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Option<Response>;
+}
+
+/// Whether meta has lately reached a server that this client could not.
+#[derive(Default)]
+pub(crate) struct RelayHistory {
+    worked: Mutex<Option<Instant>>,
+    probed: Mutex<Option<Instant>>,
+}
+
+impl RelayHistory {
+    pub fn works(&self) -> bool {
+        self.worked.lock().is_some_and(|at| at.elapsed() < WORKS_FOR)
+    }
+
+    fn note_working(&self) {
+        *self.worked.lock() = Some(Instant::now());
+    }
+
+    fn may_probe(&self) -> bool {
+        let mut probed = self.probed.lock();
+        let is_due = probed.is_none_or(|at| at.elapsed() >= PROBE_INTERVAL);
+        if is_due {
+            *probed = Some(Instant::now());
+        }
+        is_due || self.works()
+    }
+}
+
+/// Whether no member answers this client. Once the head is silent, asking has the others probed too.
+pub(crate) fn is_out_of_reach(shared: &Shared, chain: &Chain) -> bool {
+    let now = Instant::now();
+    let Some(head) = chain.head().map(|head| shared.liveness.standing(head.address, now)) else {
+        return false;
+    };
+    let stopped = || chain.members.iter().filter(|it| shared.liveness.has_stopped(it.address, now)).count();
+    head >= Standing::Silent && stopped() == chain.members.len() && head == Standing::Down
+}
+
+/// The client's side. It pings first, so that megabytes are not sent to a leader that cannot deliver them.
+pub(crate) fn send(shared: &Shared, route: Route, write: RelayedWrite, patience: Patience<'_>) -> Ending {
+    let (history, volume) = (&shared.relay_history, VolumeId::of(write.write.chunk.inode));
+    let Some(relay) = patience.relay.filter(|_| history.may_probe()) else { return Ending::Unsent };
+    let is_wanted = || {
+        shared.table.hurry(route.chain);
+        let head = shared.table.chain(route.chain).and_then(|chain| chain.head());
+        patience.check("meta").is_ok() && head.is_some_and(|head| head.target == route.target)
+    };
+    if relay.pass_on(volume, route, None, &is_wanted) != Some(Response::Pong) {
+        return Ending::Unsent;
+    }
+    history.note_working();
+    let response = relay.pass_on(volume, route, Some(write), &|| {
+        history.note_working();
+        is_wanted()
+    });
+    response.map_or(Ending::Unanswered, Ending::Answered)
+}
+
+/// Meta's side: one attempt. The server's address comes from meta's own table, never from the client.
+pub(crate) fn deliver(
+    shared: &Shared,
+    route: Route,
+    write: Option<&RelayedWrite>,
+    patience: Patience<'_>,
+) -> Option<Response> {
+    let head = || shared.table.chain(route.chain)?.head().filter(|head| head.target == route.target);
+    let Some(address) = head().map(|head| head.address) else {
+        shared.table.hurry(route.chain);
+        return None;
+    };
+    if shared.liveness.standing(address, Instant::now()) == Standing::Down {
+        return None;
+    }
+    let (request, bytes, patience) = match write {
+        None => (Request::Ping, &[][..], Patience::within(PING_LIMIT)),
+        Some(relayed) if !is_well_formed(relayed) => return None,
+        Some(RelayedWrite { write, checksums, bytes }) => {
+            (Request::Write { route, write: *write, checksums: checksums.clone() }, &bytes[..], patience)
+        }
+    };
+    match Call::start(shared, address, request, bytes).ok()?.complete(patience, || head().is_some()) {
+        Ok(Ending::Answered(response)) => Some(response),
+        _ => None,
+    }
+}
+
+/// The server would read any surplus bytes as another request, made with meta's credentials.
+fn is_well_formed(RelayedWrite { write, bytes, .. }: &RelayedWrite) -> bool {
+    matches!(write.operation, Operation::Patch { patch, .. } if patch.fits_chunk() && patch.length as usize == bytes.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use catena_types::{ChunkId, ClientId, Epoch, InodeId, Patch, RequestId, Version, Write};
+
+    use super::*;
+
+    #[test]
+    fn only_a_patch_with_exactly_its_bytes_is_passed_on() {
+        let is_passed_on = |operation, length| {
+            let request = RequestId { client: ClientId(1), sequence: 1 };
+            let chunk = ChunkId { inode: InodeId(2), generation: 1, index: 0 };
+            let write = Write { request, chunk, epoch: Epoch(1), floor: Version::default(), operation };
+            is_well_formed(&RelayedWrite { write, checksums: vec![0], bytes: vec![0; length].into() })
+        };
+        let patch = Operation::Patch { patch: Patch::overwrite(0, 10), create: true };
+        assert_eq!([9, 10, 11].map(|length| is_passed_on(patch, length)), [false, true, false]);
+        assert!(!is_passed_on(Operation::Delete, 10));
+    }
+}

@@ -1,0 +1,91 @@
+//! Uses the meta leader as a relay to a chain that this host cannot reach, so that other hosts do not wait for the cut
+//! to end. That covers all writes, and the reads which hold back a flush. Other reads wait: they would fill meta's link.
+
+use std::time::Duration;
+
+use catena_chunk_client::Relay;
+use catena_types::{InodeId, Place};
+use catena_wire::meta::{self, RelayedWrite, Reply, Request, VolumeId};
+use catena_wire::runtime;
+use catena_wire::storage::{Response, Route};
+use rustix::io::Errno;
+
+use crate::client::Core;
+use crate::piece::Piece;
+use crate::{Error, Result, interrupt};
+
+/// They share a connection with this host's other calls to meta, which must not queue behind a whole checkpoint.
+pub(crate) const RELAYED_CHUNKS_MAX: usize = 4;
+const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+impl Relay for Core {
+    fn pass_on(
+        &self,
+        volume: VolumeId,
+        route: Route,
+        write: Option<RelayedWrite>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Option<Response> {
+        let is_bulk = write.is_some();
+        match self.ask_relay(volume, &Request::Relay { route, write }, is_bulk, is_wanted)? {
+            Ok(Reply::Relayed(response)) => response,
+            _ => None,
+        }
+    }
+}
+
+impl Core {
+    /// As [`Self::fetch`], for a read that this host must finish before it can give up the file.
+    pub(super) fn fetch_as_writer(
+        &self,
+        id: InodeId,
+        piece: Piece,
+        place: Option<Place>,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let is_out_of_reach = || place.is_some_and(|place| self.chunks.is_out_of_reach(place.chain));
+        loop {
+            let part = (piece, place, &mut *into);
+            let place = match (self.fetch_scattered(id, [part].into_iter(), &is_out_of_reach), place) {
+                (Err(error), Some(place)) if error.is_errno(Errno::INTR) => place,
+                (outcome, _) => return outcome.map(drop),
+            };
+            interrupt::check()?;
+            let (chunk, range) = (place.chunk(id, piece.index), piece.in_chunk());
+            let request = Request::RelayRead { chain: place.chain, chunk, range };
+            match self.ask_relay(VolumeId::of(id), &request, true, &|| interrupt::check().is_ok()) {
+                Some(Ok(Reply::RelayedBytes(bytes))) if bytes.len() <= into.len() => {
+                    into[..bytes.len()].copy_from_slice(&bytes);
+                    into[bytes.len()..].fill(0);
+                    return Ok(());
+                }
+                Some(Ok(_)) => return Err(Error::unexpected_reply()),
+                Some(Err(error)) => return Err(error.into()),
+                None => std::thread::sleep(READ_RETRY_PAUSE),
+            }
+        }
+    }
+
+    /// One attempt. Nothing means that it may be tried again.
+    fn ask_relay(
+        &self,
+        volume: VolumeId,
+        request: &Request,
+        is_bulk: bool,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Option<meta::Response> {
+        let session = self.open_session(volume)?;
+        let mut exchange = std::pin::pin!(async {
+            let _turn = if is_bulk { self.relay_turns.acquire().await.ok() } else { None };
+            session.ask_once(request).await
+        });
+        // The caller's `is_wanted` may block, so it runs outside the runtime.
+        while is_wanted() {
+            let step = async { tokio::time::timeout(interrupt::POLL_INTERVAL, &mut exchange).await };
+            if let Ok(response) = runtime().block_on(step) {
+                return response;
+            }
+        }
+        None
+    }
+}
