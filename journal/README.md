@@ -49,6 +49,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Range leases](range-leases.md) | A checkpoint that many hosts write into one file: buffering in leased holes, and a stripe over every chain |
 | [Ordered appends](ordered-appends.md) | Returning before any disk has the record, and surviving the leader that promised it a place |
 | [Large appends](large-appends.md) | Writing records of up to 16 MiB straight to the chains, with no hole when an appender dies |
+| [Relayed writes](relayed-writes.md) | Why a host that reaches meta but no storage server no longer blocks the others |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
 | [Small files](small-files.md) | Making a size durable beside its bytes, and a `stat` that was slow for a second |
 | [Paths](path-requests.md) | Why the kernel cannot safely cache names or attributes, and the round trips that `rm -r` no longer makes |

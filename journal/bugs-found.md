@@ -138,3 +138,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | **Writes into existing chunks gave `ENOSPC` in a cluster with 74% free**, once Catena's own data had filled one drive | Only a drive that another program had filled left its chains, and balancing counts chains, not bytes | [A nearly full drive hands chains over, and leaves those that it refuses](drive-lifecycle.md#a-drive-that-catenas-own-data-has-filled) | `a_nearly_full_drive_hands_over_as_few_chains_as_will_do_and_takes_none_back`, `a_full_drive_leaves_only_the_chain_whose_write_it_refused_and_only_if_another_has_room` |
 | Review: one client with limited credentials could make a drive answer `Busy` to everyone | All clients shared one count of threads for each drive | [Each limited set is counted apart](drive-queues.md#limited-clients) | `limited_credentials_leave_threads_in_every_share_that_they_fill` |
 | Review: `getcwd` never recovered in a directory that another host had renamed. It did at `c411024` | The cure for renames with two winners gave the directory a new node | [The directory keeps its node](moved-directories.md#a-rename-within-one-parent), unless the lookup may be a rename's second | `a_working_directory_follows_another_hosts_rename_once_its_new_name_is_looked_up` |
+| Review: a host that was cut off from the storage servers alone blocked a shared file for every other host | It kept its lease, so others waited for its large append or its buffered writes, which it could not write | [Meta relays its writes](relayed-writes.md), and the status names it | `a_host_that_reaches_only_meta_holds_nobody_up_loses_nothing_and_is_named` |
