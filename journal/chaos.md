@@ -102,6 +102,42 @@ The same seeds stayed under 2.3 s with the lab in memory, and on that disk at a 
 
 The first check of the status passed a slow link as named after 0.0 s: the same server still carried a remark from an earlier media error. Only what is new in the status counts now.
 
+### The slow full-drive runs
+
+The logs of those two runs were not kept, so we cannot prove their cause. A busy processor alone does not explain them: seeds 1 and 2, side by side on one disk at
+load averages of 110 to 185, stalled for 2.8 s at most. A slow etcd would. Taking the drive out of its chains needs a commit there, and so does every change to metadata.
+We froze all three etcd members at the moment that the drive filled:
+
+| etcd frozen for | 0 s | 2 s | 4 s | 8 s |
+|---|---|---|---|---|
+| Longest call | under 0.7 s | 2.04 s | 4.15 s | 8.15 s |
+
+Catena adds 0.15 s at most, and no call failed, not even after the 6 s for which a writer retries `ENOSPC`. In a lab, etcd shares its disk with twelve drives. In production it needs its own.
+
+## Calls of 17 seconds
+
+Two runs with overlapping faults had a call of 17 s, and their histories were not kept. We suspected a chain that was down to one member. That was wrong as far as we can tell:
+with up to three faults on storage servers at once, the longest call took 4.0 s. Faults of mounts and meta servers together gave 15.5, 16.3 and 16.4 s.
+
+    catena lab chaos DIR --seconds 110 --seed 21 --faults kill,pause --on meta,mount --gibps 0 --workloads overwrite,resize,names,modes
+
+| Seconds | Event |
+|---|---|
+| 100.6 | One meta server is frozen, and a rename begins to wait |
+| 100.9 | The other meta server is killed, so none can lead |
+| 103.6 | Another host's mount is killed |
+| 106.5 | The meta servers are back |
+| 117.1 | The dead host's lease ends, and the rename returns after 16.4 s |
+
+The two waits add up, because a new meta leader gives every client a whole lease of 10.5 s to come back. It cannot tell a dead host from one that
+found no leader. The old leader could record who had already gone silent, and the new one could continue that count. We did not build this. A leader that is
+[cut off from its clients](cut-off-leaders.md) would record them all as silent, and healthy hosts would then lose their unsynced writes to save a few seconds.
+
+Chaos sets no limit for overlapping faults, and used to print only the length of the longest such call. It now prints that call and the faults around it.
+
+One run did break a limit, at a load average of about 100. A server was killed, and 1.8 s later another began to lose 30% of its packets (`--seed 2` with only the partial faults, at `8f4d0d8`).
+A read of a shared log waited 6.8 s: 1.0 s for the dead server, 4.0 s for the verdict on the link, and 1.8 s after that verdict.
+
 ## Wrong guesses
 
 With seed 26 every call hung. The injector had restarted a mount while it held both managers frozen, and waited for that mount before it would

@@ -58,7 +58,7 @@ We repeated this on five virtual machines (`scripts/machines`: four servers with
 ## A drive that Catena's own data has filled
 
 The rule above looked only for another program. Chains are balanced by their number and not by their bytes, so Catena can also fill one drive alone. New chunks
-avoided such a drive, and so did writes of whole chunks. But a write into an existing chunk has no other place to go.
+avoided such a drive, but a write into part of an existing chunk has no other place to go.
 
 We put one of twelve 2 GiB drives on a tmpfs of 500 MiB, created 480 files of 4 KiB, and grew each to 4 MiB with a write and an `fsync`.
 

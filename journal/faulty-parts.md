@@ -109,7 +109,9 @@ was readmitted. Readmission now needs a probe that finishes.
 
 - A lossy link among full links is not taken out. Its probes move about 2 MiB/s, and so do those of its peers.
 - A chain that is down to one member refuses overwrites until its second copy is rebuilt, which takes as long as the chain is large.
-  New chunks go to other chains meanwhile.
+  New chunks go to other chains meanwhile. We kept this on purpose. The second copy already starts at once and does not
+  yield to clients. Acknowledging a write that the member and a half-filled joiner hold would make the absent members' copies stale, and the
+  loss of that one member would then lose acknowledged data. A client could instead move the chunk to another chain before it changes it. That is not built.
 - A cut is found only when a write has to cross it.
 - Verdicts live in the manager's memory. After a failover a faulty part must be caught again, and its count of relapses starts over.
 - Clients report nothing. A link that is bad only between one host and one server is left to that host's hedged reads.
