@@ -224,9 +224,11 @@ impl FilePattern {
         let stride = run.steps.stride().filter(|stride| stride.bytes < 0 || !is_at_front || run.length == 0);
         let ahead =
             if is_at_front && stride.is_none() && !looks_last { self.likely_rest(&run, host) } else { 0 };
+        // A run that was over before this one began is not following it, however close by it ended.
         let is_behind = |other: &Run| {
             (run.span.start + 1..=read.range.start).contains(&other.span.end)
                 && other.length > 0
+                && other.last_read >= run.began
                 && read.now - other.last_read < IDLE_LIMIT
         };
         let is_followed = self.runs.iter().any(is_behind);

@@ -241,3 +241,15 @@ fn overlapping_reads_of_every_size_are_covered_exactly() {
         host.run(&mut shard, start..end, call + random.random_range(0..call));
     }
 }
+
+#[test]
+fn a_sample_that_overlaps_a_finished_one_does_not_flush_the_cache() {
+    let (mut host, mut kept, mut shard) = (Host::new(8), file(8 * MIB), file(1 << 40));
+    host.run(&mut kept, 0..8 * MIB, 256 * KIB);
+    host.run(&mut shard, 101 * MIB..102 * MIB, 256 * KIB);
+    host.run(&mut shard, 100 * MIB..120 * MIB, 256 * KIB);
+    host.take_figures();
+    host.run(&mut kept, 0..8 * MIB, 256 * KIB);
+    let (fetched, _) = host.take_figures();
+    assert!(fetched < 0.25, "{fetched} of the kept file was fetched again");
+}
