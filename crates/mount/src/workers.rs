@@ -21,7 +21,7 @@ use rustix::io::{Errno, Result};
 use crate::Ending;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::abi::{InHeader, InterruptIn, TransferIn, opcode};
+use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode};
 use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
 use crate::spin::Spin;
@@ -33,6 +33,8 @@ const REST_LIMIT: Duration = Duration::from_secs(10);
 const WATCH_LIMIT: Duration = Duration::from_micros(150);
 const WATCHED_TRANSFERS_MAX: u32 = 3;
 const WATCHED_TRANSFER_BYTES_MAX: u32 = 128 << 10;
+/// The widest read-ahead window that the mount gives to a file whose faults are scattered.
+const WATCHED_FAULT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Workers {
     device: Arc<Device>,
@@ -105,9 +107,13 @@ impl Workers {
     }
 
     /// A file's first few small reads or writes belong to the run that opened it. Streams of them are slower if watched.
+    /// Scattered page faults make a run of their own, because their caller waits for each.
     fn note_request(&self, Request { header, mut arguments }: Request) {
         use opcode::*;
         let is_small = |transfer: TransferIn| transfer.size <= WATCHED_TRANSFER_BYTES_MAX;
+        let is_scattered_fault = |read: TransferIn| {
+            read.transfer_flags & READ_LOCKOWNER == 0 && read.size <= WATCHED_FAULT_BYTES_MAX
+        };
         let credit = match header.opcode {
             LOOKUP | GETATTR | READLINK | OPEN | CREATE | IOCTL | FLUSH | RELEASE | UNLINK | FORGET
             | OPENDIR | READDIR | RELEASEDIR
@@ -115,6 +121,7 @@ impl Workers {
             {
                 WATCHED_TRANSFERS_MAX + 1
             }
+            READ if arguments.clone().take().is_ok_and(is_scattered_fault) && has_spare_cores() => 1,
             READ | WRITE if arguments.take().is_ok_and(is_small) => {
                 self.run_credit.load(SeqCst).saturating_sub(1)
             }
