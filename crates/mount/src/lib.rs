@@ -14,6 +14,7 @@ mod calls;
 mod fuse;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod halt_poll;
 mod memory;
 mod metrics;
 mod spin;
