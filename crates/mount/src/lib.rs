@@ -14,7 +14,6 @@ mod calls;
 mod fuse;
 #[cfg(fuzzing)]
 pub mod fuzzing;
-mod halt_poll;
 mod memory;
 mod metrics;
 mod spin;

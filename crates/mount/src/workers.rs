@@ -23,7 +23,6 @@ use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode};
 use crate::fuse::{Device, Request};
-use crate::halt_poll::HaltPoller;
 use crate::memory::{Held, Memory};
 use crate::spin::Spin;
 
@@ -48,7 +47,6 @@ pub struct Workers {
     readers: AtomicUsize,
     /// Above zero while a run of small requests goes on, and there are cores to spare.
     run_credit: AtomicU32,
-    halt_poller: HaltPoller,
     end: SyncSender<Ending>,
 }
 
@@ -67,20 +65,10 @@ impl Workers {
         end: SyncSender<Ending>,
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
-        let (called, halt_poller) = (Condvar::new(), HaltPoller::start()?);
+        let called = Condvar::new();
         let (readers, run_credit) = Default::default();
-        let workers = Arc::new(Self {
-            device,
-            adapter,
-            memory,
-            calls,
-            crew,
-            called,
-            readers,
-            run_credit,
-            halt_poller,
-            end,
-        });
+        let workers =
+            Arc::new(Self { device, adapter, memory, calls, crew, called, readers, run_credit, end });
         workers.spawn().map(|()| workers)
     }
 
@@ -140,9 +128,6 @@ impl Workers {
             _ => 0,
         };
         self.run_credit.store(credit, SeqCst);
-        if credit > 0 {
-            self.halt_poller.note_request(header.pid);
-        }
     }
 
     /// Returns once this receiver is among the readers, or false if it has rested until it may exit.
