@@ -117,7 +117,10 @@ impl<'a> Injector<'a> {
 
     pub(super) fn inflict(&mut self, fault: &Fault) -> Result<()> {
         let (lab, node, mut random) = (self.lab, fault.node, Random::seed_from_u64(fault.seed));
-        let neighbour = fault.neighbour.map(|neighbour| format!(" from {neighbour}")).unwrap_or_default();
+        let neighbour = match fault.neighbour {
+            _ if fault.loses_all_storage() => " from all storage servers".into(),
+            neighbour => neighbour.map(|neighbour| format!(" from {neighbour}")).unwrap_or_default(),
+        };
         let roommates: String = fault.roommates.iter().map(|roommate| format!(" {roommate}")).collect();
         self.note(format!("{} {node}{roommates}{neighbour} for {:.1?}", fault.action.name(), fault.length));
         if node.kind == Kind::Mount {
@@ -127,7 +130,7 @@ impl<'a> Injector<'a> {
         match fault.action {
             Action::Kill => lab.kill(node),
             Action::Pause => lab.pause(node),
-            Action::Cut | Action::Mute | Action::Split => lab.cut(cut(fault)),
+            Action::Cut | Action::Mute | Action::Split => lab.cut_all(&cuts(fault, lab)),
             Action::Wipe => lab.wipe(node),
             Action::Rewind | Action::Rollback => {
                 self.kill_together(&self.victims(fault))?;
@@ -167,7 +170,9 @@ impl<'a> Injector<'a> {
             Action::MachineCut => {
                 self.victims(fault).into_iter().try_for_each(|victim| lab.heal(victim, None))?
             }
-            Action::Cut | Action::Mute | Action::Split => lab.heal(node, fault.neighbour)?,
+            Action::Cut | Action::Mute | Action::Split => {
+                cuts(fault, lab).iter().try_for_each(|cut| lab.heal(node, cut.from))?
+            }
             Action::Rewind => {}
             // Damage that nobody has come across yet would add up with that of later episodes.
             Action::Flip => lab.wipe(node).and_then(|()| lab.start(node))?,
@@ -313,6 +318,10 @@ impl<'a> Injector<'a> {
     }
 }
 
-fn cut(fault: &Fault) -> Cut {
-    Cut { from: fault.neighbour, one_way: fault.action == Action::Mute, ..Cut::off(fault.node) }
+fn cuts(fault: &Fault, lab: &Lab) -> Vec<Cut> {
+    let cut = |from| Cut { from, one_way: fault.action == Action::Mute, ..Cut::off(fault.node) };
+    if fault.loses_all_storage() {
+        return lab.plan().nodes(Kind::Storage).into_iter().map(Some).map(cut).collect();
+    }
+    vec![cut(fault.neighbour)]
 }

@@ -36,7 +36,7 @@ pub enum Action {
     Cut,
     /// Drop all that it sends
     Mute,
-    /// Drop its traffic with one neighbour
+    /// Drop its traffic with one neighbour, or a mount's with every storage server
     Split,
     /// Kill it and empty its disks
     Wipe,
@@ -132,13 +132,21 @@ impl Fault {
         format!("{} {}{}", self.action.name(), self.node.kind.name(), neighbour.unwrap_or_default())
     }
 
+    fn splits_mount_from_storage(&self) -> bool {
+        self.node.kind == Kind::Mount && self.neighbour.is_some_and(|other| other.kind == Kind::Storage)
+    }
+
+    /// Half of those splits are from every storage server.
+    fn loses_all_storage(&self) -> bool {
+        self.splits_mount_from_storage() && self.seed % 2 == 1
+    }
+
     /// When it is the only fault.
     fn stall_limit(&self) -> Option<Time> {
         match (self.action, self.node.kind) {
             (Action::Slow | Action::Flip, _) => None,
             (action, _) if action.spreads() && !action.hits_machine() => None,
-            // A client that still renews its lease is not dead, but cannot write back what others wait for.
-            (_, Kind::Mount) if self.neighbour.is_some_and(|other| other.kind == Kind::Storage) => None,
+            _ if self.splits_mount_from_storage() => Some(PARTIAL_FAILOVER),
             (_, Kind::Mount) => Some(CLIENT_LEASE + FAILOVER),
             _ => Some(FAILOVER),
         }
