@@ -9,7 +9,8 @@ no append was accepted during each fence and trim.
 **Choice.** Meta's batches and small writes have their own share of every queue, and meta no longer gives up on a chain that is only slow.
 
 **Figure.** With 400 hosts checkpointing over saturated links, the slowest append call takes 0.35 s. The longest wait until appends are
-on their chains fell from 74 and 86 s to 30 and 15 s. That wait is still above our aim of 10 s.
+on their chains fell from 74 and 86 s to 30 and 15 s. [Limiting the large writes on a full link](#the-link-itself) then cut it from 43 s to 13-24 s in
+another set of runs. That is still above our aim of 10 s.
 
 ## Measurements
 
@@ -52,8 +53,35 @@ The regression test failed once on a busy machine. Looking for the reason we fou
 After a pause, meta offered the next writer ownership, and ownership waits until every earlier append is written. Now a file stays shared while it has
 unwritten appends from another host. A host that is the only appender still waits for its own.
 
+## The link itself
+
+The last queue was the link. TCP shares it equally among connections, so a batch was one of about forty on a link of 10 MB/s, and it crosses three such links
+one after another. That share carries less than the 300 to 400 kB/s that these runs append, so each batch was larger than the last.
+
+A server whose heartbeats are slow now lets only four large writes use its link at once in each direction, and only one for five seconds after a batch
+has passed (`storage/src/link_turns.rs`). The limit does not apply while large writes take under 100 ms, so a fast link on a busy machine is left alone.
+
+These runs use the command above with 50 mounts for the 400 hosts, which a shared machine can carry. Each figure is one run, at a load of 40 to 210 on 32 cores.
+No server was evicted in any of them. `STORAGE_FLAGS="--full-link-writes 1"` sets the limit.
+
+| Large writes at once | Slowest `stat`, s | Slowest append, s | Checkpoint, s |
+|---|--:|--:|--:|
+| No limit | 43 | 14.4, 15.2 | 52, 53 |
+| Four, enforced by receivers alone (not kept) | 23 | 9.6 | 55 |
+| No limit, but one after a batch | 43 | 14.8 | 53 |
+| **Four, and one after a batch** | 16, 24, 13 | 6.3, 12.7, 4.3 | 56, 56, 59 |
+| Two, and one after a batch | 12 | 6.7 | 64 |
+| One | 6.7, 9.8, 5.6, 10.7 | 4.8, 7.0, 7.8, 8.6 | 83, 87, 81, 82 |
+
+So the aim of 10 s can be bought, just about, with a checkpoint that takes 60% longer: one connection at a time does not fill a link with a round trip of 200 ms.
+We kept four as the default, which costs about 8%, and made the number a flag. The first three runs of the last row used earlier forms of the code.
+
+**Wrong guesses.** We first had only receivers hold writes back, by not reading them. `ss` showed why that failed: lanes that had been used had receive windows
+of up to 30 MB, so whole chunks arrived unread. Forwarded writes now wait at their sender. We also hoped that only the three servers with the log's end need
+slow down. But their links are filled by other servers' forwards, and the end moves to another chain every 4 MiB.
+
 ## What is left
 
-The link itself is the one queue where an append has no share. A batch is one TCP flow among dozens on a link of 10 MB/s, and crosses three
-such links one after another. The first two rows ask for 400 kB/s of appends, which is more than that share carries, so the backlog grows while
-the checkpoint lasts. A priority in the network, or several connections for one batch, would be the next step. Neither is built.
+- By default the wait is still 13 to 24 s. A priority in the network, or forwarding a batch while it still arrives, could shorten it at no cost to the checkpoint. Neither is built.
+- With eight hosts on each mount, about one append call in a hundred waits for seconds too, which it did not with a mount for each host. We have not found why.
+- The limit has been measured on one machine only, and only at 80 Mbit/s.

@@ -20,6 +20,9 @@ One run each, on a shared machine at a load of about 150 on 32 cores. The cut wa
 | Appends 600,000 bytes to a log | Append 100 bytes and `fsync`, in a loop | Still waiting after 35 s | 1.1 s at most |
 | Writes 1, 64 or 512 MiB to a new file, and does not sync | Open it, overwrite nine bytes and `fsync` | Still waiting after 20 s | 0.7, 0.4 and 0.8 s |
 
+The status named a cut-off host that was reading after 5.6 s. In `catena lab chaos DIR --faults split --on mount`, half of a mount's splits from storage are now from
+every server, and other hosts may stall for 6 s at most. With `--overlap 1 --seconds 70 --seed 3` their longest call took 0.93 s, and 231,491 calls showed no violation.
+
 ## The options
 
 Only the last was built. The verdicts on the others are reasoned.
@@ -50,4 +53,5 @@ A host has four chunks in the relay at a time, and a meta leader 24.
 - The cut-off host's other reads wait until the cut ends. No other host waits for them, unless the application holds a lock meanwhile.
 - A recall takes as long as meta's link needs for the buffered bytes. Many cut-off hosts that write a checkpoint share that link, and their appends get no priority.
 - A host that is cut off from the managers too learns of no chain changes. It then depends on the chains that it knows keeping their heads.
+- A host is named only while it tries to use the servers.
 - Hosts with limited credentials are relayed, but the manager takes no reports from them, so the status does not name them.

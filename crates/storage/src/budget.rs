@@ -140,7 +140,11 @@ impl Budget {
     pub fn take(&self, bytes: u32, origin: Origin, congestion: &Congestion) -> Option<Charge> {
         match origin {
             Origin::Client => self.memory.take(bytes, congestion),
-            Origin::Meta => self.memory.take_common_or(Some(&self.appends), bytes, congestion),
+            Origin::Meta => {
+                congestion.inbound.note_batch();
+                congestion.outbound.note_batch();
+                self.memory.take_common_or(Some(&self.appends), bytes, congestion)
+            }
         }
     }
 
@@ -202,10 +206,12 @@ pub fn receive(
     checksums: &[u32],
     (charges, budgets): (impl Send + 'static, &[&Budget]),
     congestion: &Congestion,
+    mut before_each_read: impl FnMut(),
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
     let buffer = Charged { buffer: Buffer::new(length as usize), _charges: charges };
     Payload::receive(offset, buffer, checksums, |into| {
+        before_each_read();
         let began = Instant::now();
         let may_wait = || began.elapsed() < LONGEST_SILENCE && !budgets.iter().any(|it| it.has_waiters());
         lane.set_deadline(began + congestion.stretch(SILENCE_WHILE_OTHERS_WAIT));
@@ -227,7 +233,7 @@ mod tests {
     #[test]
     fn neither_a_small_write_nor_a_batch_of_appends_waits_for_large_writes() {
         let budget = Budget::new(CHUNK_BYTES as usize);
-        let take = |bytes, origin| budget.take(bytes, origin, &Congestion::default()).unwrap();
+        let take = |bytes, origin| budget.take(bytes, origin, &Congestion::new(4)).unwrap();
         let _large = take(CHUNK_BYTES, Origin::Client);
         let _both = (take(4096, Origin::Client), take(CHUNK_BYTES, Origin::Meta));
     }

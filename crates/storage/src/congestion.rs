@@ -9,6 +9,8 @@ use std::time::Duration;
 use catena_types::heartbeat::QUICK_HEARTBEAT;
 use parking_lot::Mutex;
 
+use crate::link_turns::LinkTurns;
+
 /// The delay closes one part in this many of its gap to the latest. It falls slowly, because a link that drops
 /// packets makes only a few heartbeats late.
 const RISE: u32 = 4;
@@ -17,12 +19,19 @@ const FALL: u32 = 24;
 const STEP: Duration = Duration::from_millis(10);
 const MOST_STRETCH: f64 = 10.0;
 
-#[derive(Default)]
+/// How full this server's link is, and the large writes' turns at it.
 pub struct Congestion {
     delay: Mutex<Duration>,
+    pub inbound: LinkTurns,
+    pub outbound: LinkTurns,
 }
 
 impl Congestion {
+    pub fn new(large_writes_at_once: usize) -> Self {
+        let [inbound, outbound] = [large_writes_at_once; 2].map(LinkTurns::new);
+        Self { delay: Mutex::default(), inbound, outbound }
+    }
+
     pub fn note_heartbeat(&self, took: Duration) {
         let mut delay = self.delay.lock();
         *delay =
@@ -31,6 +40,10 @@ impl Congestion {
 
     pub fn delay(&self) -> Duration {
         *self.delay.lock()
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        self.delay() > QUICK_HEARTBEAT
     }
 
     pub fn stretch(&self, limit: Duration) -> Duration {
@@ -45,7 +58,7 @@ mod tests {
 
     #[test]
     fn a_link_that_drops_one_heartbeat_in_ten_earns_patience_until_it_stops() {
-        let (congestion, limit) = (Congestion::default(), Duration::from_secs(1));
+        let (congestion, limit) = (Congestion::new(4), Duration::from_secs(1));
         let note = |ms| congestion.note_heartbeat(Duration::from_millis(ms));
         (0..50).for_each(|beat| note(if beat % 10 == 0 { 250 } else { 2 }));
         assert!(congestion.stretch(limit) > 4 * limit);

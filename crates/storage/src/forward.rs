@@ -14,6 +14,7 @@ use catena_types::{ChainId, ChainVersion, Payload, TargetId, Version};
 use catena_wire::Lane;
 use catena_wire::storage::Request;
 
+use crate::link_turns::needs_turn;
 use crate::parcel::{Origin, Parcel, Receipt};
 use crate::peers::Peers;
 use crate::slot::Slot;
@@ -61,7 +62,8 @@ impl Forward {
 
     /// Sends it from this thread if that takes no waiting. Otherwise it is handed over.
     pub fn start(self) -> Option<Transit> {
-        let Some(mut lane) = self.peers().lanes.take_idle(self.to) else {
+        let idle = if self.needs_turn() { None } else { self.peers().lanes.take_idle(self.to) };
+        let Some(mut lane) = idle else {
             self.hand_over();
             return None;
         };
@@ -81,8 +83,14 @@ impl Forward {
         let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
         let (slot, version) = (&self.under_way.slot, self.parcel.envelope.version);
         let headers = |lane: &mut Lane| self.queue_headers(lane);
-        let receipt = slot.exchange(self.to, version, headers, &self.payload);
+        let turn =
+            self.peers().congestion.outbound.take(|| self.needs_turn() && slot.chain().version == version);
+        let receipt = slot.exchange(self.to, version, headers, &self.payload, turn);
         self.end(receipt)
+    }
+
+    fn needs_turn(&self) -> bool {
+        needs_turn(self.payload.bytes().len(), self.parcel.origin, &self.peers().congestion)
     }
 
     fn end(self, receipt: io::Result<Receipt>) -> Option<UnderWay> {
@@ -126,7 +134,7 @@ impl Transit {
         let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
         let (bytes, version) = (forward.payload.bytes(), forward.parcel.envelope.version);
         let unsent = &bytes[bytes.len() - unsent_bytes..];
-        let receipt = forward.under_way.slot.conclude(lane, unsent, version);
+        let receipt = forward.under_way.slot.conclude(lane, unsent, version, None);
         forward.end(receipt)
     }
 }

@@ -22,6 +22,7 @@ mod forward;
 mod heartbeat;
 mod inspect;
 mod lineage;
+mod link_turns;
 mod meter;
 mod metrics;
 mod parcel;
@@ -90,6 +91,9 @@ pub struct Config {
     /// Memory for writes in progress, for each drive
     #[arg(long, default_value_t = 192, value_name = "MIB", value_parser = clap::value_parser!(u32).range(32..))]
     pub write_memory_mib: u32,
+    /// Large writes that may use the link at once, each way, while it is full and slow; fewer favours appends over checkpoints
+    #[arg(long, default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub full_link_writes: u16,
     /// Memory for caching chunks, for all drives together [default: a quarter of the machine's, or of its control group's]
     #[arg(long, value_name = "MIB")]
     pub cache_mib: Option<u32>,

@@ -18,8 +18,10 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::budget::{self, COPY_HOP};
+use crate::congestion::Congestion;
 use crate::errands::Errands;
 use crate::forward::{Forward, Shipment, UnderWay};
+use crate::link_turns::Turn;
 use crate::parcel::{Parcel, Receipt};
 use crate::repair::Salvage;
 use crate::server::Server;
@@ -64,6 +66,7 @@ impl Handler<ChainService> for Server {
 
 pub struct Peers {
     pub lanes: LanePool,
+    pub congestion: Arc<Congestion>,
     endpoint: Endpoint,
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
     pub senders: Workers,
@@ -73,9 +76,10 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(endpoint: &Endpoint) -> Self {
+    pub fn new(endpoint: &Endpoint, congestion: Congestion) -> Self {
         Self {
             lanes: LanePool::new(endpoint),
+            congestion: congestion.into(),
             endpoint: endpoint.clone(),
             callers: Mutex::default(),
             senders: Workers::new("send", SENDER_THREADS),
@@ -169,6 +173,7 @@ impl Slot {
         version: ChainVersion,
         headers: impl FnOnce(&mut Lane) -> io::Result<()>,
         payload: &Payload,
+        turn: Option<Turn<'_>>,
     ) -> io::Result<R> {
         let (lanes, began) = (&self.target.peers.lanes, Instant::now());
         let mut lane = match lanes.take_idle(to) {
@@ -185,7 +190,7 @@ impl Slot {
             }
         };
         headers(&mut lane)?;
-        self.conclude(lane, payload.bytes(), version)
+        self.conclude(lane, payload.bytes(), version, turn)
     }
 
     /// Sends what is left of an exchange, and waits for the reply.
@@ -194,6 +199,7 @@ impl Slot {
         mut lane: Lane,
         mut bytes: &[u8],
         version: ChainVersion,
+        turn: Option<Turn<'_>>,
     ) -> io::Result<R> {
         let began = Instant::now();
         let mut progress = (0, began);
@@ -210,6 +216,7 @@ impl Slot {
                 check(&lane)?;
             }
         }
+        drop(turn);
         loop {
             if lane.readable_within(PATIENCE)
                 && let Some(reply) = lane.try_receive()?
@@ -249,9 +256,15 @@ impl Server {
         let _admitted = self.admission.admit(share, &lane.peer()).ok_or(io::ErrorKind::ResourceBusy)?;
         let budget = slot.target.budget(hop);
         let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
-        let payload =
-            budget::receive(lane, (offset, length), &checksums, (charge, &[budget]), &self.congestion)?
-                .map_err(io::Error::other)?;
+        let payload = budget::receive(
+            lane,
+            (offset, length),
+            &checksums,
+            (charge, &[budget]),
+            &self.congestion,
+            || (),
+        )?
+        .map_err(io::Error::other)?;
         let turn = is_background.then(|| slot.target.yield_to_clients());
         let mut errands = match &envelope.message {
             Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch, origin),

@@ -19,6 +19,7 @@ use crate::admission::Admitted;
 use crate::budget;
 use crate::congestion::Congestion;
 use crate::errands::Errands;
+use crate::link_turns::needs_turn;
 use crate::parcel::Origin;
 use crate::server::Server;
 use crate::slot::{Answer, Slot};
@@ -185,7 +186,14 @@ impl Server {
                 Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
             };
         let memory = ((of_chain, of_hop), &[&slot.budget, slot.target.budget(hop)][..]);
-        let received = budget::receive(lane, (offset, length), checksums, memory, &self.congestion)?;
+        let received = budget::receive(
+            lane,
+            (offset, length),
+            checksums,
+            memory,
+            &self.congestion,
+            self.pacer(length, origin),
+        )?;
         drop((chain_arrival, hop_arrival));
         // The credentials may have been revoked while the write waited for memory.
         lane.check_credentials()?;
@@ -212,6 +220,17 @@ impl Server {
             });
         end_transit();
         outcome
+    }
+
+    /// Called before each read of a client's write. The link may fill up while the write is arriving.
+    fn pacer(&self, length: u32, origin: Origin) -> impl FnMut() {
+        let needs_turn = move || needs_turn(length as usize, origin, &self.congestion);
+        let mut turn = None;
+        move || {
+            if needs_turn() {
+                turn.get_or_insert_with(|| self.congestion.inbound.take(needs_turn));
+            }
+        }
     }
 
     fn send_verified(
@@ -329,7 +348,7 @@ fn relay(
         write,
         checksums: payload.checksums().to_vec(),
     };
-    let response = slot.exchange(head.address, route.version, |lane| lane.queue(&request), &payload);
+    let response = slot.exchange(head.address, route.version, |lane| lane.queue(&request), &payload, None);
     // A client that does not read its answer must not keep the memory.
     drop(payload);
     lane.set_deadline(Instant::now() + LONGEST_WAIT);

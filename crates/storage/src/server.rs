@@ -33,23 +33,23 @@ pub struct Server {
     pub metrics: Metrics,
     /// Each replica has a copy of its own, and goes by that.
     pub lease_until: Mutex<Moment>,
-    pub congestion: Congestion,
+    pub congestion: Arc<Congestion>,
     pub peers: Arc<Peers>,
     pub bays: Arc<Bays>,
 }
 
 impl Server {
     pub fn open(config: Config, endpoint: Endpoint) -> anyhow::Result<Self> {
-        let peers = Arc::new(Peers::new(&endpoint));
+        let peers = Arc::new(Peers::new(&endpoint, Congestion::new(config.full_link_writes.into())));
         let bays = Bays::start(&config, endpoint.credentials.cluster(), peers.clone())?;
         Ok(Self {
+            congestion: peers.congestion.clone(),
             peers,
             nudge: Nudge::default(),
             admission: Admission::default(),
             readers: 0.into(),
             metrics: Metrics::default(),
             lease_until: Mutex::default(),
-            congestion: Congestion::default(),
             bays,
             config,
             endpoint,
