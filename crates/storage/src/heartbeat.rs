@@ -115,7 +115,11 @@ impl<'a> Pulse<'a> {
             targets.iter().map(|(number, target)| target.report(*number, with_holdings, with_chains));
         heartbeat.targets = reports.chain(closed).collect();
         heartbeat.unusable = server.bays.unusable();
-        heartbeat.network = NetworkReport { moved_bytes: lane_bytes_moved(), late: server.peers.late() };
+        heartbeat.network = NetworkReport {
+            moved_bytes: lane_bytes_moved(),
+            late: server.peers.late(),
+            segments: server.peers.retransmissions.report(asked),
+        };
         heartbeat.probes = probes.report();
         let request = Request::Heartbeat(heartbeat.clone());
         let answer = runtime().block_on(manager.call(&request, HEAD_START, PATIENCE));

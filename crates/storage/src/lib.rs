@@ -30,6 +30,7 @@ mod peers;
 mod probe;
 mod repair;
 mod requests;
+mod retransmissions;
 mod server;
 mod slot;
 mod target;

@@ -24,6 +24,7 @@ use crate::forward::{Forward, Shipment, UnderWay};
 use crate::link_turns::Turn;
 use crate::parcel::{Parcel, Receipt};
 use crate::repair::Salvage;
+use crate::retransmissions::Retransmissions;
 use crate::server::Server;
 use crate::slot::Slot;
 use crate::workers::Workers;
@@ -71,6 +72,7 @@ pub struct Peers {
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
     pub senders: Workers,
     pub under_way: Mutex<HashSet<Shipment>>,
+    pub retransmissions: Retransmissions,
     /// When a transfer to each server was last found to be late.
     late: Mutex<HashMap<SocketAddr, Instant>>,
 }
@@ -84,6 +86,7 @@ impl Peers {
             callers: Mutex::default(),
             senders: Workers::new("send", SENDER_THREADS),
             under_way: Mutex::default(),
+            retransmissions: Retransmissions::default(),
             late: Mutex::default(),
         }
     }
@@ -203,8 +206,10 @@ impl Slot {
     ) -> io::Result<R> {
         let began = Instant::now();
         let mut progress = (0, began);
-        let mut check = |lane: &Lane| {
-            self.target.peers.note_wait(lane.peer().address, began);
+        let (peers, to) = (&self.target.peers, lane.peer().address);
+        let mut check = |lane: &mut Lane| {
+            peers.note_wait(to, began);
+            peers.retransmissions.count(to, lane);
             let acknowledged = lane.acknowledged_bytes();
             if acknowledged > progress.0 {
                 progress = (acknowledged, Instant::now());
@@ -213,7 +218,7 @@ impl Slot {
         };
         while !lane.try_lend(&mut bytes)? {
             if !lane.writable_within(PATIENCE) {
-                check(&lane)?;
+                check(&mut lane)?;
             }
         }
         drop(turn);
@@ -221,10 +226,11 @@ impl Slot {
             if lane.readable_within(PATIENCE)
                 && let Some(reply) = lane.try_receive()?
             {
-                self.target.peers.lanes.put(lane);
+                peers.retransmissions.count(to, &mut lane);
+                peers.lanes.put(lane);
                 return Ok(reply);
             }
-            check(&lane)?;
+            check(&mut lane)?;
         }
     }
 

@@ -149,13 +149,17 @@ fn probe_drive(target: Arc<Target>) -> Arc<Run> {
 /// It ends after [`PROBE_PATIENCE`] at the latest, with what it has moved by then.
 fn probe_neighbour(server: &Server, address: SocketAddr, connections: usize) -> Arc<Run> {
     let (endpoint, progress) = (server.endpoint.clone(), Arc::new(NetworkProgress::default()));
+    let (peers, asker) = (server.peers.clone(), server.config.listen);
     Run::start(Source::Network(progress.clone()), move |run| {
         // A pool of its own, so that every probe starts from new connections, whatever else the two servers are doing.
         let (lanes, deadline) = (LanePool::new(&endpoint), run.began + PROBE_PATIENCE);
         std::thread::scope(|scope| {
             for _ in 0..connections {
                 scope.spawn(|| {
-                    open(&lanes, address, deadline).map(|lane| exchange(lane, &progress.moved_bytes))
+                    let mut lane = open(&lanes, address, deadline)?;
+                    let outcome = exchange(&mut lane, asker, &progress.moved_bytes);
+                    peers.retransmissions.count(address, &mut lane);
+                    outcome.ok()
                 });
             }
             knock(&endpoint, address, &progress, deadline);
@@ -188,9 +192,9 @@ fn knock(endpoint: &Endpoint, address: SocketAddr, progress: &NetworkProgress, d
 }
 
 /// Receives first, since only the receiver knows how much of a transfer has arrived.
-fn exchange(mut lane: Lane, moved_bytes: &AtomicU64) -> io::Result<()> {
+fn exchange(lane: &mut Lane, asker: SocketAddr, moved_bytes: &AtomicU64) -> io::Result<()> {
     let mut buffer = Buffer::new(EXCHANGE_BYTES);
-    lane.send(&Request::Probe)?;
+    lane.send(&Request::Probe { asker })?;
     let mut received = 0;
     while received < EXCHANGE_BYTES {
         let more = lane.receive_some(&mut buffer[received..])?;
@@ -204,10 +208,11 @@ fn exchange(mut lane: Lane, moved_bytes: &AtomicU64) -> io::Result<()> {
 }
 
 /// The neighbour's side of [`exchange`].
-pub fn answer(lane: &mut Lane) -> io::Result<()> {
+pub fn answer(server: &Server, lane: &mut Lane, asker: SocketAddr) -> io::Result<()> {
     let mut bytes = vec![0; EXCHANGE_BYTES];
     lane.set_deadline(Instant::now() + PROBE_PATIENCE);
-    lane.send_bytes(&bytes)?;
-    lane.receive_bytes(&mut bytes)?;
+    let outcome = lane.send_bytes(&bytes).and_then(|()| lane.receive_bytes(&mut bytes));
+    server.peers.retransmissions.count(asker, lane);
+    outcome?;
     lane.send(&true)
 }

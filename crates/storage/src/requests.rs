@@ -46,7 +46,7 @@ impl LaneHandler for Server {
             Request::Receipt => Ok(()),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_parcel(lane),
-            Request::Probe if role == Role::Server => crate::probe::answer(lane),
+            Request::Probe { asker } if role == Role::Server => crate::probe::answer(self, lane, asker),
             Request::List { route, after, limit } if role != Role::Client => lane.send(
                 &self
                     .list(&lane.peer(), route, after, limit)
@@ -71,7 +71,7 @@ impl LaneHandler for Server {
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => self.refuse(lane, Refusal::Forbidden),
-            Request::Peer | Request::Probe => self.refuse_and_close(lane, Refusal::Forbidden),
+            Request::Peer | Request::Probe { .. } => self.refuse_and_close(lane, Refusal::Forbidden),
         }
     }
 }

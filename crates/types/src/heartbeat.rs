@@ -5,7 +5,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter::Sum;
 use std::net::SocketAddr;
+use std::ops::Add;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -51,6 +53,37 @@ pub struct NetworkReport {
     pub moved_bytes: u64,
     /// The servers to which a transfer has been under way for unusually long.
     pub late: Vec<SocketAddr>,
+    /// What it has sent in the last two seconds to the servers that it dealt with most recently, probes included.
+    pub segments: Vec<(SocketAddr, Segments)>,
+}
+
+/// A count of TCP segments that carry data, from which the packet loss on their way can be told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Segments {
+    /// Retransmissions included.
+    pub sent: u32,
+    pub resent: u32,
+}
+
+impl Segments {
+    /// The kernel's counts wrap around.
+    pub fn since(self, earlier: Self) -> Self {
+        Self { sent: self.sent.wrapping_sub(earlier.sent), resent: self.resent.wrapping_sub(earlier.resent) }
+    }
+}
+
+impl Add for Segments {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { sent: self.sent.saturating_add(other.sent), resent: self.resent.saturating_add(other.resent) }
+    }
+}
+
+impl Sum for Segments {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), Add::add)
+    }
 }
 
 /// A directory of a storage server that holds a drive, or should.

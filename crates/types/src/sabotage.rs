@@ -84,6 +84,12 @@ bugs! {
     ReadmittedWithoutTrial,
     /// A probe is compared with a fixed speed, and not with other parts at the same moment.
     TrialWithoutControls,
+    /// Only its speed counts against a link, and not the packets that it loses.
+    LossIgnored,
+    /// A link's packet loss is compared with a fixed share, and not with other links.
+    LossWithoutPeers,
+    /// A link that loses packets is taken out even though it carries more than its peers.
+    FullLinkBlamed,
     /// A reader takes the answer of a fetch that was already out when it arrived.
     EarlierFetchJoined,
     /// A fetch that was given up counts as having found the kept copy current.

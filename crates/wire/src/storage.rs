@@ -1,5 +1,7 @@
 //! What is said on a lane to a storage server: a [`Request`], then its [`Response`].
 
+use std::net::SocketAddr;
+
 use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChainId, ChainVersion, ChunkId, Refusal, TargetId, Version, Write};
 use serde::{Deserialize, Serialize};
@@ -38,7 +40,10 @@ pub enum Request {
     /// From admins only: close the drive with this number. Answered with `Bay`.
     RemoveDrive(u16),
     /// From servers only, to measure the network. Fixed amounts of filler follow in both directions.
-    Probe,
+    Probe {
+        /// The address at which the sender listens.
+        asker: SocketAddr,
+    },
     /// The sender has taken all the bytes of the last answer out of its socket: see [`Data::wants_receipt`]. Not answered.
     Receipt,
 }
@@ -130,7 +135,7 @@ impl Request {
             Self::Inspect { route, .. } => Some(*route),
             Self::ReadUnlessCrowded { read, .. } => Some(read.route),
             Self::Receipt => None,
-            Self::Peer | Self::Ping | Self::Probe | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
+            Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }
     }
 }

@@ -190,7 +190,7 @@ impl LaneHandler for Node {
                 lane.send(&refusal.map_or(Response::Listed(page), Response::Refused))
             }
             Request::Peer
-            | Request::Probe
+            | Request::Probe { .. }
             | Request::Receipt
             | Request::Inspect { .. }
             | Request::AddDrive(_)

@@ -2,17 +2,18 @@
 //!
 //! In a storm these faults come and go among all the others, and only the usual checks apply. Some seeds instead have
 //! one that lasts, in a calm cluster with room to spare, perhaps beside a dead server. Those also check that the part
-//! leaves every chain and stays out, that spares replace it, and that nothing leaves when all drives slow down alike.
+//! leaves every chain and stays out, that spares replace it, and that nothing leaves when all drives slow down alike
+//! or when links lose packets only because they are full.
 
 use std::time::Duration;
 
-use catena_types::heartbeat::{PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject};
+use catena_types::heartbeat::{NetworkReport, PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject, Segments};
 use catena_types::{Chain, Member};
 
 use super::Cluster;
 use super::faults::Cure;
 use super::server::{Bay, Server};
-use super::world::{Happening, Node, World};
+use super::world::{Happening, Node, World, address_of};
 
 /// From the start of the storm. A server that dies does so at the start, and has left its chains by then.
 pub const STRIKES_AFTER: Duration = Duration::from_secs(4);
@@ -22,6 +23,12 @@ pub const STORM: Duration = Duration::from_secs(22);
 
 pub const PROBE_US: u64 = 10_000;
 const BAD_LINK_SLOWNESS: u64 = 1000;
+/// Percentages of packets lost: by a bad link or path, by a full link, and by a link with far more demand than it carries.
+const BAD_LOSS: u32 = 30;
+const FULL_LOSS: u32 = 2;
+const OVERLOADED_LOSS: u32 = 25;
+/// What a full link carries between two heartbeats.
+const FULL_LINK_BYTES: u64 = 40 << 20;
 
 /// The first server is the faulty one, the second is the other end of a cut, and the last is the one that dies.
 const FAULTY: usize = 0;
@@ -36,6 +43,11 @@ pub enum Partial {
     BadLink,
     CutPath,
     AllDrivesSlow,
+    /// Every link is full, so probes through the bad one are no slower than the rest.
+    BadLinkAmongFull,
+    BadPathAmongFull,
+    OneLinkOverloaded,
+    AllLinksOverloaded,
 }
 
 impl Partial {
@@ -46,7 +58,16 @@ impl Partial {
         Self::BadLink,
         Self::CutPath,
         Self::AllDrivesSlow,
+        Self::BadLinkAmongFull,
+        Self::BadPathAmongFull,
+        Self::OneLinkOverloaded,
+        Self::AllLinksOverloaded,
     ];
+
+    /// No part is to blame, so none may leave a chain.
+    fn is_blameless(self) -> bool {
+        matches!(self, Self::AllDrivesSlow | Self::OneLinkOverloaded | Self::AllLinksOverloaded)
+    }
 }
 
 /// A fault that lasts for the whole storm.
@@ -84,13 +105,23 @@ impl Cluster {
                 self.servers[FAULTY].bays[0].is_slow = true;
                 self.world.schedule(Duration::from_secs(1), Happening::Cure(Cure::SlowAllDown));
             }
+            Partial::BadLinkAmongFull => {
+                self.world.full_links.fill(Some(FULL_LOSS));
+                self.world.bad_links[FAULTY] = true;
+            }
+            Partial::BadPathAmongFull => {
+                self.world.full_links.fill(Some(FULL_LOSS));
+                self.world.bad_path = Some([faulty, neighbour]);
+            }
+            Partial::OneLinkOverloaded => self.world.full_links[FAULTY] = Some(OVERLOADED_LOSS),
+            Partial::AllLinksOverloaded => self.world.full_links.fill(Some(OVERLOADED_LOSS)),
         }
     }
 
     pub(super) fn check_lasting_fault(&self) -> Result<(), String> {
         let Some(Lasting { fault, beside_dead_server }) = self.world.scenario.lasting else { return Ok(()) };
         let age = (self.world.now + STORM).saturating_sub(self.storm_end + STRIKES_AFTER);
-        if age < if fault == Partial::AllDrivesSlow { Duration::from_millis(1) } else { REPLACED_WITHIN } {
+        if age < if fault.is_blameless() { Duration::from_millis(1) } else { REPLACED_WITHIN } {
             return Ok(());
         }
         let copies = usize::from(self.world.scenario.settings.copies) - usize::from(beside_dead_server);
@@ -113,7 +144,8 @@ impl Cluster {
             Partial::HungDrive | Partial::HungReplacement | Partial::SlowDrive => {
                 seats().any(|seat| seat.target == self.servers[FAULTY].bays[0].id())
             }
-            Partial::BadLink => is_on(FAULTY),
+            Partial::BadLink | Partial::BadLinkAmongFull => is_on(FAULTY),
+            Partial::BadPathAmongFull => is_on(FAULTY) && is_on(NEIGHBOUR),
             // Nobody can know of a cut that no write has to cross.
             Partial::CutPath => {
                 let path: Vec<_> = chain.write_path().map(|member| Node::server_at(member.address)).collect();
@@ -121,8 +153,30 @@ impl Cluster {
                 self.files.iter().any(|file| file.chain == chain.id)
                     && path.windows(2).any(|hop| hop.iter().all(|node| ends.contains(node)))
             }
-            Partial::AllDrivesSlow => false,
+            Partial::AllDrivesSlow | Partial::OneLinkOverloaded | Partial::AllLinksOverloaded => false,
         }
+    }
+}
+
+/// What a server says of its traffic, one heartbeat after it had moved `moved_bytes`.
+pub(super) fn network_report(world: &World, server: usize, moved_bytes: u64) -> NetworkReport {
+    let from = Node::Server(server);
+    let segments_to = |neighbour| {
+        let to = Node::Server(neighbour);
+        let resent =
+            if world.is_lossy(from, to) { BAD_LOSS } else { world.congestion(from, to).unwrap_or(0) };
+        (address_of(neighbour), Segments { sent: 100, resent })
+    };
+    let more_bytes = match world.full_links[server] {
+        None => 0,
+        Some(_) if world.has_bad_link(from) => FULL_LINK_BYTES / 2,
+        Some(_) => FULL_LINK_BYTES,
+    };
+    let neighbours = (0..world.scenario.servers).filter(|&neighbour| neighbour != server);
+    NetworkReport {
+        moved_bytes: moved_bytes + more_bytes,
+        late: Vec::new(),
+        segments: neighbours.map(segments_to).collect(),
     }
 }
 
@@ -142,8 +196,9 @@ impl Server {
             }
             ProbeSubject::Neighbour(address) | ProbeSubject::Connection(address) => {
                 let ends = [self.node(), Node::server_at(address)];
-                let slowness =
-                    if ends.iter().any(|&end| world.has_bad_link(end)) { BAD_LINK_SLOWNESS } else { 1 };
+                let is_slow =
+                    world.is_lossy(ends[0], ends[1]) || world.congestion(ends[0], ends[1]).is_some();
+                let slowness = if is_slow { BAD_LINK_SLOWNESS } else { 1 };
                 (
                     world.connects(ends[0], ends[1]).then_some(PROBE_US * slowness),
                     PROBE_PATIENCE.as_micros() as u64,

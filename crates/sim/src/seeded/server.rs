@@ -13,6 +13,7 @@ use catena_wire::manager::Response;
 use super::check_ins::CheckIns;
 use super::coverage::Path;
 use super::partial::PROBE_US;
+use super::partial::network_report;
 use super::routes::client_of;
 use super::world::{MANAGERS, Node, Packet, Timer, World, address_of};
 use crate::model::{Answer, Drive, Output, Target};
@@ -123,6 +124,7 @@ struct Memory {
     asking: Option<(u64, Moment)>,
     heartbeat_due: Moment,
     holdings_due: Moment,
+    moved_bytes: u64,
     probes: BTreeMap<u64, (ProbeSubject, Probe)>,
     check_ins: CheckIns,
 }
@@ -263,6 +265,8 @@ impl Server {
             memory.holdings_due = now + HOLDINGS_INTERVAL;
         }
         self.bays.iter_mut().for_each(Bay::count_load);
+        let network = network_report(world, self.index, memory.moved_bytes);
+        memory.moved_bytes = network.moved_bytes;
         let heartbeat = Heartbeat {
             server: name_of(self.index),
             domain: name_of(self.index),
@@ -272,7 +276,7 @@ impl Server {
             applied: memory.applied,
             delay: if world.has_bad_link(node) { BAD_LINK_DELAY } else { Duration::ZERO },
             unusable: Vec::new(),
-            network: Default::default(),
+            network,
             probes: memory.probes.values().map(|&(_, probe)| probe).collect(),
             targets: self
                 .bays

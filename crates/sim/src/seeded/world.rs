@@ -122,6 +122,10 @@ pub struct World {
     pub is_stormy: bool,
     /// For each server, whether its link loses so many packets that data hardly gets through.
     pub bad_links: [bool; MAX_SERVERS],
+    /// Two servers that lose as many packets to each other, and none to the rest.
+    pub bad_path: Option<[Node; 2]>,
+    /// For each server whose link is full, the percentage of packets that its queue drops. Only probes are slowed by it.
+    pub full_links: [Option<u32>; MAX_SERVERS],
     is_traced: bool,
     machines: [Machine; MAX_NODES],
     links: [[Link; MAX_NODES]; MAX_NODES],
@@ -143,6 +147,8 @@ impl World {
             ledger: Ledger::default(),
             is_stormy: false,
             bad_links: Default::default(),
+            bad_path: None,
+            full_links: Default::default(),
             is_traced,
             machines: Default::default(),
             links: Default::default(),
@@ -184,10 +190,23 @@ impl World {
         self.is_stormy = false;
         self.links = Default::default();
         self.bad_links = Default::default();
+        self.bad_path = None;
+        self.full_links = Default::default();
     }
 
     pub fn has_bad_link(&self, node: Node) -> bool {
         matches!(node, Node::Server(server) if self.bad_links[server])
+    }
+
+    pub fn is_lossy(&self, from: Node, to: Node) -> bool {
+        let is_on_path = |ends: [Node; 2]| ends == [from, to] || ends == [to, from];
+        self.has_bad_link(from) || self.has_bad_link(to) || self.bad_path.is_some_and(is_on_path)
+    }
+
+    /// The percentage of packets that full links drop between two nodes. Nothing, if neither link is full.
+    pub fn congestion(&self, from: Node, to: Node) -> Option<u32> {
+        let at = |node| if let Node::Server(server) = node { self.full_links[server] } else { None };
+        at(from).max(at(to))
     }
 
     /// Whether a message to `to` would be answered now.
@@ -243,7 +262,7 @@ impl World {
         let twin = (may_repeat && self.dice.percent(self.scenario.duplicate_percent)).then(|| packet.clone());
         for packet in twin.into_iter().chain([packet]) {
             let mut delay = link.held_until.saturating_sub(self.now) + self.delay(&packet);
-            if self.has_bad_link(from) || self.has_bad_link(to) {
+            if self.is_lossy(from, to) {
                 let is_bulk = matches!(&packet, Packet::Peer(_, payload) if !payload.bytes().is_empty());
                 delay += self.dice.up_to(if is_bulk { LONGEST_STRAGGLE } else { BAD_LINK_LAG });
             }

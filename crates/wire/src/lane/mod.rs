@@ -14,6 +14,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
+use catena_types::heartbeat::Segments;
 pub use pool::{LanePool, Opening};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
@@ -48,6 +49,7 @@ pub struct Lane {
     /// The header that is arriving, with its length, and how much of it is here.
     arriving: Vec<u8>,
     arrived: usize,
+    segments_taken: Segments,
 }
 
 impl Lane {
@@ -63,6 +65,7 @@ impl Lane {
             queued: Vec::new(),
             arriving,
             arrived: 0,
+            segments_taken: Segments::default(),
         })
     }
 
@@ -91,7 +94,14 @@ impl Lane {
 
     /// All that the peer's machine has received on this lane.
     pub fn acknowledged_bytes(&self) -> u64 {
-        self.transport.acknowledged_bytes()
+        self.transport.tcp_info().tcpi_bytes_acked
+    }
+
+    /// The TCP segments that this end has sent since the last call.
+    pub fn take_segments(&mut self) -> Segments {
+        let info = self.transport.tcp_info();
+        let total = Segments { sent: info.tcpi_data_segs_out, resent: info.tcpi_total_retrans };
+        total.since(std::mem::replace(&mut self.segments_taken, total))
     }
 
     /// Holds a header back, to leave in one packet with whatever is sent next.

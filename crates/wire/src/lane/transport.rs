@@ -42,14 +42,15 @@ impl Transport {
         self.tls.is_some()
     }
 
-    pub fn acknowledged_bytes(&self) -> u64 {
+    /// The kernel's account of this connection. All zeros, if it gives none.
+    pub fn tcp_info(&self) -> libc::tcp_info {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: the structure is all integers, so zeros are valid, and the kernel writes at most `length` bytes.
         unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
             let socket = self.socket.as_raw_fd();
             libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-            info.tcpi_bytes_acked
+            info
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Part`] is a drive, a server's link, or the path between two servers. All three go through the same stages:
 //!
-//! 1. **Suspicion** (`symptoms`, `complaints`). Real traffic waits on the part for longer than on its peers. That is
+//! 1. **Suspicion** (`symptoms`, `complaints`, `losses`). Real traffic fares worse on the part than on its peers. That is
 //!    quick to see and often wrong, so it costs little: at most, clients prefer other replicas.
 //! 2. **Trials** (`trials`). The part moves a fixed amount of data, and so do some of its peers at the same moment.
 //!    Nothing is slow when all are, and a part that is busy with other traffic is excused.
@@ -14,6 +14,7 @@
 //! leaves the copy on the drive until the chain is whole again. So a wrong verdict costs time, and never data.
 
 mod complaints;
+mod losses;
 mod symptoms;
 mod trials;
 
@@ -26,6 +27,7 @@ use catena_types::{Moment, TargetId};
 use catena_wire::manager::FaultyPart;
 
 use self::complaints::Complaint;
+use self::losses::Loss;
 pub(super) use self::symptoms::{LinkReport, Pace};
 use self::trials::{Outcome, Trial};
 use super::Planner;
@@ -69,7 +71,8 @@ impl Part {
 pub(super) enum Verdict {
     /// Writes still get through, so it stays in a chain that would otherwise have too few copies.
     Slow,
-    /// It moves less than one chunk in two seconds. Its chains cannot write with it, so it leaves them all.
+    /// It moves less than one chunk in two seconds, or loses so many packets that any transfer may take that long. Its
+    /// chains cannot write with it, so it leaves them all.
     Stalled,
 }
 
@@ -81,6 +84,8 @@ pub(super) struct Suspects {
     complaints: BTreeMap<(ServerId, ServerId), Complaint>,
     /// The servers that leave chains because of a faulty path.
     blamed: BTreeSet<ServerId>,
+    /// The parts that are losing far more packets than their peers at the moment, and since when they have without a break.
+    lossy: BTreeMap<Part, (Loss, Moment)>,
     last_probe: u64,
 }
 
@@ -206,6 +211,9 @@ impl Planner {
             return;
         };
         let (outcome, is_over) = self.assess(part, trial);
+        if is_over {
+            self.log_trial(part, trial, &outcome);
+        }
         let mut pause = PAUSE_AFTER_GOOD_TRIAL;
         match outcome {
             Outcome::Undecided if !self.is_in_service(part) => pause = Duration::ZERO,
@@ -214,7 +222,9 @@ impl Planner {
             Outcome::Excused => suspect.good_trials += u32::from(suspect.verdict.is_none()),
             Outcome::Bad(failure) => {
                 self.take_failure(part, suspect, failure);
-                suspect.failed_trials += u32::from(is_over);
+                if is_over {
+                    (suspect.failed_trials, suspect.good_trials) = (suspect.failed_trials + 1, 0);
+                }
                 pause = if suspect.has_lasted { (self.now - suspect.since) / 10 } else { Duration::ZERO };
             }
         }

@@ -5,6 +5,7 @@
 //! | Drive | Its writes fall behind. Or requests are waiting, and none finishes |
 //! | Link | Its heartbeats are late. Or transfers to and from it are, with more neighbours than is usual |
 //! | Path | Transfers between its ends are late, and no others are. See also `complaints` |
+//! | Link or path | It loses packets. See `losses` |
 //!
 //! A drive's speed is a *pace*, the time that it takes over each byte while it has work to do. Unlike the time that a
 //! write takes, it does not grow with the queue, so a drive that is merely busy is not slow.
@@ -13,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use catena_types::heartbeat::{Counters, HEARTBEAT_INTERVAL, NetworkReport, PROBE_BYTES};
+use catena_types::heartbeat::{Counters, HEARTBEAT_INTERVAL, NetworkReport, PROBE_BYTES, Segments};
 
 use super::Part;
+use super::losses::{Flow, lossy_parts};
 use super::trials::{AVOIDED_SLOWNESS, Work};
 use crate::planner::Planner;
 use crate::planner::fleet::{Server, Target};
@@ -57,12 +59,14 @@ pub(in crate::planner) struct Pace {
 pub(in crate::planner) struct LinkReport {
     pub(super) moved_bytes: u64,
     late: Vec<SocketAddr>,
+    segments: Vec<(SocketAddr, Segments)>,
 }
 
 impl LinkReport {
     pub fn absorb(&mut self, report: &NetworkReport) {
         self.moved_bytes = report.moved_bytes;
         self.late.clone_from(&report.late);
+        self.segments.clone_from(&report.segments);
     }
 }
 
@@ -117,7 +121,10 @@ impl Planner {
         };
         let late_links = outliers(self.living_servers().map(wait).collect(), HARMLESS_HEARTBEAT_WAIT_US);
         self.put_on_trial(late_links, self.fleet.servers.len());
-        self.notice_late_transfers();
+        let by_address =
+            self.living_servers().map(|server| (server.record.address, server.record.id)).collect();
+        self.notice_late_transfers(&by_address);
+        self.notice_losses(&by_address);
     }
 
     /// Those that are up, and that clients are not told to avoid.
@@ -129,11 +136,14 @@ impl Planner {
         self.fleet.servers.values().filter(|server| server.greeted && !server.dead)
     }
 
+    fn may_be_suspected(&self, part: Part) -> bool {
+        let is_resting = self.suspects.cleared.get(&part).is_some_and(|it| self.now < it.respite_until);
+        !self.suspects.has(part) && !is_resting
+    }
+
     /// Takes the parts with the highest scores first. `fleet_size` is the number of parts of their kind.
     fn put_on_trial(&mut self, mut scored: Vec<(u64, Part)>, fleet_size: usize) {
-        let is_resting =
-            |part| self.suspects.cleared.get(&part).is_some_and(|it| self.now < it.respite_until);
-        scored.retain(|&(_, part)| !self.suspects.has(part) && !is_resting(part));
+        scored.retain(|&(_, part)| self.may_be_suspected(part));
         scored.sort_unstable();
         while let Some((_, part)) = scored.pop()
             && self.count_like(part, |suspect| !suspect.is_avoided) < (fleet_size / TRIED_ONE_IN).max(2)
@@ -170,10 +180,27 @@ impl Planner {
         }
     }
 
+    /// On full links the trials that waits may start are all taken by healthy parts, so loss does not queue behind them.
+    fn notice_losses(&mut self, by_address: &BTreeMap<SocketAddr, ServerId>) {
+        let flows = self.living_servers().flat_map(|server| {
+            server.link.segments.iter().filter_map(|&(address, segments)| {
+                Some(Flow { from: server.record.id, to: *by_address.get(&address)?, segments })
+            })
+        });
+        let lossy = lossy_parts(flows.collect());
+        let before = std::mem::take(&mut self.suspects.lossy);
+        for (part, loss) in lossy {
+            let since = before.get(&part).map_or(self.now, |&(_, since)| since);
+            self.suspects.lossy.insert(part, (loss, since));
+            if self.may_be_suspected(part) {
+                tracing::debug!(part = self.name(part), ?loss, "a part loses packets, and goes on trial");
+                self.suspects.suspect(part, self.now);
+            }
+        }
+    }
+
     /// A late transfer accuses both ends, and the one that more neighbours are waiting for is tried.
-    fn notice_late_transfers(&mut self) {
-        let by_address: BTreeMap<_, _> =
-            self.living_servers().map(|server| (server.record.address, server.record.id)).collect();
+    fn notice_late_transfers(&mut self, by_address: &BTreeMap<SocketAddr, ServerId>) {
         let late_paths = self.living_servers().flat_map(|server| {
             let neighbours = server.link.late.iter().filter_map(|address| by_address.get(address));
             neighbours.map(|&neighbour| (server.record.id, neighbour))

@@ -8,6 +8,7 @@
 //!
 //! A full link can drop half of all packets, more than many a bad cable, and differs from one only in carrying data at
 //! its full rate. So a busy link is excused, and a path between congested servers is only asked to let a connection through.
+//! A part whose packet loss stands out from its peers' (`losses`) fails, unless it is a link that carries as much as they do.
 //!
 //! Probes need no clients, so they also show when a part that gets no traffic has recovered. A link is probed by its
 //! neighbours, because its own reports may not get through. Every doubt favours the suspect: its fastest probe counts,
@@ -34,6 +35,8 @@ const HARMLESS_DRIVE_PROBE_US: u64 = 10_000;
 const HARMLESS_NETWORK_PROBE_US: u64 = 300_000;
 /// A probe is excused this many times its wait for a processor: the threads ahead of it at the drive wait too.
 const STARVATION_EXCUSE: u64 = 2;
+/// On full links, loss must last longer than the two seconds for which servers report a single burst of it.
+const LONGEST_LOSS_BURST: Duration = Duration::from_millis(2500);
 
 const CONTROL_DRIVES: usize = 3;
 /// A trial that has decided nothing by then begins again with other peers.
@@ -53,6 +56,7 @@ pub(super) struct Trial {
     moved_before: Vec<(ServerId, u64)>,
 }
 
+#[derive(Debug)]
 pub(super) enum Outcome {
     Undecided,
     Good,
@@ -61,6 +65,7 @@ pub(super) enum Outcome {
     Bad(Failure),
 }
 
+#[derive(Debug)]
 pub(super) struct Failure {
     /// Nothing while the probes are too young to be quoted.
     pub finding: Option<String>,
@@ -122,8 +127,8 @@ impl Planner {
         if !self.is_in_service(part) {
             return None;
         }
-        let moves_data =
-            !matches!(part, Part::Path(low, high) if self.is_congested(low) || self.is_congested(high));
+        let moves_data = self.suspects.lossy.contains_key(&part)
+            || !matches!(part, Part::Path(low, high) if self.is_congested(low) || self.is_congested(high));
         let Design { own, controls, ends } = match part {
             Part::Drive(id) => self.drive_probes(id),
             Part::Link(id) => self.link_probes(id),
@@ -238,6 +243,8 @@ impl Planner {
             self.compare_speeds(part, trial, &own, &controls)
         } else if !own.iter().any(|probe| probe.has_connected) && is_finished(&own) {
             judge_unreachable(&own, &controls)
+        } else if let Some(failure) = self.judge_loss(part, trial, &own, &controls) {
+            Outcome::Bad(failure)
         } else if trial.moves_data {
             self.compare_speeds(part, trial, &own, &controls)
         } else if is_finished(&own) {
@@ -255,6 +262,49 @@ impl Planner {
             }
         };
         (outcome, is_over)
+    }
+
+    pub(super) fn log_trial(&self, part: Part, trial: &Trial, outcome: &Outcome) {
+        let (own, controls) = (self.results(&trial.own), self.results(&trial.controls));
+        let (carried, loss) = (Vec::from_iter(self.carried_during(trial)), self.suspects.lossy.get(&part));
+        tracing::debug!(
+            part = self.name(part),
+            ?outcome,
+            ?own,
+            ?controls,
+            ?carried,
+            ?loss,
+            "a trial has ended"
+        );
+    }
+
+    /// A lossy part fails whatever the controls do, since on full links they are as slow as its own probes.
+    /// The probes still matter: a full queue can starve one connection, and their eight new ones even that out.
+    fn judge_loss(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Option<Failure> {
+        let (loss, since) = self.suspects.lossy.get(&part).filter(|_| trial.moves_data)?;
+        let is_quick = |probe: &Probe| probe.took_us < HARMLESS_NETWORK_PROBE_US;
+        let may_be_full = matches!(part, Part::Link(id) if self.carries_as_much_as_a_partner(id, trial));
+        // A quick probe shows that the loss is over, though it is still being reported.
+        if own.iter().any(is_quick) || may_be_full && !Bug::FullLinkBlamed.is_on() {
+            return None;
+        }
+        let are_links_free = !controls.is_empty() && controls.iter().all(|it| it.is_finished && is_quick(it));
+        let is_proven = are_links_free || self.now - *since >= LONGEST_LOSS_BURST;
+        let finding = is_proven.then(|| loss.describe());
+        Some(Failure { finding, is_stalled: true, is_unreachable: false, may_exclude: is_proven })
+    }
+
+    fn carries_as_much_as_a_partner(&self, id: ServerId, trial: &Trial) -> bool {
+        let (own, partners): (Vec<_>, Vec<_>) = self.carried_during(trial).partition(|&(end, _)| end == id);
+        let least = |ends: Vec<(ServerId, u64)>| ends.into_iter().map(|(_, bytes)| bytes).min();
+        least(own) >= least(partners)
+    }
+
+    /// The bytes that each server in a network trial has sent and received since the trial began.
+    fn carried_during(&self, trial: &Trial) -> impl Iterator<Item = (ServerId, u64)> {
+        trial.moved_before.iter().map(|&(id, before)| {
+            (id, self.fleet.servers.get(&id).map_or(0, |it| it.link.moved_bytes.saturating_sub(before)))
+        })
     }
 
     fn compare_speeds(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Outcome {
@@ -315,13 +365,11 @@ impl Planner {
             Part::Link(id) => [id, id],
             Part::Path(low, high) => [low, high],
         };
-        let link_pace = |&(id, before): &(ServerId, u64)| {
-            let bytes =
-                self.fleet.servers.get(&id).map_or(0, |it| it.link.moved_bytes.saturating_sub(before));
+        let link_pace = |&(_, bytes): &(ServerId, u64)| {
             Work { us: (self.now - trial.began).as_micros() as u64, bytes }.pace()
         };
         let (own, partners): (Vec<_>, Vec<_>) =
-            trial.moved_before.iter().partition(|(id, _)| ends.contains(id));
+            self.carried_during(trial).partition(|(id, _)| ends.contains(id));
         let full_pace = partners.iter().map(link_pace).max().map_or(usual_pace, |pace| pace.min(usual_pace));
         own.iter().any(|end| link_pace(end) / full_pace < EXCLUDED_SLOWNESS)
     }
