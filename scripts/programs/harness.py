@@ -19,6 +19,8 @@ class Place:
     read: pathlib.Path
     local: pathlib.Path
     scale: float
+    # A fraction of the full rate of DLIO's workloads, or None for the heaviest that the local disk sustains.
+    dlio_load: float | None
 
     def scaled(self, amount):
         return max(1, int(amount * self.scale))

@@ -35,9 +35,9 @@ def run(name, options):
     written = pathlib.Path(tempfile.mkdtemp(prefix=f"{name}-", dir=options.write_mount))
     try:
         with tempfile.TemporaryDirectory() as local:
-            figures = PROGRAMS[name](
-                Place(written, options.read_mount / written.name, pathlib.Path(local), options.scale)
-            )
+            read = options.read_mount / written.name
+            place = Place(written, read, pathlib.Path(local), options.scale, options.dlio_load)
+            figures = PROGRAMS[name](place)
     finally:
         shutil.rmtree(written, ignore_errors=True)
     text = "; ".join(
@@ -64,6 +64,12 @@ def main():
     )
     parser.add_argument(
         "--scale", type=float, default=1, help="multiplies the sizes of the data (default: 1)"
+    )
+    parser.add_argument(
+        "--dlio-load",
+        type=float,
+        metavar="FRACTION",
+        help="of DLIO's full rate (default: the heaviest at which the local disk keeps accelerators 95%% busy)",
     )
     parser.add_argument("--json", action="store_true", help="print a JSON object for each program")
     options = parser.parse_args()
