@@ -16,6 +16,7 @@ mod fuse;
 pub mod fuzzing;
 mod memory;
 mod metrics;
+mod same_core;
 mod spin;
 mod workers;
 
