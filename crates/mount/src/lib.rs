@@ -16,7 +16,6 @@ mod fuse;
 pub mod fuzzing;
 mod memory;
 mod metrics;
-mod same_core;
 mod spin;
 mod workers;
 

@@ -141,7 +141,6 @@ structures! {
     CreateIn = 16 { flags: i32, mode: u32, _umask: u32, open_flags: u32 }
     OpenOut = 16 { handle: u64, open_flags: u32, _backing: u32 }
     FlushIn = 24 { handle: u64, _unused: u64, lock_owner: u64 }
-    ReleaseIn = 24 { _handle: u64, flags: i32, _release_flags: u32, _lock_owner: u64 }
     TransferIn = 40 {
         handle: u64, offset: u64, size: u32, transfer_flags: u32, _lock_owner: u64, flags: i32, _pad: u32,
     }

@@ -25,18 +25,10 @@ pub fn is_dying(thread: u32) -> bool {
 
 /// The kernel's workers for io_uring make no system calls, so what they show for one means nothing.
 pub fn works_for_ring(thread: u32) -> bool {
-    stat_field(thread, 9).is_none_or(|flags| flags & libc::PF_IO_WORKER as usize != 0)
-}
-
-/// The core that a thread last ran on.
-pub fn core(thread: u32) -> Option<usize> {
-    stat_field(thread, 39)
-}
-
-/// Fields are numbered as in `proc_pid_stat(5)`.
-fn stat_field(thread: u32, number: usize) -> Option<usize> {
-    // The second is the thread's name, which may hold anything.
-    read(thread, "stat").ok()?.rsplit_once(')')?.1.split_whitespace().nth(number - 3)?.parse().ok()
+    let stat = read(thread, "stat").unwrap_or_default();
+    // The flags follow the thread's name, which may hold anything.
+    let flags = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6)?.parse().ok());
+    flags.is_none_or(|flags: u32| flags & libc::PF_IO_WORKER as u32 != 0)
 }
 
 /// The kernel gives the number 0 to every thread outside the mount's PID namespace.

@@ -5,7 +5,6 @@ use zerocopy::FromBytes;
 
 use super::abi::InHeader;
 
-#[derive(Clone)]
 pub struct Request<'bytes> {
     pub header: InHeader,
     pub arguments: Arguments<'bytes>,
