@@ -27,8 +27,6 @@ use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
-/// Long enough for a program that has closed one small file to create the next.
-const LINGER: Duration = Duration::from_micros(500);
 const REQUESTS_PER_TURN: usize = 32;
 
 pub struct Term {
@@ -239,7 +237,6 @@ impl Term {
     fn next_group(&self) -> Option<Vec<Batch>> {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| !state.volume.wants_commit() && !self.has_ended());
-        self.changed.wait_while_for(&mut state, |state| state.volume.may_linger(), LINGER);
         (!self.has_ended()).then(|| state.volume.seal())
     }
 

@@ -23,8 +23,6 @@ struct Footprint {
     /// The [`digest`] of each name that was removed.
     removed: BTreeSet<u64>,
     held: Vec<Output>,
-    /// Each has a commit whose answer no program waits for.
-    ended_proposals: usize,
 }
 
 #[derive(Debug, Default)]
@@ -49,8 +47,6 @@ impl Journal {
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
                 self.open.inodes.entry(inode).or_insert_with(before);
-                self.open.ended_proposals +=
-                    usize::from(matches!(change, Change::Proposal { proposal: None, .. }));
                 self.open.periods.extend(matches!(change, Change::Period { .. }).then_some(inode));
             }
             Change::Entry { directory, cookie, link: None } => {
@@ -62,11 +58,6 @@ impl Journal {
 
     pub fn open_bytes(&self) -> usize {
         self.group.bytes()
-    }
-
-    /// Whether the open group holds up only the commits that follow proposals.
-    pub fn may_linger(&self) -> bool {
-        self.open.ended_proposals > 0 && self.open.held.len() <= self.open.ended_proposals
     }
 
     /// Passes once every change so far is durable.

@@ -290,11 +290,6 @@ impl Volume {
         self.journal.open_bytes() > 0 || self.log.has_chores()
     }
 
-    /// Whether the next commit may wait a moment for another change to join it.
-    pub fn may_linger(&self) -> bool {
-        self.journal.may_linger()
-    }
-
     /// Closes the open group. Commit the batches in order, then call [`Self::committed`].
     pub fn seal(&mut self) -> Vec<Batch> {
         let mut group = self.journal.seal();
