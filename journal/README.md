@@ -52,7 +52,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Relayed writes](relayed-writes.md) | Why a host that reaches meta but no storage server no longer blocks the others |
 | [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
 | [Small files](small-files.md) | Making a size durable beside its bytes, and a `stat` that was slow for a second |
-| [Paths](path-requests.md) | Why the kernel cannot safely cache names or attributes, and the round trips that `rm -r` no longer makes |
+| [Paths](path-requests.md) | Why the kernel cannot safely cache names or attributes, the round trips that `rm -r` no longer makes, and why serving a caller on its own core was not kept |
 | [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
 | [Unmarked appends](unmarked-appends.md) | Finding `RWF_APPEND` in a caller's ring, refusing when that fails, and the one case that FUSE leaves open |

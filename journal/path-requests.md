@@ -72,4 +72,30 @@ two changes to removals. Each of the last four adds to the second. The prototype
 
 The first round seems to have begun in a slow spell of the machine, so trust the second figure of each pair more. We expected the caller's wake-up from a halted core to be
 most of a request's cost, and were wrong: keeping the core awake gained nothing. Serving a run on one thread saves a further fifth for a lone reader and nothing for four. It
-lets a blocked request delay every other caller by up to 2 ms, so we left it out, but it is the first thing to try again.
+lets a blocked request delay every other caller by up to 2 ms, so we left it out, and tried it again later.
+
+## A second attempt: serve the caller on its own core
+
+A second `import torch` makes about 22,700 `stat` calls and 2,900 opens, and its process sleeps 108,000 times, which is about once for each
+FUSE request. The same import takes 2 s from the local disk. To halve the time on the mount, a request would have to cost about 10 µs, where it costs 30 to 50.
+So we tried to remove every wake-up of an idle core from a request (`365e0bb`, removed again):
+
+- While one thread has sent all requests of the last 10 ms, one receiver serves them without calling another. A standby thread replaces that receiver within 1 ms if it holds up a request.
+- The receiver moves to the caller's core, and has the policy `SCHED_IDLE` while it writes the reply. The kernel then counts that core as idle, and wakes the caller there.
+
+`scripts/real-programs A B` on an otherwise idle 32-core VM, labs of three servers on its disk, in turn. The second column has all changes since `c411024`, and not only this one. Seconds:
+
+| | `c411024` | With the prototype | Ratio of the medians | That ratio [without it](from-the-drives.md#real-programs), on another VM |
+|---|---|---|---|---|
+| A second `import torch` | 6.70, 6.19, 7.42 | 5.59, 5.31, 6.25 | 0.83 | About 1 |
+| ImageFolder's second epoch, 4,000 files | 1.64, 1.66, 1.62 | 1.22, 1.05, 1.21 | 0.74 | 0.52 |
+| `cp -r`, 2,000 files | 5.28, 4.55, 4.29 | 4.87, 4.64, 5.88 | 1.07 | 1.12 |
+| `rm -rf` | 2.89, 2.38, 2.87 | 1.81, 1.79, 2.21 | 0.63 | 0.78 |
+
+We expected a request to cost two context switches, or about 5 µs. The import's time shows that it still cost about 30, and **we did not find out why**. One suspect is that the mount
+takes this path only while a quarter of the cores is idle, and the import starts a thread for each core. On a busy machine a `stat` took 228 and 224 µs with the prototype, and 196 and 62 without.
+A gain of a sixth that we could not separate from other changes does not justify changing scheduling policies under a file system, so we removed it.
+
+**One sync fewer for each new file** (`6759791`, removed again). `cp -r` makes meta commit three times for each file: the name, the proposal, and the commit that `RELEASE` sends. The next
+file's create can wait behind the third, so we let that commit wait up to 500 µs for the create to join it. On a busy machine a file took 5,281 and 4,050 µs, against 5,476 and 4,077, which
+shows no gain. It would also delay a `rename` that follows `close`. We have no figure from a quiet machine, and did not find the commit that made `cp -r` slower.
