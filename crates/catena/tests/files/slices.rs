@@ -47,6 +47,21 @@ fn a_buffered_slice_is_seen_by_every_kind_of_call_on_any_host() {
 }
 
 #[test]
+fn threads_that_fill_the_same_chunks_lose_nothing_to_each_other_or_to_a_recall() {
+    let cluster = Cluster::up();
+    let [writer, other] = share(&cluster, "file");
+    let (block, expected) = (2 * MIB + 1, pattern(1, 12 * (2 * MIB + 1)));
+    scope(|scope| {
+        for thread in 0..4 {
+            let blocks = (CHUNK..).step_by(block).zip(expected.chunks(block)).skip(thread).step_by(4);
+            scope.spawn(|| blocks.for_each(|(offset, bytes)| writer.write(offset, bytes)));
+        }
+        eventually("the last block is seen", || other.size() == CHUNK + expected.len());
+    });
+    assert_same(&other.read(CHUNK, expected.len()), &expected);
+}
+
+#[test]
 fn slices_go_around_a_hung_drive_and_the_losing_copies_are_collected() {
     let cluster = Cluster::with(Options { servers: Some(6), drives: Some(1), ..Options::default() });
     let files = share::<3>(&cluster, "file");
