@@ -3,6 +3,7 @@
 //! Every call blocks, and does its I/O on the calling thread. Only handshakes, probes of quiet servers and
 //! updates of the chain table run in the background. No call may be made from an asynchronous task.
 
+mod backlog;
 mod call;
 mod counters;
 mod error;
@@ -34,6 +35,7 @@ pub use patience::Patience;
 pub use read::{Outcome, Piece, sharing};
 pub use relay::Relay;
 
+use crate::backlog::Backlog;
 use crate::liveness::Liveness;
 use crate::load::Load;
 use crate::table::Table;
@@ -48,6 +50,7 @@ struct Shared {
     lanes: LanePool,
     liveness: Liveness,
     load: Mutex<Load>,
+    backlog: Mutex<Backlog>,
     recent: Mutex<read::Recent>,
     /// Calls to `read` in progress.
     reads: AtomicUsize,
@@ -68,6 +71,7 @@ impl ChunkClient {
             liveness: Liveness::new(lanes.clone(), manager),
             lanes,
             load: Mutex::default(),
+            backlog: Mutex::default(),
             recent: Mutex::default(),
             reads: AtomicUsize::new(0),
             crowds: Mutex::default(),
@@ -168,6 +172,11 @@ impl ChunkClient {
     /// never gives those chains themselves. It does not wait, so the answer may be empty.
     pub fn choose_chains(&self, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
         placement::choose(&self.0, count, shunned)
+    }
+
+    /// A better chain for a new chunk, if this client's writes are piling up on one of the servers of `chain`.
+    pub fn around_backlog(&self, chain: ChainId) -> Option<ChainId> {
+        placement::around_backlog(&self.0, chain)
     }
 
     /// Whether the chain takes writes, and none of its targets is known to be silent, slow or full.

@@ -62,6 +62,21 @@ pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId
     spread(candidates, burdens, count)
 }
 
+/// If a server of chain `id` has fallen behind, a healthy chain whose servers have not.
+pub fn around_backlog(shared: &Shared, id: ChainId) -> Option<ChainId> {
+    let is_behind = |chain: &Chain| {
+        let backlog = shared.backlog.lock();
+        chain.write_path().any(|member| backlog.is_behind(member.address))
+    };
+    shared.table.chain(id).filter(|chain| is_behind(chain))?;
+    let mut rated = rate_sample(shared, QUICK_SAMPLE, &[]);
+    rated.retain(|(fitness, chain)| *fitness == Fitness::Healthy && !is_behind(chain));
+    let backlog = shared.backlog.lock();
+    let writes =
+        |chain: &Chain| chain.write_path().map(|member| backlog.writes_to(member.address)).sum::<u32>();
+    rated.iter().map(|(_, chain)| chain).min_by_key(|chain| writes(chain)).map(|chain| chain.id)
+}
+
 fn targets(chain: &Chain) -> impl Iterator<Item = TargetId> {
     chain.write_path().map(|member| member.target)
 }

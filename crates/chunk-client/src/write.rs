@@ -163,10 +163,13 @@ impl Writing<'_> {
             Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
 
         let path: Vec<_> = chain.write_path().map(|member| member.target).collect();
+        let servers: Vec<_> = chain.write_path().map(|member| member.address).collect();
         self.shared.load.lock().begin_write(&path);
+        self.shared.backlog.lock().begin_write(&servers);
         let began = Instant::now();
         let ending = self.ask_head(head, entry, request, payload.bytes());
         let (bytes, now) = (payload.bytes().len(), Instant::now());
+        self.shared.backlog.lock().end_write(&servers);
         let mut load = self.shared.load.lock();
         load.end_write(&path);
         match &ending {

@@ -5,6 +5,8 @@
 //! has turned bad, refuses it, or falls well behind the chunks sent
 //! with it is written to a second chain too. The [`Race`] picks the winner, and the others are
 //! reported to meta as garbage. Nobody can see any of the copies before the owner commits its choice.
+//!
+//! A chunk also leaves its stripe, with no second copy, if this client's writes are piling up on one of its chain's servers.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -34,6 +36,8 @@ const CHUNKS_PER_DETOUR: usize = 32;
 const FALLBACK_CHUNKS: std::ops::RangeInclusive<usize> = 16..=1024;
 /// A list that was drawn while few chains were healthy is drawn again after this many turns.
 const NARROW_TURNS_MAX: usize = 4;
+/// Only a file's first 64 GiB go around a backlog. Each such chunk adds to the layout, and meta limits a layout's size.
+const BALANCED_CHUNKS: u64 = 1 << 14;
 
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 
@@ -81,11 +85,7 @@ impl Striping {
             let (stripe, usage) = self.stripe_for(chunks, chunk)?;
             usage.chunks += 1;
             if chunks.looks_healthy(stripe.chain(chunk.index)) {
-                return Some(Run {
-                    indexes: chunk.index..chunk.index + 1,
-                    generation: chunk.generation,
-                    stripe,
-                });
+                return Some(balanced(chunks, chunk, stripe));
             }
             usage.detours += 1;
         }
@@ -119,6 +119,15 @@ impl Striping {
             (self.listed, self.listed_usage) =
                 ((!chains.is_empty()).then(|| chains.into()), Usage::default());
         }
+    }
+}
+
+/// The chunk's place in `stripe`, unless a server there holds up this client's writes and another chain avoids it.
+fn balanced(chunks: &ChunkClient, chunk: ChunkId, stripe: Stripe) -> Run {
+    let ChunkId { index, generation, .. } = chunk;
+    match (index < BALANCED_CHUNKS).then(|| chunks.around_backlog(stripe.chain(index))).flatten() {
+        Some(chain) => Run::single(index, Place { generation, chain }),
+        None => Run { indexes: index..index + 1, generation, stripe },
     }
 }
 
