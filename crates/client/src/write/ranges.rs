@@ -8,7 +8,6 @@
 //! - The inode's layout and size hold only what has been published, so the rest of the client treats a leased chunk as
 //!   a hole and asks meta about it.
 //! - A chunk takes no write from the moment its publication begins. Afterwards it is written through, like any other.
-//! - While a write is being copied into a chunk, that chunk is not published and takes no other write.
 //! - A call's parts are written in ascending order, so a reader of a growing file never sees zeros in their place.
 //! - Consecutive chunks past the size are published together, so losing this host leaves no hole before the new end.
 //! - Once a send has failed nothing more is published. Open handles report the failure, and meta fences the file.
@@ -28,7 +27,6 @@ use super::owner::{Sends, note_dropped_writes};
 use super::send::WriteBehind;
 use super::shared::pinning_mode;
 use super::{Write, range_of};
-use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes};
@@ -51,8 +49,6 @@ pub(crate) struct RangeLeases {
     placed: Layout,
     /// The indexes of the publications in progress.
     publishing: Vec<Range<u64>>,
-    /// The indexes of the writes that are being copied. Their chunks' dirty bytes are out of the outbox meanwhile.
-    copying: Vec<Range<u64>>,
     /// When the first lease was granted since all were last returned.
     pub held_since: Option<Moment>,
     pub has_failed: bool,
@@ -65,13 +61,6 @@ struct Written {
     gaps_end: u64,
 }
 
-/// The part of a write that must be copied into one chunk's buffer.
-struct Part<'caller> {
-    piece: Piece,
-    bytes: &'caller [u8],
-    is_streaming: bool,
-}
-
 /// What one call may still ask for.
 #[derive(Clone, Copy)]
 pub(super) struct LeaseRequests {
@@ -82,18 +71,8 @@ pub(super) struct LeaseRequests {
 
 impl RangeLeases {
     fn new(epoch: Epoch) -> Self {
-        let (chunks, outbox, sends, placed, publishing, copying) = Default::default();
-        Self {
-            epoch,
-            chunks,
-            outbox,
-            sends,
-            placed,
-            publishing,
-            copying,
-            held_since: None,
-            has_failed: false,
-        }
+        let (chunks, outbox, sends, placed, publishing) = Default::default();
+        Self { epoch, chunks, outbox, sends, placed, publishing, held_since: None, has_failed: false }
     }
 
     pub(super) fn write_behind(&mut self) -> WriteBehind<'_> {
@@ -107,16 +86,12 @@ impl RangeLeases {
 
     /// Whether losing the mode now would drop writes, or leave it unknown whether they were published.
     pub fn has_writes_at_risk(&self) -> bool {
-        let is_all_published = self.placed.is_empty() && self.outbox.is_drained() && self.copying.is_empty();
+        let is_all_published = self.placed.is_empty() && self.outbox.is_drained();
         !is_all_published && !self.has_failed
     }
 
     fn is_publishing(&self, indexes: &Range<u64>) -> bool {
-        any_overlaps(&self.publishing, indexes)
-    }
-
-    fn is_copying(&self, indexes: &Range<u64>) -> bool {
-        any_overlaps(&self.copying, indexes)
+        self.publishing.iter().any(|it| it.start < indexes.end && indexes.start < it.end)
     }
 
     /// `size` is the published size, as far as this client knows it.
@@ -158,10 +133,6 @@ impl RangeLeases {
         self.held_since.take_if(|_| self.chunks.is_empty());
         Publication { inode, epoch: self.epoch, returned, bound, discarded, size, gaps_end }
     }
-}
-
-fn any_overlaps(ranges: &[Range<u64>], indexes: &Range<u64>) -> bool {
-    ranges.iter().any(|it| it.start < indexes.end && indexes.start < it.end)
 }
 
 impl Drop for RangeLeases {
@@ -259,16 +230,11 @@ impl Core {
         Ok(None)
     }
 
-    /// Waits for a publication of the write's chunks or a copy into them, or asks for a lease on its holes. Returns false if it did either,
+    /// Waits for a publication of the write's chunks, or asks for a lease on its holes. Returns false if it did either,
     /// and the write must look at its lease again.
     fn prepare_leases(&self, state: &mut Guard<'_>, write: &mut Write, range: &Range<u64>) -> Result<bool> {
         let (inode, needed) = (&write.file.inode, indexes(range));
-        if state
-            .shared
-            .ranges
-            .as_ref()
-            .is_some_and(|ranges| ranges.is_publishing(&needed) || ranges.is_copying(&needed))
-        {
+        if state.shared.ranges.as_ref().is_some_and(|ranges| ranges.is_publishing(&needed)) {
             interrupt::wait(&inode.changed, state)?;
             return Ok(false);
         }
@@ -304,7 +270,6 @@ impl Core {
         };
         write.shortcuts.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
         let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
-        let mut copies = Vec::new();
         for piece in write.progress.remaining(range.clone()) {
             let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);
             let previous = piece.index.checked_sub(1).and_then(|index| state.leased_chunk(index));
@@ -314,47 +279,11 @@ impl Core {
                 Some((memory, indexes)) if indexes.contains(&piece.index) => {
                     self.send_whole(inode, state, piece.index, memory.slice_ref(bytes));
                 }
-                _ => copies.push(Part { piece, bytes, is_streaming }),
+                _ => self.add_dirty(inode, state, (piece, bytes), is_streaming, &mut credit),
             }
         }
         state.shared.last_used = Moment::now();
-        self.copy_unlocked(inode, state, indexes(&range), &copies, &mut credit);
         Ok(write.advance(range.start, length))
-    }
-
-    /// Copies without the inode's lock, which all of this host's writers to the file share. Other writes to the chunks at
-    /// `indexes` and their publication wait meanwhile.
-    fn copy_unlocked(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        state: &mut Guard<'_>,
-        indexes: Range<u64>,
-        copies: &[Part],
-        credit: &mut Credit,
-    ) {
-        if copies.is_empty() {
-            return;
-        }
-        let ranges = state.shared.ranges.as_mut().expect("the range is leased");
-        let sends = ranges.sends.clone();
-        ranges.copying.push(indexes.clone());
-        let take = |copy: &Part| ranges.outbox.slots.get_mut(&copy.piece.index)?.dirty.take();
-        let taken: Vec<_> = copies.iter().map(take).collect();
-        let fill = |(copy, dirty): (&Part, Option<Dirty>)| match dirty {
-            Some(mut dirty) => {
-                dirty.write(copy.piece.offset, copy.bytes, credit);
-                dirty
-            }
-            None => Dirty::new(copy.piece.offset, copy.bytes, copy.is_streaming, credit),
-        };
-        let filled: Vec<_> = Guard::unlocked(state, || copies.iter().zip(taken).map(fill).collect());
-        if let Some(ranges) = state.ranges_of(&sends) {
-            ranges.copying.retain(|it| *it != indexes);
-            for (copy, dirty) in copies.iter().zip(filled) {
-                self.put_dirty(inode, state, copy.piece.index, dirty);
-            }
-        }
-        inode.changed.notify_all();
     }
 
     /// Returns the leases on these chunks. Every write that this client has made to them is then durable, or has been
@@ -392,10 +321,6 @@ impl Core {
         sends: &Arc<Sends>,
         indexes: &Range<u64>,
     ) -> Result<()> {
-        // No new copy begins during a publication, so busy writers cannot put it off for ever.
-        while state.ranges_of(sends).is_some_and(|ranges| ranges.is_copying(indexes)) {
-            interrupt::wait(&inode.changed, state)?;
-        }
         self.send_within(inode, state, indexes.clone());
         while state.ranges_of(sends).is_some_and(|ranges| !ranges.outbox.is_drained_within(indexes)) {
             inode.session.check_alive()?;

@@ -81,23 +81,10 @@ impl Core {
             }
             None => Dirty::new(piece.offset, bytes, is_streaming, credit),
         };
-        self.put_dirty(inode, state, piece.index, dirty);
-    }
-
-    /// For a chunk whose slot has no dirty bytes.
-    pub(super) fn put_dirty(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        state: &mut State,
-        index: u64,
-        dirty: Dirty,
-    ) {
-        let slot =
-            state.write_behind().expect("the caller may buffer").outbox.slots.entry(index).or_default();
         // A sequential writer has finished with a chunk once it reaches the end.
         slot.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
         slot.dirty = Some(dirty);
-        self.advance(inode, state, index);
+        self.advance(inode, state, piece.index);
     }
 
     /// For the whole of a chunk that is a hole, and has nothing in progress.
