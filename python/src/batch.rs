@@ -19,6 +19,8 @@ use crate::handle::Handle;
 
 /// A longer range is shared between threads. It is cut only between chunks, so each chunk's part stays atomic.
 const PART_BYTES_MAX: usize = 16 << 20;
+/// Little of a batch this large is still in the processor's cache when the call returns.
+const LARGE_BATCH_BYTES: usize = 32 << 20;
 
 /// A contiguous buffer, which its owner can neither move nor free while this lives.
 pub struct Memory(PyUntypedBuffer);
@@ -113,8 +115,10 @@ pub fn read<'py>(
             cut(Part { request, file: file.get(), offset: *offset, into, filled: 0 }, &mut parts);
         }
     }
-    let fill =
-        |part: &mut Part<'_>| part.file.read(part.offset, part.into).map(|filled| part.filled = filled);
+    let is_large = parts.iter().map(|part| part.into.len()).sum::<usize>() >= LARGE_BATCH_BYTES;
+    let fill = |part: &mut Part<'_>| {
+        part.file.read(part.offset, part.into, is_large).map(|filled| part.filled = filled)
+    };
     detached(python, |interrupt| in_parallel(&mut parts, threads, interrupt, fill))?
         .map_err(|(index, error)| os_error(&error, &parts[index].file.path))?;
     let filled = add_up(&parts, requests.len());

@@ -78,8 +78,11 @@ impl Handle {
         Self { backend, handle, inode, path, may_have_privileges: may_have_privileges.into() }
     }
 
-    pub fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
-        self.backend.reader().read(self.handle, offset, into)
+    pub fn read(&self, offset: u64, into: &mut [u8], is_in_large_batch: bool) -> Result<usize> {
+        match &*self.backend {
+            Backend::Proxy(proxy) if is_in_large_batch => proxy.read_non_temporal(self.handle, offset, into),
+            backend => backend.reader().read(self.handle, offset, into),
+        }
     }
 
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {

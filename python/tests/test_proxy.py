@@ -78,6 +78,20 @@ def test_every_call_that_reads_gives_what_a_client_would(proxied, client, home, 
         assert file.pread(MIB, MIB) == data[MIB : 2 * MIB]
 
 
+def test_a_large_batch_fills_unaligned_buffers_and_nothing_between_them(proxied, home, mounted):
+    data = noise(9 * MIB)
+    (mounted[0] / "f").write_bytes(data)
+    found, expected = bytearray(54 * MIB), bytearray(54 * MIB)
+    batch, lengths = [], []
+    for number, offset in enumerate([0, 1, 31, MIB + 7, 9 * MIB - 50, 9 * MIB]):
+        start, length = number * (9 * MIB + 5), 8 * MIB + number
+        batch.append((f"{home}/f", offset, memoryview(found)[start : start + length]))
+        lengths.append(len(part := data[offset : offset + length]))
+        expected[start : start + len(part)] = part
+    assert proxied.read_into(batch) == lengths
+    assert found == expected
+
+
 def test_open_files_outlive_the_proxy_or_give_eio(proxied, home, mounted):
     for name in ["kept", "deleted"]:
         (mounted[0] / name).write_bytes(noise(MIB))

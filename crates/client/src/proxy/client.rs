@@ -14,6 +14,7 @@ use catena_wire::close_at_fork;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::copy::copy_non_temporal;
 use super::message::{Channel, FileId, Reply, Request};
 use super::window::{WINDOW_BYTES, Window};
 use super::{Reader, check_same_user};
@@ -24,6 +25,8 @@ const BROKEN_CONNECTIONS_MAX: u32 = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 type Starter = Box<dyn Fn(UnixListener) -> io::Result<()> + Send + Sync>;
+/// Fills its first argument from its second.
+type Copier = fn(&mut [u8], &[u8]);
 
 /// Reads through the host's [proxy](super). Any number of threads may share it. Dropping it closes its files.
 pub struct ProxyClient {
@@ -58,6 +61,22 @@ impl ProxyClient {
     /// Closes every file. Later calls fail.
     pub fn close(&self) {
         self.idle.lock().take();
+    }
+
+    /// As [`Reader::read`], but the bytes bypass the processor's cache. That costs less CPU if the caller reads more than
+    /// the cache holds before it uses any of it, and otherwise more.
+    pub fn read_non_temporal(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
+        self.read_with(handle, offset, into, copy_non_temporal)
+    }
+
+    fn read_with(&self, handle: Handle, offset: u64, into: &mut [u8], copy: Copier) -> Result<usize> {
+        if into.len() > WINDOW_BYTES {
+            return Err(Errno::INVAL.into());
+        }
+        let request = Request::Read { file: self.file(handle)?, offset, length: into.len() as u32 };
+        self.call(&request, |reply, connection| {
+            connection.copy_bytes(reply, into, copy).ok_or_else(unexpected_reply)
+        })
     }
 
     /// A new proxy gives up on a cluster that it cannot reach. To a process that has been served, that is an outage.
@@ -159,7 +178,7 @@ impl ProxyClient {
 }
 
 impl Connection {
-    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8]) -> Option<usize> {
+    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8], copy: Copier) -> Option<usize> {
         if let Some(descriptor) = self.channel.take_descriptor() {
             self.window = Window::map(&descriptor).ok();
         }
@@ -168,7 +187,7 @@ impl Connection {
             &Reply::InWindow(length) => self.window.as_mut()?.bytes().get(..length as usize)?,
             _ => return None,
         };
-        into.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        copy(into.get_mut(..bytes.len())?, bytes);
         Some(bytes.len())
     }
 
@@ -220,13 +239,7 @@ impl Reader for ProxyClient {
 
     /// Fails with `EINVAL` above 16 MiB.
     fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
-        if into.len() > WINDOW_BYTES {
-            return Err(Errno::INVAL.into());
-        }
-        let request = Request::Read { file: self.file(handle)?, offset, length: into.len() as u32 };
-        self.call(&request, |reply, connection| {
-            connection.copy_bytes(reply, into).ok_or_else(unexpected_reply)
-        })
+        self.read_with(handle, offset, into, <[u8]>::copy_from_slice)
     }
 
     fn release(&self, handle: Handle) -> Result<()> {

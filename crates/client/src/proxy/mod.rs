@@ -10,6 +10,7 @@
 //! - The proxy checks no permissions, so it serves only processes of its own user, and they trust no other user's proxy.
 
 mod client;
+mod copy;
 mod message;
 mod server;
 #[cfg(test)]
