@@ -21,7 +21,7 @@ import numpy
 import catena
 
 MIB, GIB = 1 << 20, 1 << 30
-SHARDS, SHARD_BYTES = 8, 256 * MIB
+SHARDS = 8
 LIBC = ctypes.CDLL(None)
 
 
@@ -50,7 +50,7 @@ def time_batches(read, shards, options):
     while reading_seconds < options.seconds:
         sizes = (random.randint(options.least_kib << 10, options.most_kib << 10) for _ in rows)
         batch = [
-            (random.randrange(SHARDS), random.randrange(SHARD_BYTES - size), row[:size])
+            (random.randrange(SHARDS), random.randrange(len(shards[0]) - size), row[:size])
             for row, size in zip(rows, sizes, strict=True)
         ]
         began = time.perf_counter()
@@ -64,8 +64,8 @@ def time_batches(read, shards, options):
 
 
 def reads(directory, options):
-    client = catena.Client(read_proxy=options.proxy)
-    shards = [numpy.frombuffer(os.urandom(SHARD_BYTES), "u1") for _ in range(SHARDS)]
+    client = catena.Client(read_proxy=options.proxy, cache_mib=options.cache_mib)
+    shards = [numpy.frombuffer(os.urandom(options.shard_mib * MIB), "u1") for _ in range(SHARDS)]
     for number, shard in enumerate(shards):
         (directory / str(number)).write_bytes(shard)
     descriptors = [os.open(directory / str(number), os.O_RDONLY) for number in range(SHARDS)]
@@ -129,6 +129,8 @@ if __name__ == "__main__":
     parser.add_argument("what", choices=["reads", "save"])
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/catena")
     parser.add_argument("--proxy", action="store_true", help="read through the proxy, as loaders do")
+    parser.add_argument("--shard-mib", type=int, default=256, help=f"of each of the {SHARDS} files")
+    parser.add_argument("--cache-mib", type=int, help="of the package's client, or of the proxy")
     parser.add_argument("--seconds", type=float, default=1.5, help="of reading, in each run")
     for name, default in {"batch": 32, "threads": 8, "least-kib": 1024, "most-kib": 8192}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
