@@ -23,6 +23,8 @@ import catena
 MIB, GIB = 1 << 20, 1 << 30
 SHARDS = 8
 LIBC = ctypes.CDLL(None)
+# By process ID. An earlier run's proxy may end during this one, and its time must not leave the sum.
+proxy_seconds = {}
 
 
 def cpu_seconds(lab):
@@ -34,7 +36,9 @@ def cpu_seconds(lab):
 
     nodes = {node.name: used(node.read_text()) for node in (lab / "pid").iterdir()}
     search = ["pgrep", "--full", f"serve_proxy.*{os.environ['CATENA_CREDENTIALS']}"]
-    proxies = sum(map(used, subprocess.run(search, stdout=subprocess.PIPE).stdout.split()))
+    for process in subprocess.run(search, stdout=subprocess.PIPE).stdout.split():
+        proxy_seconds[process] = used(process)
+    proxies = sum(proxy_seconds.values())
     return numpy.array([nodes["mount-0"], sum(nodes.values())]) + proxies + time.process_time()
 
 
