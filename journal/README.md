@@ -104,6 +104,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 |---|---|
 | [The package](python.md) | Reads for half of the mount's CPU, files without buffers, and Ctrl-C without a second thread |
 | [The read proxy](read-proxy.md) | 192,000 loader processes behind one session for each host, and sessions that are kept for mounts |
+| [The read proxy's extra copy](proxy-copy.md) | Non-temporal stores halve what the proxy adds to the CPU cost of a large batch; the copy remains |
 | [Fork](fork.md) | Resetting a child's state hung in every run, so each child loads the library again |
 
 ## How we know

@@ -39,7 +39,7 @@ machine (load 57 to 116), from the servers' memory:
 | GiB/s for one process | 8.8 to 13.4 | 3.4 to 10.7 |
 | CPU-s for each GiB on the host | 0.30 to 0.39 | 0.48 to 0.65 |
 
-Copying with `pread` in place of a mapping cost 0.76 to 0.80. A small cluster that wants the last of its rate can set `read_proxy=False`.
+Copying with `pread` in place of a mapping cost 0.76 to 0.80. [Large batches have since become cheaper](proxy-copy.md). A small cluster that wants the last of its rate can set `read_proxy=False`.
 
 A connection has a thread only while its requests are less than 2 ms apart. The socket is a file in a private directory. An abstract socket would need no tidying,
 but another container on the host's network could reach it without having the credentials.
