@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::Moment;
@@ -13,26 +13,16 @@ const LEAST_CORES: usize = 4;
 
 /// Whether the whole machine's runnable threads would leave a quarter of this process's cores idle.
 pub fn has_spare_cores() -> bool {
-    busy_percent() <= 75
-}
-
-/// Whether the whole machine's runnable threads would leave half of this process's cores idle.
-pub fn is_mostly_idle() -> bool {
-    busy_percent() <= 50
-}
-
-/// Runnable threads for each hundred cores. A machine that is too small, or cannot be measured, counts as busy.
-fn busy_percent() -> usize {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
     static NEXT_CENSUS_NS: AtomicU64 = AtomicU64::new(0);
-    static PERCENT: AtomicUsize = AtomicUsize::new(100);
+    static VERDICT: AtomicBool = AtomicBool::new(false);
     let now = Moment::now().0;
     if *CORES >= LEAST_CORES && now.as_nanos() as u64 >= NEXT_CENSUS_NS.load(Relaxed) {
         NEXT_CENSUS_NS.store((now + CENSUS_INTERVAL).as_nanos() as u64, Relaxed);
-        PERCENT.store(runnable_threads().map_or(100, |threads| (100 * threads).div_ceil(*CORES)), Relaxed);
+        VERDICT.store(runnable_threads().is_some_and(|threads| 4 * threads <= 3 * *CORES), Relaxed);
     }
-    PERCENT.load(Relaxed)
+    VERDICT.load(Relaxed)
 }
 
 fn runnable_threads() -> Option<usize> {

@@ -18,7 +18,7 @@ mod time;
 pub use buffer::Buffer;
 pub use chain::{Chain, JoinStage, Joiner, Member};
 pub use chunk::{ChunkState, Operation, Overwrite, Patch, Refusal, Version, Write, Writer};
-pub use cores::{has_spare_cores, is_mostly_idle};
+pub use cores::has_spare_cores;
 pub use digest::RangeDigest;
 pub use era::Era;
 pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};

@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use catena_types::{Buffer, InodeId, Moment, Place, is_mostly_idle};
+use catena_types::{Buffer, InodeId, Moment, Place, has_spare_cores};
 use parking_lot::Mutex;
 
 use self::extent::Extent;
@@ -183,7 +183,7 @@ impl Core {
     ) -> Result<Option<Vec<Bytes>>> {
         let State { data, layout, tenure, attributes, .. } = &mut **state;
         let (lease, range) = (data.lease(&self.data, *tenure), &wanted.range);
-        let read = Read::new(wanted, attributes.size, Moment::now(), is_mostly_idle());
+        let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
         let (Plan { sources, orders }, retention) = self.data.plan(&mut data.pattern, lease, wanted, &read);
         if sources.is_empty() && orders.is_empty() {
             return Ok(None);

@@ -38,13 +38,13 @@ pub(super) struct Read {
     /// `None` for the kernel's page cache, which reads on behalf of every process through any of their handles.
     pub handle: Option<Handle>,
     pub now: Moment,
-    pub is_host_idle: bool,
+    pub has_spare_cores: bool,
 }
 
 impl Read {
-    pub fn new(wanted: &CachedRead, file_size: u64, now: Moment, is_host_idle: bool) -> Self {
+    pub fn new(wanted: &CachedRead, file_size: u64, now: Moment, has_spare_cores: bool) -> Self {
         let handle = (wanted.consumer != Consumer::PageCache).then_some(wanted.handle);
-        Self { range: wanted.range.clone(), file_size, handle, now, is_host_idle }
+        Self { range: wanted.range.clone(), file_size, handle, now, has_spare_cores }
     }
 }
 

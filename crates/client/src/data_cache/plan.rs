@@ -1,8 +1,8 @@
 //! Turns a read and its forecast into extents: those that hold the read, and those to fetch in the background.
 //!
 //! Handing a fetch to another thread costs two wake-ups. So a reader that misses fetches the first part of its read-ahead
-//! in the same request as its own bytes, and only large steps go to background threads. Once half of the cores are busy, a fifth
-//! more processor time costs more than the waiting saves, and only long streams are fetched in the background.
+//! in the same request as its own bytes, and only large steps go to background threads. On a busy host, where a fifth more
+//! processor time would cost more than the waiting saves, only long streams are fetched in the background.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ impl Window {
     fn new(read: &Read, ahead: u64) -> Self {
         let (start, size, length) = (read.range.end, read.file_size, read.range.end - read.range.start);
         // The kernel reads ahead of page faults in the background itself.
-        let is_hand_off_cheap = read.is_host_idle && read.handle.is_some();
+        let is_hand_off_cheap = read.has_spare_cores && read.handle.is_some();
         let least_step = if is_hand_off_cheap { LEAST_BACKGROUND_BYTES } else { LARGEST_STEP_BYTES };
         if length >= LARGE_READ_BYTES && ahead < 4 * length {
             // Fetching only a part of the next read would make two requests of one, and the reader would still wait.

@@ -16,7 +16,7 @@ struct Host {
     cache_bytes: usize,
     now: Moment,
     consumer: Consumer,
-    is_host_idle: bool,
+    has_spare_cores: bool,
     /// New memory is never ready.
     is_growth_stuck: bool,
     used: u64,
@@ -44,7 +44,7 @@ impl Host {
             cache_bytes,
             now,
             consumer,
-            is_host_idle: true,
+            has_spare_cores: true,
             is_growth_stuck: false,
             used: 0,
             fetched: 0,
@@ -57,7 +57,7 @@ impl Host {
         self.now = self.now + Duration::from_nanos(20_000 + range.end - range.start);
         let (lease, handle) = (file.data.lease(&self.cache, file.tenure), Handle(handle));
         let wanted = CachedRead { handle, range: range.clone(), consumer: self.consumer, is_copied: false };
-        let read = Read::new(&wanted, file.size, self.now, self.is_host_idle);
+        let read = Read::new(&wanted, file.size, self.now, self.has_spare_cores);
         let (plan, retention) = self.cache.plan(&mut file.data.pattern, lease, &wanted, &read);
         let (before, mut covered) = (self.fetched, range.start);
         for extent in &plan.sources {
@@ -105,7 +105,7 @@ impl Host {
 
 #[test]
 fn samples_of_any_size_are_read_ahead_with_little_waste() {
-    for (sample, call, is_host_idle) in [
+    for (sample, call, has_spare_cores) in [
         (MIB..8 * MIB, 32 * KIB..256 * KIB, true),
         (MIB..8 * MIB, 32 * KIB..256 * KIB, false),
         (MIB..8 * MIB, MIB..MIB + 1, true),
@@ -113,7 +113,7 @@ fn samples_of_any_size_are_read_ahead_with_little_waste() {
         (20 * MIB..21 * MIB, 64 * KIB..65 * KIB, false),
     ] {
         let (mut host, mut random) = (Host::new(0), SmallRng::seed_from_u64(1));
-        host.is_host_idle = is_host_idle;
+        host.has_spare_cores = has_spare_cores;
         let mut shards = Vec::from_iter((0..50).map(|_| file(1 << 40)));
         for number in 0..400 {
             let start = random.random_range(0..1 << 39);
