@@ -86,6 +86,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Page invalidation](page-invalidation.md) | Dropping the kernel's pages wherever a lease ends, in place of five chosen call sites |
 | [Mapped stores](mapped-stores.md) | Writing back only the bytes that a mapping changed, and failing where that cannot be known |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, a read-ahead window for each file, and why pages are not pushed |
+| [What limits small calls and mappings](loader-bottlenecks.md) | A profile: wake-ups and the address-space lock, two small changes that stayed, and those that lost |
 
 ## Running it
 

@@ -49,7 +49,7 @@ With `--access direct` the job reaches 14.8, 18.0 and 18.5 GiB/s, which is 72 to
 **Three aims are missed on this machine.** The mixed rate is 1.84 to 1.94 times the old one, not 2. Small calls reach 51 to 55% of the rate of whole
 reads, not 70%, and mappings 26 to 28%, not 40%. On machines where whole reads are slower, the same code gave [66-75% and 32-42%](host-cache.md).
 A sample in small calls costs about 30 trips through FUSE where a whole one costs one. A mapped sample also has the kernel allocate, map and free
-each 4 KiB page. We did not profile them on this machine.
+each 4 KiB page. [A later profile](loader-bottlenecks.md) found that wake-ups limit the first, and the benchmark's own address-space lock the second.
 
 ## Checkpoints and large appends
 
