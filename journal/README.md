@@ -68,7 +68,7 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Large reads](large-reads.md) | The main job against the least that a FUSE file system can do; caching one copy and not three |
 | [Connections](connections.md) | Control connections and bulk lanes, and what encryption costs |
 | [Several interfaces](several-interfaces.md) | Spreading a server's lanes over its network interfaces, and carrying on when one fails |
-| [Uncapped links](uncapped-links.md) | Reads and checkpoints against plain TCP on the same machines, and why the slowest server bounds a checkpoint |
+| [Uncapped links](uncapped-links.md) | Reads and checkpoints against plain TCP on the same machines, and placing a checkpoint's chunks around the slowest server |
 | [Hedged reads](hedged-reads.md) | Choosing a replica, and telling a frozen server from an overloaded cluster |
 | [File reads](file-reads.md) | Checking the lease after the bytes have come; read-ahead that must be earned |
 | [The server's cache](server-cache.md) | Reading around the page cache, lending pages to sockets safely, and admitting by frequency |

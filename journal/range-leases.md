@@ -37,9 +37,40 @@ of 4 MiB and a byte, 256 MiB took 0.41, 0.27 and 0.29 s against 0.32, 0.21 and 0
 **Where the rest goes.** We timed each call on a busy machine. A file that was sized first took 192 to 240 ms, about as long as a file for each writer. A growing
 file took 222 to 393 ms, and most of the difference was in each rank's first two calls. The file's creator owns it, and must flush before the file can be shared.
 Meanwhile every first write extends the file, so a host's ranks queue on the kernel's exclusive lock. We expected that to be a fixed cost. But one
-run of 2 GiB on a busy machine gave 3.47 GiB/s against 4.89, which is 71% again, so there is a cost for each byte too. The likely cause is that unaligned calls
-are copied, one at a time under the file's lock in the mount, while a file for each writer is sent without a copy. Neither remedy was tried: copying outside
-that lock, and turning ownership into range leases without a flush.
+run of 2 GiB on a busy machine gave 3.47 GiB/s against 4.89, which is 71% again, so there is a cost for each byte too. We blamed the copy that an unaligned call needs, and the creator's flush.
+The next section tests both.
+
+## Why one file is slower: a trace, and three changes that did not help
+
+We timed every step of every write inside the mounts, for a checkpoint of 1 GiB by 24 writers on three mounts, on a quiet VM of 8 cores.
+With a file for each writer, 80 chunks or more were in flight after 100 ms. With one file there were 11 to 24 at that time, and the writers seldom or never waited for memory.
+
+| Step, with one file | Count | Mean time |
+|---|---|---|
+| Getting the right to write, including the creator's flush | 3 | 5 to 7 ms |
+| Asking meta for a range lease | about 90 | 4 to 6 ms |
+| Writing through to the chunk that two slices share | about 55 | 11 to 23 ms |
+
+So the creator's flush is not the cause. The lease requests and write-throughs are, and the kernel makes them costly. The mount sets `FOPEN_PARALLEL_DIRECT_WRITES`,
+but Linux still locks the file exclusively for a write that extends it. That is most writers' first call, and every call of a host's highest slice. Such a write waits for
+all the host's other calls, and later calls wait behind it. One writer's round trip therefore stops all eight. Early in the trace, each host had only one call in progress.
+Most of these steps come once for each slice, so they should matter less for slices of gigabytes. We did not have the memory to measure that.
+
+`scripts/from-drives --gib 3 checkpoint [--one-file] --writers 24 --seconds 5`, alternately on each of two such VMs. Figures are GiB/s.
+
+| | First VM | Second VM |
+|---|---|---|
+| A file for each writer | 1.63, 1.64, 1.68 | 2.03, 2.03, 1.78 |
+| **One file** | 1.34, 1.30, 1.42 | 1.65, 1.70, 1.62 |
+| One file, copying outside the mount's lock on the file (fe77119) | 1.36, 1.43, 1.44 | 1.54, 1.48, 1.64 |
+
+One file reaches 79 to 91% here, where the processors limit both. With 1 GiB it reached 70% and 95% in two runs. None of this repeats the 71 to 76% of the 32-core machine, so **the aim remains missed there**.
+
+- Copying outside the lock was faster on one VM and slower on the other, so we removed it. It may deserve another try with more cores.
+- Sharing a file at its first slice, so that it never has an owner, changed nothing: 454 and 494 ms against 439 and 481 ms for 768 MiB.
+- A recall of a slice's first chunk also publishes the written chunks after it. Publishing that chunk alone gave 1.64 and 1.49 GiB/s, against 1.62 and 1.49.
+
+The remedy that the trace suggests is to ask for the next lease in the background, and to buffer the write to the shared chunk. Neither is built.
 
 ## Why the writes have to be buffered
 
