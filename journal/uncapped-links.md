@@ -68,6 +68,6 @@ On a third set of VMs the final rule gave 615, 564 and 551 MiB/s, which was 80%,
 
 - The rest of the gap is not explained. On the last two sets of VMs, checkpoints stayed below even what the slowest server's link allowed. A checkpoint of four
   seconds includes connecting, filling the pipeline and draining it, and the tunnel shares its cores with the server. We did not separate these costs.
-- We guessed that the yardstick was unfair, since in a chain the servers send two of the three copies. Plain TCP in about that pattern carried 96 to 101% as much.
+- We guessed that the yardstick was unfair, since in a chain the servers send two of the three copies. Plain TCP in about that pattern carried 97 to 101% as much.
 - With drives on plain tmpfs, the servers' largest cost was the VM faulting in new pages. That is why the drives were on loop devices, written once beforehand.
 - Only four servers were measured. We have not counted how many chunks leave their stripes.
