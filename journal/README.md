@@ -119,7 +119,8 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Separate machines](separate-machines.md) | Power cuts, a lock held twice, long outages, a saturated processor, and a newer kernel that gave a wrong size |
 | [The last check](last-check.md) | An independent check of the final code: two wrong answers, both fixed, and a stall of 3.13 s |
 | [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |
-| [Faulty parts](faulty-parts.md) | One rule for hung drives, bad links and cuts, and why packet loss cannot tell a bad link from a full one |
+| [Faulty parts](faulty-parts.md) | One rule for hung drives, bad links and cuts, and why packet loss alone cannot tell a bad link from a full one |
+| [Lossy links](lossy-links.md) | Comparing each server's TCP retransmissions with its peers' finds a lossy link that speed does not |
 | [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
 | [Appends behind a checkpoint](appends-on-full-links.md) | Why no batch of appends finished on saturated links, and their share of every queue |
 | [Large writes that stall on a healthy network](lost-segments.md) | Three timers that turned a lost packet into a stall |

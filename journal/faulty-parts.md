@@ -4,8 +4,8 @@
 server still sent heartbeats. **Choice.** One rule for drives, links and the paths between servers. When traffic waits on a part, the
 part and a few peers each move 4 MiB at the same moment. A part that is four times slower for two seconds leaves its chains, spares
 replace it, and it returns only after passing such trials. **Figure.** Under the main job, no call waited longer than 5.0 s in 27 runs
-of nine faults on one machine, or 5.2 s on ten machines. One case is still missed: a lossy link among links that are all full.
-And in a later run, at `e0b589c` with other tests beside it, 30% loss between two servers stalled an overwrite for 7.1 s. We have not found out why.
+of nine faults on one machine, or 5.2 s on ten machines. Speed alone missed a lossy link among full ones, and once took 7.1 s
+over a lossy path, so trials now [compare packet loss too](lossy-links.md). The figures here are from before that.
 
 ## How we knew
 
@@ -29,7 +29,7 @@ Only the last was built. The others were rejected on the evidence given.
 | Option | Verdict |
 |---|---|
 | Evict whatever makes a write miss a deadline | No. On overloaded links healthy 4 KiB overwrites took up to 30 s, and a late write accuses three servers |
-| Evict by the share of packets lost | No. Healthy full links lost 30 to 60% of connection attempts (below), as many as the bad cable |
+| Evict by the share of packets lost | No. Healthy full links lost 30 to 60% of connection attempts (below), as many as the bad cable. [Comparing the share with peers](lossy-links.md) came later |
 | Every server pings all its neighbours all the time | No. At 240 servers that is 57,000 pairs, and pings are quick on a 10 Mbit/s link once it is idle |
 | Readmit on a timer that grows | No. Cuts used to, and every return to a path that was still cut stalled writes again |
 | **Symptoms from real traffic, verdicts from simultaneous probes** | Chosen. It extends what [already worked for slow drives](slow-disks.md) |
@@ -98,7 +98,7 @@ cannot all fail. But they were opened at the same instant. We then tried to conn
 
     0000000XX0X0X0X01000X0X0000XX0X0X0XXXXXXX000000000000X0000X0000X0000 ... 1XX1XX1XXXX1X11110X1100X111XX1X1XXX1XX1
 
-Between 30 and 60% failed, in runs of up to 0.8 s. So loss says nothing about whether a link is faulty, and a probe's speed on a full link is luck.
+Between 30 and 60% failed, in runs of up to 0.8 s. So loss alone does not say whether a link is faulty, and a probe's speed on a full link is luck.
 Now a cut means that none of forty attempts in two seconds succeeded, while both ends reached a third server. A path between congested
 servers is asked for nothing more. Controls that moved little decide nothing, and a link that carries a quarter of its peers' rate is excused.
 
@@ -107,7 +107,7 @@ was readmitted. Readmission now needs a probe that finishes.
 
 ## Limits
 
-- A lossy link among full links is not taken out. Its probes move about 2 MiB/s, and so do those of its peers.
+- Speed does not reveal a lossy link among full links: its probes move about 2 MiB/s, and so do those of its peers. [Its retransmissions do](lossy-links.md).
 - A chain that is down to one member refuses overwrites until its second copy is rebuilt, which takes as long as the chain is large.
   New chunks go to other chains meanwhile. We kept this on purpose. The second copy already starts at once and does not
   yield to clients. Acknowledging a write that the member and a half-filled joiner hold would make the absent members' copies stale, and the
