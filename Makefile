@@ -7,18 +7,23 @@ ifeq ($(wildcard target/debug/incremental/*),)
 export CARGO_INCREMENTAL := 0
 endif
 
-.PHONY: build package test test-confined test-python test-pytorch test-monitoring conformance fuzz demo lint
+.PHONY: build harnesses package test test-confined test-python test-pytorch test-monitoring conformance fuzz demo lint
 
 build:
 	@scripts/provide compiler
 	$(CARGO) build --locked --release --package catena
+
+# target/release/catena-test: chaos, races, the fleet and the measurements.
+harnesses:
+	@scripts/provide compiler
+	$(CARGO) build --locked --release --package catena --package catena-test
 
 test:
 	@scripts/provide compiler linters fuse etcd nftables conformance
 	@scripts/test
 
 # The mount tests, races and chaos again, with mounts that cannot inspect their callers. Needs root.
-test-confined: build
+test-confined: harnesses
 	@scripts/provide fuse etcd nftables
 	@scripts/test-confined target/release/catena
 
@@ -26,7 +31,7 @@ package: build
 	@scripts/provide packaging
 	@deploy/package target/release/catena target/debian
 
-test-python: build
+test-python: harnesses
 	@scripts/provide linters fuse
 	@scripts/test-python
 

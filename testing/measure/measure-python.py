@@ -131,7 +131,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("lab", type=Path)
     parser.add_argument("what", choices=["reads", "save"])
-    parser.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "target/release/catena")
+    parser.add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/catena")
     parser.add_argument("--proxy", action="store_true", help="read through the proxy, as loaders do")
     parser.add_argument("--shard-mib", type=int, default=256, help=f"of each of the {SHARDS} files")
     parser.add_argument("--cache-mib", type=int, help="of the package's client, or of the proxy")

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import tempfile
 
-ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+ROOT = os.path.abspath(f"{os.path.dirname(__file__)}/../..")
 MIB, GIB = 1 << 20, 1 << 30
 
 

@@ -96,34 +96,6 @@ pub enum Command {
     Add(Place),
     /// Restart every server in turn, waiting after each until the cluster has recovered
     Roll(Place),
-    /// Inject random faults under load, record every call, and check the record against the promises
-    Chaos(catena_chaos::Config),
-    /// Record and check as chaos does, against a cluster elsewhere whose faults you inject (needs root)
-    Witness(catena_chaos::WitnessConfig),
-    /// Race hosts on tiny files while messages are delayed, and search for an order that explains every answer (needs root)
-    Races(catena_races::Config),
-    /// Check again the history that a round of chaos has left
-    Recheck {
-        /// Such as DIR/chaos/1
-        round: PathBuf,
-        #[command(flatten)]
-        output: Output,
-    },
-    /// Run hundreds of servers and thousands of clients, kill a server, a rack and the manager, and show the cost
-    Fleet(catena_fleet::Config),
-    /// A process of clients for `fleet`
-    #[command(hide = true)]
-    Hosts,
-    /// The process that holds one mount's mappings, for chaos and races
-    #[command(hide = true)]
-    Mapper,
-    /// The process that makes the calls of a round of chaos
-    #[command(hide = true)]
-    Record {
-        round: PathBuf,
-        #[arg(long)]
-        audit: bool,
-    },
 }
 
 #[derive(clap::Args)]
@@ -182,14 +154,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::Env(place) => print_environment(&place.open()?),
         Command::Add(place) => say(place.open()?.add()?),
         Command::Roll(place) => roll(&place.open()?),
-        Command::Chaos(config) => catena_chaos::run(&config, &std::env::current_exe()?),
-        Command::Witness(config) => catena_chaos::witness(&config, &std::env::current_exe()?),
-        Command::Races(config) => catena_races::run(&config, &std::env::current_exe()?),
-        Command::Recheck { round, output } => catena_chaos::recheck(&round, output.json),
-        Command::Fleet(config) => catena_fleet::run(&config, &std::env::current_exe()?),
-        Command::Hosts => catena_fleet::serve_hosts(),
-        Command::Mapper => Ok(catena_lab::serve_mappings()?),
-        Command::Record { round, audit } => catena_chaos::record(&round, audit),
     }
 }
 

@@ -97,8 +97,8 @@ impl Round<'_> {
     }
 
     fn recorder(&self, name: &str, flags: &[&str]) -> Result<Helper> {
-        let mut command = Command::new(self.binary);
-        command.args(["lab", "record"]).arg(self.directory).args(flags);
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("record").arg(self.directory).args(flags);
         Helper::spawn(name, command, self.directory)
     }
 

@@ -57,7 +57,7 @@ pub struct Config {
     pub json: bool,
 }
 
-/// `binary` is `catena` itself. Fails if any promise was broken.
+/// `binary` is the `catena` under test. Fails if any promise was broken.
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let lab = match Lab::exists(&config.directory) {
         true => Lab::open(&config.directory, binary)?,

@@ -44,7 +44,7 @@ pub struct WitnessConfig {
     load: Load,
 }
 
-/// `binary` is `catena` itself. Fails if any promise was broken.
+/// `binary` is the `catena` under test. Fails if any promise was broken.
 pub fn witness(config: &WitnessConfig, binary: &Path) -> Result<()> {
     let directory = &std::path::absolute(&config.directory)?;
     fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result};
@@ -26,13 +26,13 @@ struct Hosts {
 }
 
 impl Crowd {
-    pub fn start(lab: &Lab, binary: &Path, clients: u32) -> Result<Self> {
+    pub fn start(lab: &Lab, clients: u32) -> Result<Self> {
         // Even shares leave no client without a neighbour to audit it.
         let processes = clients.div_ceil(CLIENTS_IN_A_PROCESS);
         let first = |process| (u64::from(clients) * u64::from(process) / u64::from(processes)) as u32;
         let start = |process| {
             let log = lab.directory().logs().join(format!("hosts-{process}.log"));
-            Hosts::start(binary, first(process)..first(process + 1), log)
+            Hosts::start(first(process)..first(process + 1), log)
         };
         (0..processes).map(start).collect::<Result<_>>().map(Self)
     }
@@ -64,13 +64,9 @@ impl Crowd {
 }
 
 impl Hosts {
-    fn start(binary: &Path, numbers: Range<u32>, log: PathBuf) -> Result<Self> {
-        let mut command = Command::new(binary);
-        command
-            .args(["lab", "hosts"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(File::create(&log)?);
+    fn start(numbers: Range<u32>, log: PathBuf) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("hosts").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(File::create(&log)?);
         let mut process = command.spawn().context("cannot start a process of clients")?;
         let (orders, answers) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
         Ok(Self { process, orders, answers: BufReader::new(answers), numbers, log })

@@ -22,7 +22,7 @@ const LONGEST_REPAIR: Duration = Duration::from_secs(300);
 /// Enough random reads for a client to have met 86% of the servers. It meets more as it works.
 const READS_TO_MEET_A_SERVER: u32 = 2;
 
-/// `binary` is `catena` itself. Fails on any error or wrong byte, a stall beyond 3 s, or a healthy server's eviction.
+/// `binary` is the `catena` under test. Fails on any error or wrong byte, a stall beyond 3 s, or a healthy server's eviction.
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let directory = &config.directory;
     ensure!(!Lab::exists(directory), "{} holds a lab already; choose a new directory", directory.display());
@@ -40,7 +40,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let lab = Lab::create(directory, binary, &options)?;
     let began = Instant::now();
     lab.up()?;
-    let outcome = Run::new(config, &lab, binary, began).and_then(Run::play);
+    let outcome = Run::new(config, &lab, began).and_then(Run::play);
     outcome.and(lab.down())
 }
 
@@ -61,7 +61,7 @@ struct Reading {
 }
 
 impl<'a> Run<'a> {
-    fn new(config: &'a Config, lab: &'a Lab, binary: &Path, began: Instant) -> Result<Self> {
+    fn new(config: &'a Config, lab: &'a Lab, began: Instant) -> Result<Self> {
         let (ready, watch) = (began.elapsed(), Watch::new(lab)?);
         let (servers, drives, chains) = (config.servers, config.drives, watch.chain_count());
         let printer = Printer { json: config.json };
@@ -70,7 +70,7 @@ impl<'a> Run<'a> {
             facts,
             format!("{servers} servers of {drives} drives, {chains} chains: ready in {ready:.1?}"),
         )?;
-        let crowd = Crowd::start(lab, binary, config.clients)?;
+        let crowd = Crowd::start(lab, config.clients)?;
         Ok(Self { config, lab, printer, crowd, watch, dead: BTreeSet::new(), complaints: Vec::new() })
     }
 

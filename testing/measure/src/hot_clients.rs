@@ -4,7 +4,7 @@
 //! Each piece has one writer. So a history is linearizable exactly if every read is whole, no older than what
 //! had been written or read when it began, and no newer than what was being written when it ended.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -13,13 +13,13 @@ use catena_chunk_client::{ChunkClient, Outcome, Patience, Piece};
 use catena_lab::Lab;
 use catena_types::{Buffer, ChainId, ChunkId, Epoch, InodeId, Operation, Patch, Payload};
 use catena_wire::Role;
-use clap::Parser;
+use clap::Args;
 use serde_json::json;
 
 const ZIPF: f64 = 0.99;
 
-#[derive(Parser)]
-struct Arguments {
+#[derive(Args)]
+pub struct Arguments {
     /// The directory of a running lab
     lab: PathBuf,
     #[arg(long, default_value_t = 500)]
@@ -37,9 +37,8 @@ struct Arguments {
     seconds: f64,
 }
 
-fn main() -> Result<()> {
-    let arguments = Arguments::parse();
-    let lab = Lab::open(&arguments.lab, &std::env::current_exe()?.with_file_name("../catena"))?;
+pub fn run(arguments: Arguments, binary: &Path) -> Result<()> {
+    let lab = Lab::open(&arguments.lab, binary)?;
     // Each client keeps a lane to each server.
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     rustix::process::setrlimit(

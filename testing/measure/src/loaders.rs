@@ -14,15 +14,15 @@ use anyhow::{Result, ensure};
 use catena_client::{
     Client, Config, Creator, Handle, Kind, ProxyClient, ROOT, Reader, RenameMode, serve_proxy,
 };
-use clap::{Parser, Subcommand};
+use clap::{Args, Subcommand};
 
 const LOADERS_ON_A_HOST: usize = 64;
 const FILES: u32 = 200_000;
 const FILLING_THREADS: u32 = 250;
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o755 };
 
-#[derive(Parser)]
-struct Rig {
+#[derive(Args)]
+pub struct Rig {
     #[command(flatten)]
     client: Config,
     /// When the first epoch begins, in seconds since 1970
@@ -55,8 +55,7 @@ enum Part {
     Probe,
 }
 
-fn main() -> Result<()> {
-    let rig = Rig::parse();
+pub fn run(rig: Rig) -> Result<()> {
     match rig.part {
         Part::Fill => rig.fill(),
         Part::Hosts { count, pause_ms, first_process } => {

@@ -3,7 +3,7 @@
 //! `scripts/measure-resync` builds and runs it. With `TMPDIR=/dev/shm` no real disk takes part.
 
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use catena_lab::{Goal, Kind, Lab, Node, Options, ScratchLab, poll};
 use catena_types::CHUNK_BYTES;
 use catena_wire::Role;
 use catena_wire::manager::{Status, TargetStatus};
-use clap::{Parser, Subcommand};
+use clap::{Args, Subcommand};
 use serde_json::Value;
 
 const MIB: u64 = 1 << 20;
@@ -22,12 +22,10 @@ const WRITERS: u64 = 16;
 const WARM_UP_SECONDS: u64 = 15;
 const LIMIT: Duration = Duration::from_secs(600);
 
-#[derive(Parser)]
-struct Arguments {
+#[derive(Args)]
+pub struct Arguments {
     #[command(subcommand)]
     measurement: Measurement,
-    #[arg(long, global = true, default_value = "target/release/catena")]
-    binary: PathBuf,
     #[arg(long, global = true, default_value_t = 6)]
     servers: u16,
     #[arg(long, global = true, default_value_t = 20)]
@@ -55,10 +53,9 @@ enum Measurement {
     Rebuild,
 }
 
-fn main() -> Result<()> {
-    let arguments = Arguments::parse();
+pub fn run(arguments: Arguments, binary: &Path) -> Result<()> {
     let lab = ScratchLab::up(
-        arguments.binary.canonicalize()?,
+        binary,
         &Options {
             servers: Some(arguments.servers),
             mounts: Some(if matches!(arguments.measurement, Measurement::Loaded { .. }) { 2 } else { 0 }),
@@ -67,7 +64,7 @@ fn main() -> Result<()> {
             ..Options::default()
         },
     )?;
-    let rig = Rig { lab: &lab, victim: Kind::Storage.node(1), arguments };
+    let rig = Rig { lab: &lab, binary, victim: Kind::Storage.node(1), arguments };
     match rig.arguments.measurement {
         Measurement::Idle => rig.idle(),
         Measurement::Loaded { seconds } => rig.loaded(seconds),
@@ -78,6 +75,7 @@ fn main() -> Result<()> {
 
 struct Rig<'a> {
     lab: &'a Lab,
+    binary: &'a Path,
     victim: Node,
     arguments: Arguments,
 }
@@ -183,7 +181,7 @@ impl Rig<'_> {
 
     /// Runs the main job, and `meanwhile` once its measured part has begun.
     fn train<T>(&self, flags: &[String], meanwhile: impl FnOnce() -> Result<T>) -> Result<(Value, T)> {
-        let mut bench = Command::new(&self.arguments.binary);
+        let mut bench = Command::new(self.binary);
         bench.args(["bench", "train", "--access=direct", "--json"]).args(self.lab.mounts()).args(flags);
         bench.arg(format!("--data={}M", self.data_mib()));
         bench.arg(format!("--checkpoint-size={}M", self.data_mib() / 16));

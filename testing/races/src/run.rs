@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use catena_client::Client;
-use catena_lab::{Kind, Lab, Mapper, Options};
+use catena_harness::mapping::Mapper;
+use catena_lab::{Kind, Lab, Options};
 use catena_wire::Role;
 use clap::value_parser;
 use rand::SeedableRng;
@@ -95,7 +96,7 @@ struct Tally {
     wrong: u64,
 }
 
-/// `binary` is `catena` itself. Fails if any answer was wrong. The process must not have started a thread yet.
+/// `binary` is the `catena` under test. Fails if any answer was wrong. The process must not have started a thread yet.
 pub fn run(config: &Config, binary: &Path) -> Result<()> {
     let has_host = config.mounts + config.libraries > 0 || config.python.is_some();
     ensure!(has_host, "there must be a host; raise --mounts or --libraries, or give --python");
@@ -193,7 +194,7 @@ impl Stage {
             anyhow::Ok(Host { name, access: Access::Library(client), is_frail })
         };
         let mount = |(root, index)| {
-            let mapper = Arc::new(Mapper::start(&std::env::current_exe()?)?);
+            let mapper = Arc::new(Mapper::start()?);
             let access = Access::Mount { root, mapper, sees_callers: lab.plan().mounts_see_callers() };
             Ok(Host { name: format!("mount-{index}"), access, is_frail: false })
         };

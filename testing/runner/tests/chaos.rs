@@ -2,11 +2,12 @@
 //!
 //! Stalls are reported but not judged, since tests must pass on a machine that is too busy to keep time.
 
+use std::path::Path;
 use std::process::Command;
 
 use catena_lab::{Confinement, Options, ScratchLab};
 
-const CATENA: &str = env!("CARGO_BIN_EXE_catena");
+const CATENA_TEST: &str = env!("CARGO_BIN_EXE_catena-test");
 
 fn chaos(mounts: u16, etcd: bool, flags: &str) {
     chaos_on(Options { mounts: Some(mounts), etcd, ..Options::default() }, flags);
@@ -15,12 +16,9 @@ fn chaos(mounts: u16, etcd: bool, flags: &str) {
 fn chaos_on(options: Options, flags: &str) {
     // So small a cache that reads keep meeting the faults of the drives.
     let options = Options { servers: Some(4), drives: Some(1), cache_mib: Some(1), ..options };
-    let lab = ScratchLab::up(CATENA, &options).unwrap();
-    let mut command = Command::new(CATENA);
-    command
-        .args(["lab", "chaos", "--seed=1", "--ignore-stalls"])
-        .arg(lab.directory().root())
-        .args(flags.split(' '));
+    let lab = ScratchLab::up(Path::new(CATENA_TEST).with_file_name("catena"), &options).unwrap();
+    let mut command = Command::new(CATENA_TEST);
+    command.args(["chaos", "--seed=1", "--ignore-stalls"]).arg(lab.directory().root()).args(flags.split(' '));
     let output = command.output().unwrap();
     let [progress, report] = [output.stderr, output.stdout].map(|text| String::from_utf8(text).unwrap());
     assert!(output.status.success(), "{progress}{report}");

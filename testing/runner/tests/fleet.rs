@@ -6,8 +6,8 @@ use std::process::Command;
 fn clients_outlive_a_server_a_rack_and_the_manager() {
     let lab = std::env::temp_dir().join(format!("catena-fleet-{}", std::process::id()));
     let flags = "--servers=10 --drives=1 --rack=2 --clients=8 --writes=120 --seconds=1 --ignore-stalls";
-    let mut command = Command::new(env!("CARGO_BIN_EXE_catena"));
-    let output = command.args(["lab", "fleet"]).arg(&lab).args(flags.split(' ')).output().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_catena-test"));
+    let output = command.arg("fleet").arg(&lab).args(flags.split(' ')).output().unwrap();
     let [errors, report] = [output.stderr, output.stdout].map(|text| String::from_utf8(text).unwrap());
     assert!(output.status.success(), "{report}{errors}");
     std::fs::remove_dir_all(lab).unwrap();

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use catena_lab::Mapper;
+use catena_harness::mapping::Mapper;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,7 @@ impl Script {
     fn hosts(&self, round: &Path, audit: bool) -> Result<BTreeMap<u16, Box<dyn Host>>> {
         let mut hosts: BTreeMap<u16, Box<dyn Host>> = BTreeMap::new();
         for (mount, root) in (0..).zip(&self.roots) {
-            let mapper = Mapper::start(&std::env::current_exe()?)?;
+            let mapper = Mapper::start()?;
             hosts.insert(
                 mount,
                 Box::new(Mounted { root: root.clone(), mapper, sees_callers: self.sees_callers }),

@@ -4,7 +4,7 @@ use std::io::IoSlice;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
 use std::path::PathBuf;
 
-use catena_lab::{Mapper, Mapping};
+use catena_harness::mapping::{Mapper, Mapping};
 use rustix::fs::{self, FlockOperation, OFlags};
 use rustix::io::{self, Errno, ReadWriteFlags, Result};
 

@@ -11,7 +11,6 @@ use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::process::{Child, Command};
 
 use rustix::net::{
@@ -34,10 +33,13 @@ pub struct Mapper {
 pub struct Mapping(UnixStream);
 
 impl Mapper {
-    /// `binary` is `catena`. Call this before opening files on a mount, since the new process would close them.
-    pub fn start(binary: &Path) -> Result<Self> {
+    /// Runs this program again, as `catena-test mapper`.
+    ///
+    /// Call this before opening files on a mount, since the new process would close them.
+    pub fn start() -> Result<Self> {
         let (control, theirs) = UnixStream::pair()?;
-        let process = Command::new(binary).args(["lab", "mapper"]).stdin(OwnedFd::from(theirs)).spawn()?;
+        let process =
+            Command::new(std::env::current_exe()?).arg("mapper").stdin(OwnedFd::from(theirs)).spawn()?;
         Ok(Self { process, control })
     }
 

@@ -13,8 +13,8 @@ use catena_wire::meta::{
 };
 use catena_wire::{Caller, Role, runtime};
 
-use crate::clients::each;
-use crate::{CREATOR, LIMIT, Rig, file_name};
+use super::clients::each;
+use super::{CREATOR, LIMIT, Rig, file_name};
 
 const SESSIONS: usize = 6;
 const BATCH: u64 = 200;

@@ -8,7 +8,7 @@ use catena_client::{Client, InodeId, OpenOptions};
 use catena_fleet::processor_time;
 use catena_lab::Kind;
 
-use crate::{Rig, file_name};
+use super::{Rig, file_name};
 
 const CONNECTING_THREADS: usize = 16;
 

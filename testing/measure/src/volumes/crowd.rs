@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use catena_client::{AttributeChanges, Client, InodeId, OpenOptions, RenameMode};
 use serde::{Deserialize, Serialize};
 
-use crate::clients::{each, shut_down};
-use crate::{CREATOR, Rig, file_name};
+use super::clients::{each, shut_down};
+use super::{CREATOR, Rig, file_name};
 
 const CLIENTS_IN_A_PROCESS: usize = 250;
 const FILES_FOR_EACH_CLIENT: usize = 8;
@@ -34,7 +34,8 @@ impl Hosts {
     fn start(rig: &Rig) -> Result<Self> {
         let start = |first: usize| {
             let mut command = Command::new(std::env::current_exe()?);
-            command.arg(rig.lab.directory().root()).arg("hosts").arg("--binary").arg(&rig.binary).args([
+            command.arg("--catena").arg(&rig.binary).args(["measure", "volumes"]);
+            command.arg(rig.lab.directory().root()).arg("hosts").args([
                 format!("--volume={}", rig.volume.0),
                 format!("--files={}", rig.files),
                 format!("--clients={}", CLIENTS_IN_A_PROCESS.min(rig.clients - first)),

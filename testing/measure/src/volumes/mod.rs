@@ -4,7 +4,7 @@ mod bulk;
 mod clients;
 mod crowd;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -13,18 +13,16 @@ use catena_fleet::Census;
 use catena_lab::{Kind, Lab, Node, poll};
 use catena_wire::Role;
 use catena_wire::meta::Usage;
-use clap::{Parser, Subcommand};
+use clap::{Args, Subcommand};
 
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o755 };
 const LIMIT: Duration = Duration::from_secs(600);
 
-#[derive(Parser)]
-struct Arguments {
+#[derive(Args)]
+pub struct Arguments {
     lab: PathBuf,
     #[command(subcommand)]
     measurement: Measurement,
-    #[arg(long, global = true, default_value = "target/release/catena")]
-    binary: PathBuf,
     #[arg(long, global = true, default_value_t = 0)]
     volume: u16,
     /// The files in the volume's corpus
@@ -70,11 +68,17 @@ struct Rig {
     span: Duration,
 }
 
-fn main() -> Result<()> {
-    let Arguments { lab, measurement, binary, volume, files, clients, seconds } = Arguments::parse();
-    let lab = Lab::open(&lab, &binary.canonicalize()?)?;
-    let rig =
-        Rig { lab, binary, volume: VolumeId(volume), files, clients, span: Duration::from_secs(seconds) };
+pub fn run(arguments: Arguments, binary: &Path) -> Result<()> {
+    let Arguments { lab, measurement, volume, files, clients, seconds } = arguments;
+    let lab = Lab::open(&lab, binary)?;
+    let rig = Rig {
+        lab,
+        binary: binary.into(),
+        volume: VolumeId(volume),
+        files,
+        clients,
+        span: Duration::from_secs(seconds),
+    };
     match measurement {
         Measurement::Fill => rig.fill(),
         Measurement::Churn => rig.churn(),

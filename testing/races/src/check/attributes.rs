@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use catena_client::LockKind;
 
-use super::search::Model;
 use crate::history::{Answer, Call, PERMISSIONS, Request};
+use catena_harness::linearizability::Model;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Attributes {

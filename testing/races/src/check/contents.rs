@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::search::{Event, Model};
 use crate::history::{Answer, Call, Cell, Geometry, Request};
+use catena_harness::linearizability::{Event, Model};
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Contents(Vec<Cell>);

@@ -9,7 +9,6 @@
 mod attributes;
 mod contents;
 mod names;
-mod search;
 #[cfg(test)]
 mod tests;
 
@@ -18,8 +17,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use catena_client::RenameMode;
-pub use search::Verdict;
-use search::{Event, Model, judge};
+pub use catena_harness::linearizability::Verdict;
+use catena_harness::linearizability::{Event, Model, judge};
 
 use crate::history::{Answer, Call, Geometry, Request};
 

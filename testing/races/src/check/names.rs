@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use catena_client::RenameMode;
 use libc::{EEXIST, ENOENT};
 
-use super::search::Model;
 use crate::history::{Answer, Call, NAMES, Request};
+use catena_harness::linearizability::Model;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Names {

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use catena_client::{Client, LockKind, RenameMode};
-use catena_lab::Mapper;
+use catena_harness::mapping::Mapper;
 pub use package::Interpreter;
 use rustix::fs::FallocateFlags;
 

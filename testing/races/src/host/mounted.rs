@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use catena_client::{LockKind, RenameMode};
-use catena_lab::{Mapper, Mapping};
+use catena_harness::mapping::{Mapper, Mapping};
 use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
 
 use super::{File, Folder, Status, TAG};
