@@ -14,7 +14,7 @@ another set of runs. That is still above our aim of 10 s.
 
 ## Measurements
 
-    LINK_MTU=18000 scripts/full-links 12 400 80 train --data 128M --shards 8 --hosts 400 --loaders 1 --batch 1 --prefetch 1 \
+    LINK_MTU=18000 testing/measure/full-links 12 400 80 train --data 128M --shards 8 --hosts 400 --loaders 1 --batch 1 --prefetch 1 \
         --size 64K --access direct --seconds 40 --checkpoint-every 40 --checkpoint-size 1600M --append-every 2 --gibps 0.01
 
 An append returns once meta has ordered it. So one host also called `stat` on the log every two seconds, which waits until every earlier

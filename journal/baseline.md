@@ -8,7 +8,7 @@ it is warm. The VM's neighbours were busy, so compare within a table, never acro
 
 ## Against the baseline
 
-    scripts/compare results NAME=MOUNT,MOUNT --only train      # the two commits in turn, three times; the rest with --seconds 3
+    testing/measure/compare results NAME=MOUNT,MOUNT --only train      # the two commits in turn, three times; the rest with --seconds 3
 
 | | `baseline` | `511f423` |
 |---|---|---|
@@ -28,7 +28,7 @@ it is warm. The VM's neighbours were busy, so compare within a table, never acro
 
 The same three rounds, each system in turn on a fresh cluster. Rows marked `fio` read 4 GiB as in [large reads](large-reads.md), for 3 s after 2 s of warming, and write 2 GiB from eight jobs with an
 `fsync` at the end. The virtual disk [slows to a quarter after 12 GiB](checkpoint-cost.md), so each system's got 8 s of rest before its data was loaded and 5 s before its checkpoint. Creates are of 4 KiB, by eight Python processes for 2 s, which then `stat` each other's files.
-The other rows are `scripts/compare --seconds 2`; training took 10 s on Catena and 4 s on MooseFS, and Catena's appends 3 s.
+The other rows are `testing/measure/compare --seconds 2`; training took 10 s on Catena and 4 s on MooseFS, and Catena's appends 3 s.
 
 | Median (range) | Catena | MooseFS | GlusterFS | CephFS |
 |---|---|---|---|---|

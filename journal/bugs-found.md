@@ -72,7 +72,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Races: **an owner read a later write beside bytes that it had punched out** | A punch goes around the outbox, and so did not wait for readers | The piece is read again | `an_owner_never_reads_a_later_write_beside_bytes_that_it_has_punched_out` |
 | Review: a read and a `stat` could disagree on whether an append came before an overwrite | The read saw the append in its chunk, while the size was not yet published | [Sizes wait for it](races.md#what-it-did-not-find) | `no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more` |
 | Full links: healthy servers lost their leases | Three losses in a row outlast a lease, and a late grant was thrown away | [Late grants count, and a second connection is tried](full-links.md#leases) | `a_race_hears_a_leader_that_is_late_and_a_standby_that_takes_over_meanwhile` |
-| The same: healthy servers were parted | Only the accuser's own losses excused a silence | [Both ends' delays do](full-links.md#neighbours) | `a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it`; `scripts/full-links` |
+| The same: healthy servers were parted | Only the accuser's own losses excused a silence | [Both ends' delays do](full-links.md#neighbours) | `a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it`; `testing/measure/full-links` |
 | The same: a server received four times what it stored | Slow transfers timed out, and began again | [Only a standstill does](full-links.md#a-collapse) | `a_link_that_drops_one_heartbeat_in_ten_earns_patience_until_it_stops`, for the receiver's part alone |
 | The same: a restore fetched each byte three times | A reader that was waiting counted as idle | It does not | `what_is_slow_to_arrive_is_kept_for_its_reader` |
 | 240 servers: a frozen rack stalled a write for 3.002 s | Its 7,700 chains take four commits, in no useful order | Those that calls are stuck on go first | `a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits` |
@@ -119,7 +119,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a server that lost 30% of its packets was never taken out, and one on a slow link flapped | Only total silence counted against a link, and a heartbeat was enough to return | Links are probed by their neighbours, before leaving and before returning | `a_server_on_a_bad_link_leaves_once_is_replaced_and_returns_only_when_the_link_is_good`; `ReadmittedWithoutTrial` |
 | Separate machines: the first version of those probes parted dozens of healthy pairs of servers | Eight connections opened at one instant all fell into one burst of loss on a full link | [Forty attempts over two seconds](faulty-parts.md#what-full-links-did-to-the-first-version), and busy links are always excused | `on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_seconds` |
 | A test on a busy machine: an append waited for another host's batch | After two idle seconds its writer was offered ownership, which waits for the backlog | [The file stays shared while others' appends are unwritten](appends-on-full-links.md#a-second-way-to-wait) | `a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_idle` |
-| Meta's simulation and `catena lab races`, before large appends were merged: `EIO` after a truncate and an append | Meta remembered the planned chain of the last chunk after a truncate had discarded that chunk, and gave it to the next appender | [No plan outlives the last pending record](large-appends.md#checking-it) | `no_client_ever_believes_what_is_not_so` |
+| Meta's simulation and `catena-test races`, before large appends were merged: `EIO` after a truncate and an append | Meta remembered the planned chain of the last chunk after a truncate had discarded that chunk, and gave it to the next appender | [No plan outlives the last pending record](large-appends.md#checking-it) | `no_client_ever_believes_what_is_not_so` |
 | Simulator, seed 7574: **one rolled-back drive could make a chain serve old data** | An absentee of an earlier outage merged with the suspect member, whose rollback had hidden the writes since, and the two counted as holders that agree | [An absentee waits while its chain is suspect](two-rolled-back-drives.md#an-absentee-is-no-second-opinion) | `an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next` |
 | Simulator, seeds 11966, 24646 and 28642: a chain waited for `catena trust` although a second holder was up | An outage during a move had left both holders on one server, and no target may join in a member's failure domain | [Such a witness joins once no other is to be expected](rolled-back-drives.md#two-holders-on-one-server) | `a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected` |
 | Review: `catena status` said "healthy" while blocks were lost on every copy | The verdict counted only members, and a drive's remark about the loss expired after an hour | The verdict is `DATA LOST` until those chunks are deleted, overwritten or repaired, and also while a chain has lost writes | `media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_readable` |

@@ -17,9 +17,9 @@ It can fail: each check has a unit test with a bad history, and on plain tmpfs t
 
 ## What it found
 
-    catena lab chaos DIR --seconds 110 --seed 1                       # and seed 2
-    catena lab chaos DIR --seconds 360 --seed 30 --keep-going         # 40 with --overlap 1; 50 with --on meta,mount
-    catena lab chaos DIR --seconds 100 --seed 60 --on meta,manager --faults split --overlap 1
+    catena-test chaos DIR --seconds 110 --seed 1                       # and seed 2
+    catena-test chaos DIR --seconds 360 --seed 30 --keep-going         # 40 with --overlap 1; 50 with --on meta,mount
+    catena-test chaos DIR --seconds 100 --seed 60 --on meta,manager --faults split --overlap 1
 
 These were 2.33 million calls, 202 faults and 12 crashes of everything, with drives on tmpfs and a load average of 40 to 175 on
 32 cores. None gave a wrong byte.
@@ -53,8 +53,8 @@ before they are on any disk, and all of it through a real power cut.
 | What excuses a missing append | Its own host was hit, and no later record of that descriptor is there | "Its host was hit" alone would pass a log with a hole in one writer's records |
 | How to order calls on separate machines | All hosts of a history share one machine, and so one monotonic clock; the servers are elsewhere | Clocks synchronised to within a round trip blur exactly the races that matter, which last less than one |
 
-Each of these is `catena lab chaos DIR --python PYTHON --ignore-stalls`, on drives in tmpfs at a load average of up to 150. With three shorter runs
-they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `lab witness`, on [separate machines](separate-machines.md#every-promise-checked-from-outside), then found two that they had not.
+Each of these is `catena-test chaos DIR --python PYTHON --ignore-stalls`, on drives in tmpfs at a load average of up to 150. With three shorter runs
+they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `catena-test witness`, on [separate machines](separate-machines.md#every-promise-checked-from-outside), then found two that they had not.
 
 | Commit | Flags | Calls | Faults |
 |---|---|---|---|
@@ -96,7 +96,7 @@ on a shared machine at load averages of 20 to 340.
 All ten that we traced were on read-write descriptors whose buffered writes the `ENOSPC` had dropped; such a descriptor refuses reads so that its writer cannot take old bytes for its own.
 We tried excusing `ENOSPC` in the checker and took it back, because a training run does not excuse it. [The drive now leaves its chains](drive-lifecycle.md).
 
-Since then `catena lab chaos DIR --faults full-drive --seconds 50` has run 15 times with seeds 1 to 7, and no call has failed. Two of those runs, which are not in the table, broke the limits
+Since then `catena-test chaos DIR --faults full-drive --seconds 50` has run 15 times with seeds 1 to 7, and no call has failed. Two of those runs, which are not in the table, broke the limits
 on stalls with calls of 6.7 and 4.5 s. They ran side by side on one busy disk at a load average of 110, and in both etcd reported slow requests during the same minute.
 The same seeds stayed under 2.3 s with the lab in memory, and on that disk at a lower load.
 
@@ -119,7 +119,7 @@ Catena adds 0.15 s at most, and no call failed, not even after the 6 s for which
 Two runs with overlapping faults had a call of 17 s, and their histories were not kept. We suspected a chain that was down to one member. That was wrong as far as we can tell:
 with up to three faults on storage servers at once, the longest call took 4.0 s. Faults of mounts and meta servers together gave 15.5, 16.3 and 16.4 s.
 
-    catena lab chaos DIR --seconds 110 --seed 21 --faults kill,pause --on meta,mount --gibps 0 --workloads overwrite,resize,names,modes
+    catena-test chaos DIR --seconds 110 --seed 21 --faults kill,pause --on meta,mount --gibps 0 --workloads overwrite,resize,names,modes
 
 | Seconds | Event |
 |---|---|
@@ -154,7 +154,7 @@ process from one thread, which leaves the descriptor table before any mount is u
 
 ## An hour, and one read that took a day to explain
 
-`catena lab chaos DIR --seconds 2880 --seed 7000 --keep-going --ignore-stalls` ran for over an hour at `6e6926d`, on a crowded machine: 433 faults, 24 crashes of everything, 7.7 M calls, no violation.
+`catena-test chaos DIR --seconds 2880 --seed 7000 --keep-going --ignore-stalls` ran for over an hour at `6e6926d`, on a crowded machine: 433 faults, 24 crashes of everything, 7.7 M calls, no violation.
 At `d7e6bf8`, seeds 9001 and 9101 gave none in 1.2 M calls.
 
 But at that commit the chaos test of `make test` (seed 1, a debug build, a busy machine) failed once. No fault was in force; a cut of the meta leader had ended 1.3 s before.

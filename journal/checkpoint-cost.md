@@ -1,7 +1,7 @@
 # A checkpoint's cost: one copy and twenty wake-ups fewer
 
 **Problem.** After [two rounds](large-writes.md) a checkpoint still took 3.4 to 3.9 CPU-s for each GiB, and the aim is 3.3. One thread was to write 2 GiB/s, and half of that in
-64 KiB calls. Figures are from quiet 32-core AMD EPYC VMs, with `fio --rw=write --end_fsync=1` as in `scripts/checkpoints speed one-thread`, and are for the whole machine.
+64 KiB calls. Figures are from quiet 32-core AMD EPYC VMs, with `fio --rw=write --end_fsync=1` as in `testing/measure/checkpoints speed one-thread`, and are for the whole machine.
 
 ## What changed
 
@@ -28,13 +28,13 @@ Commits and acknowledgements had meanwhile come to be [handled by the thread tha
 
 For one thread, dropping the copy alone gave 1.82 and 1.87 GiB/s, and moving the sender as well 2.49 and 2.21, on a busier host. **On a third, slower host the new code made 1.30, 1.72 and 2.03.**
 
-Beside sixteen readers (`scripts/checkpoints readers --mib 1024`) a checkpoint made 0.64, 0.60 and 0.57 GiB/s, 122 to 123% of a third of what the bare disk took beside them, and the readers kept 90, 90 and 86%. Two hosts
+Beside sixteen readers (`testing/measure/checkpoints readers --mib 1024`) a checkpoint made 0.64, 0.60 and 0.57 GiB/s, 122 to 123% of a third of what the bare disk took beside them, and the readers kept 90, 90 and 86%. Two hosts
 writing one file (`catena bench checkpoint --one-file --data 512M --seconds 2`, straight after that) made 0.61, 0.19 and 0.56: such writes are not buffered, and we changed nothing for them.
 
 **A fresh cluster misses the aim.** It touches its buffers for the first time, shakes hands for its lanes, and [caches one copy](new-data.md). Where the hypervisor must first find the memory, that
 dwarfs the rest: 14 CPU-s/GiB on another VM, 8 of them in first touches.
 
-**The price** of the uncopied chunks is memory. Their buffers are kept for the next checkpoint, so under `scripts/checkpoints memory` a mount peaks at 736 MiB and not 622. A 16 MiB call is held until its slowest chunk
+**The price** of the uncopied chunks is memory. Their buffers are kept for the next checkpoint, so under `testing/measure/checkpoints memory` a mount peaks at 736 MiB and not 622. A 16 MiB call is held until its slowest chunk
 is durable, so only new chunks, which can go around a stalled chain, are sent this way.
 
 | Not kept | |

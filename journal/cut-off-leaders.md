@@ -35,7 +35,7 @@ misses it, and `CatenaLeaderOrStandbyUnreachable` fires at the next scrape.
 
 ## Measurements
 
-`scripts/cut-off-leaders` makes each cut for 15 s under `catena bench train`, in a lab of six servers and three mounts. The table gives the longest
+`testing/measure/cut-off-leaders` makes each cut for 15 s under `catena bench train`, in a lab of six servers and three mounts. The table gives the longest
 call of any kind. "Before" is one run of `c411024`. "After" is the range of one to four runs on a shared machine, whose load average was between 40 and 340.
 
 | Cut | Before | After |
@@ -51,13 +51,13 @@ call of any kind. "Before" is one run of `c411024`. "After" is the range of one 
 
 No call failed, and each cut of one leader caused exactly one handover. The status named the server after 3.1 to 4.5 s, except for two runs at
 9.1 and 9.2 s that we did not explain; the clock starts before the script makes its six cuts one by one. When both managers are cut off, the status says that the manager hears no server. A killed
-mount still holds others up for 10.5 s (`catena lab chaos DIR --faults kill --on mount`).
+mount still holds others up for 10.5 s (`catena-test chaos DIR --faults kill --on mount`).
 
-**Separate machines**, started by `scripts/machines`: three control machines, four storage servers, and two hosts that each ran the main job. With the leaders' machine and one
+**Separate machines**, started by `testing/measure/machines`: three control machines, four storage servers, and two hosts that each ran the main job. With the leaders' machine and one
 standby's cut from the storage servers, both terms went to the third machine and the longest read or append took 0.26 s. With the leaders' replies to the hosts dropped,
 it took 2.3 s. With every link capped at 100 Mbit/s and full for 45 s, no leader changed. These are single runs.
 
-**The cost.** `catena lab fleet DIR --servers 60 --drives 4 --rack 5 --clients 3000` on a quiet machine of 32 cores, three runs each of `b53d9e1` and its parent:
+**The cost.** `catena-test fleet DIR --servers 60 --drives 4 --rack 5 --clients 3000` on a quiet machine of 32 cores, three runs each of `b53d9e1` and its parent:
 the idle manager went from 0.38-0.40 cores to 0.61-0.68, and all 3,000 idle clients with their servers from 4.9-5.2 cores to 7.3-8.0. The connection storm, a dead rack
 and the manager's death caused no handover. We have not cut a leader off at that size; by the intervals, the handover should take up to 1.5 s longer.
 

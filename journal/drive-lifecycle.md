@@ -48,7 +48,7 @@ Now the manager removes such a member if another drive can take its place, and a
 That wait was 3 s at first, counted from the first refusal. Beside a dead server chaos measured calls of up to 2.65 s, which left little slack, and with the manager frozen
 the wait ran out before the manager could act. Now it starts again whenever the chain changes or its head has no lease. The price is that a true `ENOSPC` can come 6 s late.
 
-We repeated this on five virtual machines (`scripts/machines`: four servers with one ext4 drive each, two mounts), filling with `fallocate` and a loop of `cat /dev/zero`.
+We repeated this on five virtual machines (`testing/measure/machines`: four servers with one ext4 drive each, two mounts), filling with `fallocate` and a loop of `cat /dev/zero`.
 
 | Fault | Result |
 |---|---|

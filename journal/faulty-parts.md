@@ -55,7 +55,7 @@ parted without a trial. That keeps a clean cut under 3 s.
 
 ## Measurements
 
-`scripts/partial-failures --seconds 20`: six servers of two drives in memory, the main job at 0.3 GiB/s, and twelve threads that overwrite and
+`testing/measure/partial-failures --seconds 20`: six servers of two drives in memory, the main job at 0.3 GiB/s, and twelve threads that overwrite and
 sync 1 MiB. Three runs each, on a 32-core machine with a load average of 100 to 330. No call failed, and every byte was checked.
 
 | Fault | Longest overwrite, s | Longest read, s | Named in the status, s | All copies back, s |
@@ -72,7 +72,7 @@ sync 1 MiB. Three runs each, on a 32-core machine with a load average of 100 to 
 
 The last three columns are the worst of the three runs. \* Until every chain takes writes. Chains then wait ten minutes for the dead server.
 
-On ten virtual machines (eight servers, started by `scripts/machines`), one run each. Their network is slow and varies between runs.
+On ten virtual machines (eight servers, started by `testing/measure/machines`), one run each. Their network is slow and varies between runs.
 
 | Links | Fault | Taken out after | Longest overwrite |
 |---|---|---|---|
@@ -83,8 +83,8 @@ On ten virtual machines (eight servers, started by `scripts/machines`), one run 
 | The same | A cut between two servers | 3.9 s | Lost among the above |
 | 200 Mbit/s, with more demand than they carry | One server loses 30% of what it sends | **Never** | **7.0 s**, and 7.9 s once a second server was held to 10 Mbit/s |
 
-Nothing healthy was taken out by `scripts/full-links` with [24 servers and 48 mounts](full-links.md), and `scripts/outages saturated` on four cores
-changed no chain in ten minutes. `scripts/slow-disks one-slow` gave 1.08 and 1.09, as before. With Prometheus scraping every 2 s, `CatenaPartFaulty`
+Nothing healthy was taken out by `testing/measure/full-links` with [24 servers and 48 mounts](full-links.md), and `testing/measure/outages saturated` on four cores
+changed no chain in ten minutes. `testing/measure/slow-disks one-slow` gave 1.08 and 1.09, as before. With Prometheus scraping every 2 s, `CatenaPartFaulty`
 named a lossy link after 6.6 s and a hung drive after 5.9 s.
 
 The simulator has hung drives and bad links among its random faults. Some seeds instead have one fault that lasts, alone or beside a dead
@@ -92,7 +92,7 @@ server, and check the 6 s limit, the replacement, and that nothing leaves when a
 
 ## What full links did to the first version
 
-The first version (`82b9cf8`) passed every test on one machine, including `scripts/full-links`. On virtual machines capped at 80 Mbit/s it
+The first version (`82b9cf8`) passed every test on one machine, including `testing/measure/full-links`. On virtual machines capped at 80 Mbit/s it
 parted dozens of healthy pairs in four minutes. It took a probe that had moved nothing for proof of a cut, on the guess that eight connections
 cannot all fail. But they were opened at the same instant. We then tried to connect every 100 ms between two healthy servers (X is a failure):
 

@@ -44,7 +44,7 @@ an older kernel cuts one random sample into consecutive requests, which look seq
 
 - **A read cut at a size that had since grown.** The size is taken first and the bytes later, so a write across the old end could be seen in
   half. We saw this by argument for shared files and confirmed the size afterwards, but missed that an owner's own threads can do the same.
-  `lab chaos` found that (`ad65d55`), and a review found that the cure made a reader chase appenders (`333f5e4`).
+  `catena-test chaos` found that (`ad65d55`), and a review found that the cure made a reader chase appenders (`333f5e4`).
 - **The first tests could not see the central check.** We broke the client on purpose (`cargo test -p catena --test files`):
 
 | Broken | Caught by |

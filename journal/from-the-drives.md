@@ -11,7 +11,7 @@ The systems took turns, three times, and every run is shown.
 ## Whole reads
 
 48 `fio` readers of 1-8 MiB with `O_DIRECT`, on a corpus of 12 GiB. The *ceiling* is a C program that does the least that a networked
-FUSE file system can do for such a read. It is not in this repository. `scripts/from-drives --gib 12 read --readers 48` makes the same load on Catena.
+FUSE file system can do for such a read. It is not in this repository. `testing/measure/from-drives --gib 12 read --readers 48` makes the same load on Catena.
 
 | | GiB/s | p99, ms | Servers, CPU-s/GiB | From the drives |
 |---|---|---|---|---|
@@ -27,7 +27,7 @@ On a Zen 3 VM with Linux 6.18 [the same comparison](server-cache.md#from-twelve-
 
 ## Training
 
-`scripts/from-drives --server OLD --server NEW --repeats 3 train --seconds 8`, with a corpus of 8 GiB. Each cache holds a thirtieth of it.
+`testing/measure/from-drives --server OLD --server NEW --repeats 3 train --seconds 8`, with a corpus of 8 GiB. Each cache holds a thirtieth of it.
 
 | Mixed loaders | `c411024` | Now |
 |---|---|---|
@@ -66,7 +66,7 @@ at `--scale 0.5`. In turn, the local disk then gave 93.7, 91.8 and 96.1%, `c4110
 
 ## Real programs
 
-`scripts/real-programs` on a default lab, on a quiet 32-core AMD EPYC VM with Linux 6.18. The first six rows ran with `--scale 0.5`, and the rest with
+`testing/measure/real-programs` on a default lab, on a quiet 32-core AMD EPYC VM with Linux 6.18. The first six rows ran with `--scale 0.5`, and the rest with
 `--scale 0.1`. The two versions took turns. A time limit cut the last run short, so three rows have only two figures for the new code.
 
 | | `c411024` | Now |

@@ -26,4 +26,4 @@ on more than a few hundred chunks. Over 30,720 nearly empty chains on 240 server
 under the same version with matching checksums, and a delete forged to the tail alone. Damage to the namespace, which no request can cause, is planted in a tree.
 With the second reading of versions taken out, `writes_deletes_and_a_repair_raise_no_alarm` fails. With the second look at missing chunks taken out it still
 passed, as no file happened to die in those milliseconds; so another test deletes and creates files exactly between the steps. Run in a loop beside
-`catena lab chaos --seconds 60 --seed 5`, it finished 49 times through pauses, cuts and a wipe, and reported nothing.
+`catena-test chaos --seconds 60 --seed 5`, it finished 49 times through pauses, cuts and a wipe, and reported nothing.

@@ -3,7 +3,7 @@
 **Problem.** With every link full at [240 servers](scale.md), five healthy servers lost their leases for a moment, and four pairs were parted as if they could not reach each other.
 That was rare enough to need hundreds of machines, so we first made it common on one:
 
-    scripts/full-links 24 48 80 train --data 512M --shards 24 --hosts 48 --loaders 3 --batch 2 --seconds 30 \
+    testing/measure/full-links 24 48 80 train --data 512M --shards 24 --hosts 48 --loaders 3 --batch 2 --seconds 30 \
         --checkpoint-size 768M --checkpoint-every 60 --append-every 10 --gibps 0.2      # with LINK_MTU=18000
 
 It puts each server and each mount behind a link of 80 Mbit/s. The old code parted **47 pairs** in two and a half minutes; `c034f1e`, beside it, none. Then we went to 8 and 32 VMs,

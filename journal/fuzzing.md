@@ -5,7 +5,7 @@ record could keep a server from ever starting. Our tests of hostile input were r
 
 ## How
 
-`make fuzz` builds `fuzz/` with libFuzzer. `cargo-fuzz` wants a nightly compiler, but only for its sanitizers, so the script passes the coverage flags
+`make fuzz` builds `testing/fuzz` with libFuzzer. `cargo-fuzz` wants a nightly compiler, but only for its sanitizers, so the script passes the coverage flags
 itself. There is no AddressSanitizer: the decoders have no `unsafe`.
 
 | Obstacle | Options | Chosen |

@@ -27,7 +27,7 @@ A file with fewer than twelve such runs is judged by the whole host's, which is 
 
 ## Who fetches ahead
 
-Quiet 32-core machine, `scripts/from-drives --gib 2 read --seconds 2 --access ...`, 16 readers, three runs. GiB/s, and the machine's CPU
+Quiet 32-core machine, `testing/measure/from-drives --gib 2 read --seconds 2 --access ...`, 16 readers, three runs. GiB/s, and the machine's CPU
 seconds for each GiB. Whole reads gave 8.6 to 9.8 at 2.0 to 2.3. The alternatives were temporary changes to the constants in `plan.rs`.
 
 | | `calls` | `mmap --reopen --cold` |
@@ -61,7 +61,7 @@ growth still costs something there. Later epochs are at 92 to 94%, as on the loc
 
 ## Results
 
-`scripts/from-drives --gib 2 --server OLD --server NEW train`. GiB/s, with bytes fetched for each byte used in brackets.
+`testing/measure/from-drives --gib 2 --server OLD --server NEW train`. GiB/s, with bytes fetched for each byte used in brackets.
 
 | | `c411024`, 32 cores | Always in the background, 32 cores | `c411024`, three 8-core machines | `2ebd924`, the same three |
 |---|---|---|---|---|
@@ -76,4 +76,4 @@ The hosts' caches held a thirtieth of the corpus, which lowers the new bracketed
 
 **Still bad.** With few readers each small call waits for two thread wake-ups. Four readers on 8 cores get 40 to 57% of the rate of whole
 reads from small calls, and 28 to 45% from mappings. Random reads of 4 and 64 KiB and random faults are as they were.
-`scripts/real-programs A B --only ranks-read read-orders tar-shards` measures other orders of reading.
+`testing/measure/real-programs A B --only ranks-read read-orders tar-shards` measures other orders of reading.

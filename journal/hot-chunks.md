@@ -6,13 +6,13 @@
 There are 12 servers of 2 throttled drives on tmpfs. The aims: reads keep 80% of their rate with the writers idle,
 writers keep half of theirs, tails send at most 40% of the bytes, and queries less than double from 50 readers to 500.
 
-`scripts/hot-chunks` measures all four, on 8 mounts (`catena bench hot --strict`) and with 500 separate chunk clients.
+`testing/measure/hot-chunks` measures all four, on 8 mounts (`catena bench hot --strict`) and with 500 separate chunk clients.
 Every read is checked to be whole and fresh. The variants below are switches in 7b44d5c, removed by the next commit.
 
 ## The failure was not the tail
 
 We expected version queries to melt the tail. One run each, on a busy machine, bound by the drives:
-`CATENA_WITHOUT=MEMORY,SHARE CATENA_WITH=EACH|ACK scripts/hot-chunks --mibps 20`.
+`CATENA_WITHOUT=MEMORY,SHARE CATENA_WITH=EACH|ACK testing/measure/hot-chunks --mibps 20`.
 
 | A dirty read | Who, size | Reads/s | Writes/s | Writers keep | Tails' bytes | Queries/s, 50 and 500 readers |
 |---|---|---|---|---|---|---|
@@ -48,7 +48,7 @@ Neither copies from a file that nobody is writing, nor what is read once. Such a
 The throttle charges for page-cache hits, which flatters the first of these. A real drive would read each version once
 at each replica, since writes go around the page cache, and not once for each reader. That was not measured.
 
-One run each on a quiet machine of 32 cores, shared by readers and servers: `scripts/hot-chunks --seconds 6`.
+One run each on a quiet machine of 32 cores, shared by readers and servers: `testing/measure/hot-chunks --seconds 6`.
 
 | | Reads/s, 64 KiB | Servers send, MiB/s | Writers keep | Reads/s, 4 MiB | Servers send, MiB/s | Writers keep |
 |---|---|---|---|---|---|---|
@@ -109,7 +109,7 @@ could be in its queue. Now a read says when its range is hot in a shared file, a
 
 ## Where it stands
 
-`scripts/hot-chunks --seconds 8` (64 KiB) and `--seconds 12` (4 MiB): 50 MiB/s drives, and 32 cores for everything. Three runs each on the
+`testing/measure/hot-chunks --seconds 8` (64 KiB) and `--seconds 12` (4 MiB): 50 MiB/s drives, and 32 cores for everything. Three runs each on the
 quiet machine. Reads are compared with the readers alone before the writers start and just after they stop, whichever is higher.
 
 | | Reads/s | Reads keep, % | Writes/s | Writers keep, % | Tails' bytes, % | Queries, 500 readers over 50 |
@@ -122,7 +122,7 @@ quiet machine. Reads are compared with the readers alone before the writers star
 **Each whole-chunk row misses in two runs of three, by up to three points.** On mounts, rewriting makes 3.4 GiB/s cross the network that
 otherwise would not, and the same processors pay for it. The 500 separate clients share one process with the writers.
 
-After writes [lost some of their hand-overs](checkpoint-cost.md), `scripts/hot-chunks --seconds 12` at `7d01a3c` gave this. Writers now keep their half everywhere, and one row's readers miss by more.
+After writes [lost some of their hand-overs](checkpoint-cost.md), `testing/measure/hot-chunks --seconds 12` at `7d01a3c` gave this. Writers now keep their half everywhere, and one row's readers miss by more.
 
 | | Reads keep, % | Writers keep, % | Tails, % |
 |---|---|---|---|
@@ -148,5 +148,5 @@ Also open:
 - A write still waits its turn behind readers of *other* files on its drive.
 - Only a read that lies within one chunk is shared, and only with reads of exactly the same range.
 
-`scripts/hot-chunks --kill` kills three servers in turn, each in the middle of a run: no read was torn or stale in any of
+`testing/measure/hot-chunks --kill` kills three servers in turn, each in the middle of a run: no read was torn or stale in any of
 the four rows. [The simulator](simulator.md#files-late-binding-and-shared-fetches) runs the rules for sharing and revalidating.

@@ -102,8 +102,8 @@ through meta has two advantages: its writer's death delays nobody, and it has [i
 
 [Meta's simulation](meta-leases.md#the-simulation) now mixes small records with direct ones that span chunks. Their pieces land in any order, and
 sometimes long after their writer gave up. It has two planted bugs, which `make test` requires it to catch: cancelling placements without
-a fence, and publishing a record whose writer gave up. `catena lab chaos` has a file to which all hosts append up to 16 MiB at the same
-moment, and `catena lab races --large` appends large records too.
+a fence, and publishing a record whose writer gave up. `catena-test chaos` has a file to which all hosts append up to 16 MiB at the same
+moment, and `catena-test races --large` appends large records too.
 
 The first version had a bug, which the simulation found in 2 of 1,500 seeds. A run of `races` on it also met an `EIO` among truncates. Meta kept
 the planned chain of the last, partly filled chunk for the next appender. A truncate then discarded that chunk, the next appender created it

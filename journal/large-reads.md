@@ -180,7 +180,7 @@ That is 104-137% and 83-92%, with up to a fifth of the reads served from memory.
 
 ## Losing a server in the middle
 
-`scripts/outages CATENA DIR killed-in-training` (or `frozen-in-training`) finds the peak, trains at 70% of it with a checkpoint every 4 s, and takes a server away
+`testing/measure/outages CATENA DIR killed-in-training` (or `frozen-in-training`) finds the peak, trains at 70% of it with a checkpoint every 4 s, and takes a server away
 during the second checkpoint. The 32-core VM, 1 GiB from memory; the lost server's share comes from disk at first.
 
 | | Peak, GiB/s | Asked | Accelerators | Reads during checkpoints | Read p99.9, longest, ms | Longest checkpoint, s |

@@ -34,7 +34,7 @@ been stuck for ten seconds. A slow disk is a matter for [demotion](slow-disks.md
 
 ## A second look: counting what each byte goes through
 
-From here on the command is `scripts/checkpoints`, on the same kind of VM. Whole-machine profile of `fio` writing 2 GiB with eight threads, at `00316b4`:
+From here on the command is `testing/measure/checkpoints`, on the same kind of VM. Whole-machine profile of `fio` writing 2 GiB with eight threads, at `00316b4`:
 
 | Step | CPU-s/GiB | |
 |---|---|---|
@@ -64,7 +64,7 @@ between hosts, which differ by more: an earlier one gave 3.3 to 4.0 without them
 ## One thread
 
 With the drives on tmpfs, a lone writer's median call was far quicker than its mean. We took the long ones for waits behind a thread with a chunk to move,
-woken on the same core. Such threads now ask for long time slices, which lets whoever wakes go first (`f018c0d`). `scripts/checkpoints one-thread --directory /dev/shm
+woken on the same core. Such threads now ask for long time slices, which lets whoever wakes go first (`f018c0d`). `testing/measure/checkpoints one-thread --directory /dev/shm
 --mib 1536`, GiB/s, in turn; the first run of each was on a busy host:
 
 | | 4 MiB calls, first file | Second file | 1 MiB | 64 KiB |
@@ -79,7 +79,7 @@ Three other guesses gave nothing, in two runs each: `SCHED_BATCH` for senders an
 
 ## Beside readers
 
-`scripts/checkpoints readers`: sixteen readers kept 87, 87, 97, 98 and 103% of their rate during a checkpoint. During its deletion they kept 87, 89, 89, 99 and 115%, with a p99
+`testing/measure/checkpoints readers`: sixteen readers kept 87, 87, 97, 98 and 103% of their rate during a checkpoint. During its deletion they kept 87, 89, 89, 99 and 115%, with a p99
 of 11 or 12 ms against 10 or 11 in the four runs on a quiet host.
 
 In those four runs, all on one host, the checkpoint itself fell to 0.11-0.24 GiB/s. On other hosts it made 0.50 and 0.67, which was 157% and 139% of a third of
@@ -87,10 +87,10 @@ what the bare disk took beside the same readers. The bare disk [does the same](c
 
 ## Memory and space
 
-`scripts/checkpoints memory --directory /dev/shm --mib 1000` puts 500 writers and 500 readers of up to 16 MiB on each mount. A mount peaked at 593 and 622 MiB (736 since it [keeps the buffers that writes arrive in](checkpoint-cost.md)), and a server at
+`testing/measure/checkpoints memory --directory /dev/shm --mib 1000` puts 500 writers and 500 readers of up to 16 MiB on each mount. A mount peaked at 593 and 622 MiB (736 since it [keeps the buffers that writes arrive in](checkpoint-cost.md)), and a server at
 162 MiB for each drive, caches included. With every option at its least they were 234 and 133. Before, the pool of free buffers came on top of the budgets, and glibc kept freed
 256 KiB buffers in its arenas: a server set to 32 MiB a drive reached 236.
 
-`scripts/checkpoints space --directory /dev/shm --mib 384` writes twenty checkpoints without a pause, deleting each after the next. The drives took 4.9 checkpoints' worth by the seventh,
+`testing/measure/checkpoints space --directory /dev/shm --mib 384` writes twenty checkpoints without a pause, deleting each after the next. The drives took 4.9 checkpoints' worth by the seventh,
 and 4.7 to 5.1 from then on: two that are live, what is being collected, and up to 128 MiB that each drive allocates ahead.
 Three later runs, on a busy machine, ended at 5.3, 5.9 and 5.1. The second stepped from 5.2 to 6.0 at its seventeenth checkpoint, which the script counts as a miss.

@@ -3,8 +3,8 @@
 A tester who had written none of the system listed the promises from the documents, asked which of them chaos and races could not see, and wrote probes for those. Then all were run on the frozen code,
 `511f423`, and again after the fix that this led to, `d247b10`. The one machine was shared with other work, at loads of up to 460 on 32 cores.
 
-    catena lab chaos DIR --python PYTHON --keep-going --seconds N --seed S [--overlap 1]
-    catena lab races DIR --faults reset,meta,manager,storage,lapse --keep-going --seconds N --seed S [--large]
+    catena-test chaos DIR --python PYTHON --keep-going --seconds N --seed S [--overlap 1]
+    catena-test races DIR --faults reset,meta,manager,storage,lapse --keep-going --seconds N --seed S [--large]
 
 | Commit | Campaign | Seeds | Faults | Calls | Violations |
 |---|---|---|--:|--:|---|

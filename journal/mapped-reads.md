@@ -47,8 +47,8 @@ On these eight cores the width hardly matters. We kept 256 on the weak evidence 
 
 Three runs of each version in turn, on quiet virtual machines of eight cores:
 
-    scripts/real-programs A B --only warm-memmap memmap-per-batch
-    unshare -n sh -c 'ip link set lo up; scripts/from-drives --server OLD --server NEW --repeats 3 --gib 3 read --access mmap --reopen --cold'
+    testing/measure/real-programs A B --only warm-memmap memmap-per-batch
+    unshare -n sh -c 'ip link set lo up; testing/measure/from-drives --server OLD --server NEW --repeats 3 --gib 3 read --access mmap --reopen --cold'
 
 | | c411024 | Now |
 |---|---|---|
@@ -70,7 +70,7 @@ and four ranks a safetensors file 1.0 times (3.2-3.5 before).
 
 Chaos has a `mappings` workload, and `resize` and `checkpoint` have readers that map their files. Races reads through mappings too, and `--faults pause` freezes a mount past its lease. We planted bugs one at a time:
 
-| Planted | `lab chaos --workloads mappings --seed 1` | `lab races` |
+| Planted | `catena-test chaos --workloads mappings --seed 1` | `catena-test races` |
 |---|---|---|
 | Every `open` keeps the pages | Found in a run of 25 s | Found after 4.6 s |
 | The end of a lease drops no pages | Found in 25 s | **Missed** in 40 s: its files are rarely quiet enough for a cached lease |

@@ -44,4 +44,4 @@ To see that it can fail, we broke the code by hand in ten ways. Of 1,500 seeds, 
 1,500; lapsing early 1,212; releases ignoring serials 989; truncation leaving its tail 960; sweeping a live generation 735; hiding a
 lapse 718; no reclaim period 688; no duplicate check 560; trusting the last leader's append 257; fencing only the last chunk of a lost
 writer **1**. Because of that last figure, clients now freeze more often in the middle of a write, which is what exposed the
-bugs at 20,000 seeds. It does not cover locks, directories' leases, clock drift or the real client; `catena lab chaos` runs the real client.
+bugs at 20,000 seeds. It does not cover locks, directories' leases, clock drift or the real client; `catena-test chaos` runs the real client.

@@ -1,6 +1,6 @@
 # Ten million files and 3,000 clients in one volume
 
-**Problem.** [The log](meta-log.md) and [the leases](meta-leases.md) were designed for this size, but had met it only without a network or a store. `scripts/measure-volumes`
+**Problem.** [The log](meta-log.md) and [the leases](meta-leases.md) were designed for this size, but had met it only without a network or a store. `testing/measure/measure-volumes`
 runs them on three members of etcd 3.4.23 **with their data in tmpfs**; on disks each commit would also wait for a sync. Clients are the real library, 250 to a
 process. The corpus is one directory of files whose layouts each name one chunk, which is never written. *Quiet* is a 32-core VM that ran nothing else; *busy* is one with 20 to 130 runnable threads.
 

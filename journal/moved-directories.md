@@ -1,6 +1,6 @@
 # A directory that another host moved
 
-**Problem.** `lab chaos` reported `ESTALE` on mounts that no fault had touched. It needs no fault: one host looks at `x/a`, another moves it to
+**Problem.** `catena-test chaos` reported `ESTALE` on mounts that no fault had touched. It needs no fault: one host looks at `x/a`, another moves it to
 `y/b`, and the first then renames `y/b` to `x/c`. The kernel allows a directory one parent. When a lookup finds it under another, the
 kernel must take the file system's rename lock to move its record, and inside a rename it holds that lock already. Its one retry fails alike.
 
@@ -13,7 +13,7 @@ kernel must take the file system's rename lock to move its record, and inside a 
 
 The first three were ruled out by argument, not built. The price of the last is that the mount now counts the kernel's lookups of directories.
 
-`catena lab chaos DIR --seconds 150 --seed 31 --on meta,mount,etcd --ignore-stalls`, 26 faults: 2 violations in 268,986 calls before, none in
+`catena-test chaos DIR --seconds 150 --seed 31 --on meta,mount,etcd --ignore-stalls`, 26 faults: 2 violations in 268,986 calls before, none in
 257,832 after. `tests/mount/moved_directories.rs` has the case with no faults.
 
 ## A rename within one parent

@@ -6,7 +6,7 @@
 loaded is then read from the disk, where other file systems still have it in memory. Sixteen readers of a new 4 GiB set needed up to
 five seconds to reach their rate, and a short job never did.
 
-`scripts/checkpoints speed readers` on a quiet 32-core AMD EPYC VM with one disk; the two ways in turn, two fresh labs each for each trial.
+`testing/measure/checkpoints speed readers` on a quiet 32-core AMD EPYC VM with one disk; the two ways in turn, two fresh labs each for each trial.
 
 | | Reads in seconds 1, 2, 3, 4: GiB/s | Read from disk | Writes: GiB/s | Their CPU-s/GiB |
 |---|---|---|---|---|

@@ -23,7 +23,7 @@ already knock at every standby, so the standby now notes who has knocked. A heal
 | Longest call | Before | After |
 |---|---|---|
 | Eight VMs, with the servers' two cores half to four fifths busy: power cuts, freezes and cuts of one machine | 3.8-4.0 s | 2.3-3.0 s in 15 faults; **3.3 s** in one |
-| `catena lab chaos DIR --overlap 1 --faults machine-kill,machine-pause,machine-cut`, at a load of 130 on 32 cores | | 2.41, 2.64 and 2.43 s |
+| `catena-test chaos DIR --overlap 1 --faults machine-kill,machine-pause,machine-cut`, at a load of 130 on 32 cores | | 2.41, 2.64 and 2.43 s |
 | The simulator, whose store may be away for 1 s as well; 30,000 seeds | | 2.62 s |
 
 Those runs timed leases from one interval after the renewal, which kept them at a full 2 s. The 3.3 s was a read at the end of a log that six writers were

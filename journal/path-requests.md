@@ -43,7 +43,7 @@ Checking permissions in the mount would remove every `GETATTR` on a path without
   The removals of those files then wait for no other host.
 - **The mount watches for the next request** throughout the use of a small file. Before, it did so only along the path.
 
-`scripts/real-programs A B --only image-folder import-torch copy-and-remove --scale 0.1`, on labs of three servers, old and new in turn. The machine had a load of 50 to 110,
+`testing/measure/real-programs A B --only image-folder import-torch copy-and-remove --scale 0.1`, on labs of three servers, old and new in turn. The machine had a load of 50 to 110,
 at which the mount does not watch at all, and the new build also has the host's data cache. Seconds:
 
 | | c411024 | After |

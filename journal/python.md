@@ -5,7 +5,7 @@ mount and from there to the reader, on cores that the data loader wants.
 
 ## Measured
 
-`catena lab up /dev/shm/lab`, then `scripts/python --pytorch scripts/measure-python.py /dev/shm/lab reads --seconds 1`, and `save`. A quiet 32-core VM,
+`catena lab up /dev/shm/lab`, then `scripts/python --pytorch testing/measure/measure-python.py /dev/shm/lab reads --seconds 1`, and `save`. A quiet 32-core VM,
 `11e797b`, drives in memory, every byte checked, the ways in turn. Nine runs each: least / **median** / most.
 
 | Batches of 32 random reads of 1-8 MiB, 8 threads | Mount (`preadv`) | `read_into` | Share, run by run |

@@ -35,6 +35,6 @@ The only guard was a limit of 20 million files, and it missed three things:
 Estimates can be wrong, and volumes can share a cluster, so the leader also asks etcd four times a second. At three quarters, calls that add
 records wait for up to 30 s, in case it is only history, and are then refused.
 
-`scripts/measure-volumes full` gives etcd 512 MiB, fills a volume with 60 kB attributes from 16 threads, deletes a twentieth, and then rewrites
+`testing/measure/measure-volumes full` gives etcd 512 MiB, fills a volume with 60 kB attributes from 16 threads, deletes a twentieth, and then rewrites
 attributes for a minute. The status warned, creates were refused at 102 MiB of records, deleting worked, and etcd raised no alarm. But in the first run its file
 reached 486 MiB: stopping the clients at three quarters still leaves a rewrite to finish. The check now counts what the rewrite owes, and the file reached 349 MiB.

@@ -6,7 +6,7 @@ microseconds. Shortcuts that are each sound had never been made to meet. We want
 
 ## What we built
 
-`catena lab races DIR` plays short *rounds*, two dozen at a time. In each, three to seven threads on mounts and library clients do anything at all to one tiny file and three names. A search then looks for an order
+`catena-test races DIR` plays short *rounds*, two dozen at a time. In each, three to seven threads on mounts and library clients do anything at all to one tiny file and three names. A search then looks for an order
 of the calls that keeps to the clock and that one file on one disk would explain. A call is cut in two only where [the contract](../docs/semantics.md#data) cuts it, at a chunk's boundary; three rounds in ten put one inside the file.
 
 | To widen the windows | Verdict |
@@ -23,7 +23,7 @@ to one, it took 10 s. Appends that nobody has read can be ordered in too many wa
 
 ## Does it find bugs?
 
-On commit `8256a29` with the tool added, `catena lab races DIR --mounts 0 --libraries 5 --seed N` found the overtaken append after **6.3, 1.9 and 19.4 s** for seeds 1, 2 and 3: in 28,000 calls on average.
+On commit `8256a29` with the tool added, `catena-test races DIR --mounts 0 --libraries 5 --seed N` found the overtaken append after **6.3, 1.9 and 19.4 s** for seeds 1, 2 and 3: in 28,000 calls on average.
 The workload has been widened since, which dilutes it. Six runs of its final form on that commit all failed: four on that bug, after 2, 5, 33 and 46 s, and two first on the bugs below.
 
 Then we planted bugs by hand, one at a time, and ran seed 1 for a minute (90 s with `lapse`) on a crowded machine. Where a row has two results, the miss made us change the workload.
@@ -68,7 +68,7 @@ overlaid with a write from after it. It now reads the piece again.
 
 With those fixed, at `dd636c0`, on a crowded machine:
 
-| `catena lab races DIR` | Calls | Faults | Rounds | Undecided | Wrong |
+| `catena-test races DIR` | Calls | Faults | Rounds | Undecided | Wrong |
 |---|---|---|---|---|---|
 | `--seconds 420 --seed 21 --faults manager,storage,reset` | 1,138,156 | 198 | 9,963 | 103 | 0 |
 | `--seconds 420 --seed 20 --faults lapse,reset,meta --lanes 12` | 371,003 | 82 | 3,197, with lost writes or leases in 119 | 82 | 0 |

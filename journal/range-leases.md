@@ -13,7 +13,7 @@ small one reaches 71% of the rate of a file for each writer, where it had 41%. T
 
 New incompressible data, and every byte restored and checked. "Before" is c411024.
 
-`scripts/from-drives --gib 3 checkpoint [--one-file] --writers 24 --seconds 4`: 768 MiB into a growing file, on drives in memory, on a quiet machine,
+`testing/measure/from-drives --gib 3 checkpoint [--one-file] --writers 24 --seconds 4`: 768 MiB into a growing file, on drives in memory, on a quiet machine,
 alternately. In the first round, a file for each writer was far slower with both versions, for a reason that we did not find.
 
 | GiB/s | Before | After |
@@ -28,7 +28,7 @@ alternately. In the first round, a file for each writer was far slower with both
 | Two writers, a file each | 5.47, 5.54 | 5.58, 6.01 | 5.37, 5.31 |
 | Eight writers, one file | 19.9, 20.0 | 6.58, 6.75 | 6.55, 6.31 |
 
-`scripts/slow-disks one-file` slows one of those drives to a tenth without warning. The checkpoint then takes 1.14, 1.23 and 1.13 times as long.
+`testing/measure/slow-disks one-file` slows one of those drives to a tenth without warning. The checkpoint then takes 1.14, 1.23 and 1.13 times as long.
 
 Sixteen writers that each put a byte into 200 chunks of one file used all 256 chains. Before, 32 chains held 96% of the chunks. They made about 5,200 chunks
 a second, against 2,200 before and 20,000 with a file each. Hosts that interleave blocks of 64 KiB or 1 MiB are about as fast as before. With interleaved blocks
@@ -119,7 +119,7 @@ Each chunk that goes around an unhealthy chain adds about 20 bytes. With one ser
 
 Meta's simulation leases, buffers, publishes, fails and freezes. It checks that every size, layout and append offset that was asked for after a buffered
 write returned includes that write. It catches three planted bugs: a size told without a recall, a hole reported without a recall, and a hole leased while
-meta creates it. The `slices` workload of `catena lab chaos` now also writes long slices, and reads them from another host before they are synced.
+meta creates it. The `slices` workload of `catena-test chaos` now also writes long slices, and reads them from another host before they are synced.
 
 ## What remains
 

@@ -31,7 +31,7 @@ The limit was only the first thing that would break. These are extrapolations fr
 So it adds no protocol: an answer is as current as the proxy's client makes it, and any call can be repeated through a new proxy. A process that writes still
 connects by itself, which leaves the rules for buffered writes as they were. A host's first process does too, so that a lone script starts no daemon.
 
-Bytes pass through shared memory, which costs one copy. `scripts/measure-python.py LAB reads`, with and without `--proxy`, six runs each on a busy
+Bytes pass through shared memory, which costs one copy. `testing/measure/measure-python.py LAB reads`, with and without `--proxy`, six runs each on a busy
 machine (load 57 to 116), from the servers' memory:
 
 | Batches of 32 reads of 1-8 MiB | Own client | Through the proxy |
@@ -75,8 +75,8 @@ a tunnel of one thread, which was full: a tenth of TCP's segments were sent agai
 sessions lapsed, and the hosts never finished a second epoch. On loopback the same 6,000 sessions made 10,400 to 11,600 opens a second for two epochs, on 2.5 to 2.6 of meta's
 cores and 1 GiB with a million files. So a failover with 6,000 sessions has not been shown.
 
-On each of three control machines run `scripts/machines ... control` and `storage`, as [for the other measurements](scale.md#repeating-it). Then, with
-`loaders="target/release/examples/loaders --credentials client.pem --managers ..."` and a start time a minute ahead:
+On each of three control machines run `testing/measure/machines ... control` and `storage`, as [for the other measurements](scale.md#repeating-it). Then, with
+`loaders="target/release/catena-test measure loaders --credentials client.pem --managers ..."` and a start time a minute ahead:
 
     $loaders fill
     $loaders --start $START hosts 100 --pause-ms 450     # thirty times, three to a machine

@@ -20,7 +20,7 @@ One run each, on a shared machine at a load of about 150 on 32 cores. The cut wa
 | Appends 600,000 bytes to a log | Append 100 bytes and `fsync`, in a loop | Still waiting after 35 s | 1.1 s at most |
 | Writes 1, 64 or 512 MiB to a new file, and does not sync | Open it, overwrite nine bytes and `fsync` | Still waiting after 20 s | 0.7, 0.4 and 0.8 s |
 
-The status named a cut-off host that was reading after 5.6 s. In `catena lab chaos DIR --faults split --on mount`, half of a mount's splits from storage are now from
+The status named a cut-off host that was reading after 5.6 s. In `catena-test chaos DIR --faults split --on mount`, half of a mount's splits from storage are now from
 every server, and other hosts may stall for 6 s at most. With `--overlap 1 --seconds 70 --seed 3` their longest call took 0.93 s, and 231,491 calls showed no violation.
 
 ## The options

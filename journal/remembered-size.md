@@ -1,6 +1,6 @@
 # The size that the kernel remembers
 
-**Problem.** On VMs with Linux 7.3, `catena lab chaos` caught `stat` giving an old size: 17 times in 5.1 M calls, and never on 6.18.
+**Problem.** On VMs with Linux 7.3, `catena-test chaos` caught `stat` giving an old size: 17 times in 5.1 M calls, and never on 6.18.
 Nearly all fell within a truncate on the same mount.
 
 ## A wrong diagnosis
@@ -43,7 +43,7 @@ ignore any size that is on its way, which `lseek` to the end and `sendfile` rely
 | On that 7.3 | Holding back | Raising |
 |---|---|---|
 | `a_stat_overtaken_by_this_hosts_fallocate_does_not_give_the_size_last_seen`, 15 runs on three VMs | 15 failed | 0 failed |
-| `catena lab chaos --workloads resize,append`, rounds of two minutes | 2 stale sizes in 6 rounds | 0 in 36 rounds (2.3 M calls) |
+| `catena-test chaos --workloads resize,append`, rounds of two minutes | 2 stale sizes in 6 rounds | 0 in 36 rounds (2.3 M calls) |
 
 In both stale sizes a truncate began during the `stat`, as the last row above predicts. One of the 36 rounds failed for another reason: the
 chaos runner waited for a mount to start while it had both managers paused itself.

@@ -4,7 +4,7 @@
 idle, 90% of the reads kept under the main job, at most twice the missed bytes after an outage, and a rebuild on 24 servers in a third of
 the time that it takes on 6.
 
-Figures are from `TMPDIR=/dev/shm scripts/measure-resync`: 512 MiB on each server, two throttled drives each. The machine was shared
+Figures are from `TMPDIR=/dev/shm testing/measure/measure-resync`: 512 MiB on each server, two throttled drives each. The machine was shared
 (load 30 to 120 on 32 cores), so the throttles set the pace, but the slower runs may owe something to it.
 
 | | At first | Now |
@@ -85,7 +85,7 @@ so the number of chains that a drive shared with the dead server was left to cha
 Only the tie-break was built. Every drive now shares two to four chains with every other server, which also spreads a dead server's readers evenly. We took
 back `306124c` as well, so that no scrub starts during a repair; on a busy machine its own effect was lost in the noise (6.2-9.1 s against 7.8-8.2, with 384 MiB a server).
 
-On a quiet machine, `scripts/measure-resync rebuild --drive-mibps 4` then took 8.1-9.2 s on 24 servers (nine runs) and 29.2-35.2 s on 6 (six runs): **0.26** by the medians,
+On a quiet machine, `testing/measure/measure-resync rebuild --drive-mibps 4` then took 8.1-9.2 s on 24 servers (nine runs) and 29.2-35.2 s on 6 (six runs): **0.26** by the medians,
 and 0.32 for the worst over the best. In traces, a rebuild now mostly lasts as long as its largest chain takes to write, and two chunks more. On a busy machine
 `idle` gave 84, 85 and 86%, and `loaded` kept 99 and 100% of its reads.
 

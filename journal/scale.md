@@ -5,7 +5,7 @@ What broke was the chain table, and then, on real links, nearly every timeout th
 
 ## One machine
 
-`catena lab fleet DIR --servers N --rack N/12 --clients 12.5N`: servers of 12 drives, etcd, two managers. Clients are the library, 50 to a process, each with its own connections and
+`catena-test fleet DIR --servers N --rack N/12 --clients 12.5N`: servers of 12 drives, etcd, two managers. Clients are the library, 50 to a process, each with its own connections and
 table. They read three times a second and overwrite every five or ten. One run each, on 32 cores with 100 or more other runnable threads.
 
 | Servers | Code | All clients connect | A rack dies: longest call | The manager sends |
@@ -27,7 +27,7 @@ heard of its chain only with all the rest.
 Smaller things: clients no longer ask a standby 25 times a second while it takes over; a host keeps its last lane to each server for ten minutes; a server closes its oldest idle lanes
 before it runs out of descriptors; and pools end idle threads after a second, since Linux allows 32,768 by default and this takes 28,000.
 
-**The full size**, `catena lab fleet /dev/shm/fleet --seconds 5`, on a quiet machine of 32 cores: three runs in a row of `a85b21e`, and one of `0c28fb0` with `--freeze`, in which the victims fall silent
+**The full size**, `catena-test fleet /dev/shm/fleet --seconds 5`, on a quiet machine of 32 cores: three runs in a row of `a85b21e`, and one of `0c28fb0` with `--freeze`, in which the victims fall silent
 and close nothing. The 30,720 chains were ready in 6.3 to 9.3 s. Every byte was right, and no healthy server was evicted.
 
 | Phase | Seconds | Longest call, ms: killed | Frozen | The manager: cores | MiB sent | Most chains to a client |
@@ -128,7 +128,7 @@ such a connection until another gets through. Another attempt ended before it me
 
 ## Repeating it
 
-`scripts/full-links` does all of this on one machine, as far as its cores go. On several, with `m="scripts/machines catena CREDENTIALS DIR"`:
+`testing/measure/full-links` does all of this on one machine, as far as its cores go. On several, with `m="testing/measure/machines catena CREDENTIALS DIR"`:
 
     $m control $CONTROL 240                     # on one machine
     $m storage $CONTROL $IP 2; $m gauge eth0    # on each server, whose link `tc` or the like has capped

@@ -5,8 +5,8 @@ One machine cannot lose power, and has only one kernel. These runs were on VMs o
 ## Power cuts
 
 Five servers of two drives, with three etcd members, two managers and two metas among them, and a sixth machine with the mount.
-`scripts/ledger write` wrote checkpoints, appends and overwrites for 85 s. Power went, with all unsynced writes, from one server, then from two
-(taking etcd's quorum and both managers), then twice from all five. `scripts/ledger check` then read everything through a new mount.
+`testing/measure/ledger write` wrote checkpoints, appends and overwrites for 85 s. Power went, with all unsynced writes, from one server, then from two
+(taking etcd's quorum and both managers), then twice from all five. `testing/measure/ledger check` then read everything through a new mount.
 
 | | Acknowledged | Checkpoints | Lost or wrong | Errors | Stalls, s (power was off for 5, 6, 4 and 4) |
 |---|---|---|---|---|---|
@@ -16,11 +16,11 @@ Five servers of two drives, with three etcd members, two managers and two metas 
 ## Every promise, checked from outside
 
 The ledger predates two changes that a power cut could expose: one copy of new data goes through the page cache, and shared appends return before
-they are durable. So a tester who had read none of the system ran [`catena lab witness`](../docs/promises.md#on-separate-machines) on eight VMs with Linux 7.3.
+they are durable. So a tester who had read none of the system ran [`catena-test witness`](../docs/promises.md#on-separate-machines) on eight VMs with Linux 7.3.
 Six of 2 cores were storage servers with two drives, and three of those also ran etcd, a manager and a meta. Two of 8 cores each ran a witness:
 three mounts, three Python processes, nine workloads and the main job. The servers were 55 to 100% busy, so stalls here are not the best case.
 
-    catena lab witness DIR --managers ... --credentials client.pem --python PYTHON --gibps 0.03 --seconds N
+    catena-test witness DIR --managers ... --credentials client.pem --python PYTHON --gibps 0.03 --seconds N
 
 | Plan | Faults |
 |---|---|
@@ -59,7 +59,7 @@ the third plan was not run again.
 
 ## Outages
 
-`scripts/outages CATENA DIR CASE`, at `34d5b07`. With a server frozen, the longest read of clean chunks took 63-64 ms in three runs. A minute with both
+`testing/measure/outages CATENA DIR CASE`, at `34d5b07`. With a server frozen, the longest read of clean chunks took 63-64 ms in three runs. A minute with both
 managers frozen, or two etcd members, stalled calls for that minute; none failed, and no chain changed. Again at `32a3ac5`, on a busy machine: 70 ms, and the same.
 
 ## A saturated processor
@@ -77,7 +77,7 @@ Ten minutes of the main job beside four spinning processes for each core. No cha
 
 ## Chaos, and Linux 7.3
 
-| `catena lab chaos` | Kernel | Faults | Calls | Violations |
+| `catena-test chaos` | Kernel | Faults | Calls | Violations |
 |---|---|---|---|---|
 | `7db6e96`, one lab, stopped after 69 minutes | 6.18 | 421 | not totalled | 0 |
 | `aa73ae9`, single faults of servers and leaders; longest call 2.18 s | 6.18 | 88 | 1.35 M | 0 |

@@ -12,7 +12,7 @@ it is read more often than the block that it would replace. This replaces `sendf
 servers spend 0.52 CPU-s on each GiB, where they spent 0.94. In one run on a busy Zen 5 VM, the rate rose from 10.1 to 15.8 GiB/s, at 0.20 CPU-s.
 
 The *ceiling* is a C program that does the least that a networked FUSE file system can do for such a read: no replicas, no metadata, one
-`O_DIRECT` read, one `vmsplice` and one checksum. The drives are ext4 on loop devices in memory, as in `scripts/from-drives`.
+`O_DIRECT` read, one `vmsplice` and one checksum. The drives are ext4 on loop devices in memory, as in `testing/measure/from-drives`.
 
 ## When may a lent page be reused?
 
@@ -86,7 +86,7 @@ Unless a row says otherwise: a quiet 32-core AMD EPYC VM (Zen 3, Linux 6.18), th
 ### From twelve drives in memory
 
 `fio` reads 1-8 MiB at random through three mounts, from a 12 GiB corpus. The caches hold a tenth of it. The first three rows ran in turn.
-`scripts/from-drives --gib 12 read --readers 48` makes the same load with our own benchmark.
+`testing/measure/from-drives --gib 12 read --readers 48` makes the same load with our own benchmark.
 
 | | GiB/s | p99, ms | Servers, CPU-s/GiB | From the drives |
 |---|---|---|---|---|
@@ -106,7 +106,7 @@ on that machine:** 0.35 CPU-s/GiB on the servers, and three times the best peer,
 
 ### Training
 
-`scripts/from-drives train --access direct` finds the peak. The faults ran at 70% of it, with `--gib 6 --servers 4 --fault kill` or `hang`, and
+`testing/measure/from-drives train --access direct` finds the peak. The faults ran at 70% of it, with `--gib 6 --servers 4 --fault kill` or `hang`, and
 `--gibps 5.48 --seconds 15`. Every run includes a checkpoint and its restore, and each fault's rebuild took 6 s.
 
 | | GiB/s | Accelerators, % | Read p99.9, ms | Longest read, ms |
@@ -120,7 +120,7 @@ restoring a checkpoint. With 48 readers and no checkpoint they kept 96%, and the
 
 ### From a real disk
 
-`scripts/server-reads --mib 2048 disk-16 disk-64`, with no cache. `fio` ran on plain files just before and just after, and the disk drifted.
+`testing/measure/server-reads --mib 2048 disk-16 disk-64`, with no cache. `fio` ran on plain files just before and just after, and the disk drifted.
 
 | | Catena, GiB/s | `fio` before | `fio` after |
 |---|---|---|---|
@@ -137,13 +137,13 @@ We first measured twice the rate of `fio` on another machine. Its buffers were 4
 |---|---|---|
 | `catena bench read`, GiB/s | 11.5, 12.6, 12.6 | 12.5, 12.6, 12.1 |
 | The same with `--size 4K`, thousands a second | 48, 49, 49; once 60 | 53, 52, 53; once 50 |
-| `scripts/hot-chunks --seconds 6 mounts-64k`: reads, writes a second | 77,078 and 1,167; 77,130 and 1,128 | 80,144 and 1,172; 79,565 and 1,175 |
+| `testing/measure/hot-chunks --seconds 6 mounts-64k`: reads, writes a second | 77,078 and 1,167; 77,130 and 1,128 | 80,144 and 1,172; 79,565 and 1,175 |
 | `mounts-4m` | 1,551 and 12; 1,588 and 13 | 3,235 and 25; 3,355 and 23 |
 
 The hot chunks' phases are short, and the old path was still loading in them, which flatters the last row. Of that script's own limits, the new
 path missed two in the first run and none in the second: reads kept 74% of their rate alone, and queries rose from 18 to 69 a second.
 
-`scripts/server-reads zipf-4m zipf-1m` gives the hit rate under Zipf 0.99, in percent, and beside it the best fixed choice for the same reads:
+`testing/measure/server-reads zipf-4m zipf-1m` gives the hit rate under Zipf 0.99, in percent, and beside it the best fixed choice for the same reads:
 
 | Pieces | Warm | Just after a scan | Just after a checkpoint |
 |---|---|---|---|

@@ -25,7 +25,7 @@ the main address.
 
 ## Measured
 
-`scripts/two-networks`: three servers in network namespaces, each with two interfaces of 400 Mbit/s, four mounts, and data in memory.
+`testing/measure/two-networks`: three servers in network namespaces, each with two interfaces of 400 Mbit/s, four mounts, and data in memory.
 The links carry 143 MiB/s of reads with one interface each. Three runs, on a machine that was busy with other work:
 
 | MiB/s | One interface | Both | One server's second interface fails after 2 s |

@@ -12,7 +12,7 @@ checkpoint, append to one log, and die halfway; a reader must see no torn write 
 
 A write that starts inside the file and ends past it takes ownership instead; slices never do that. *What we missed:* a
 reader that learns the size, and reads after the file has grown, can still cut a later overwrite in two. The client now confirms the size
-after a short read. `catena lab chaos` then found the same tear inside one mount, between an owner's reader and its writer.
+after a short read. `catena-test chaos` then found the same tear inside one mount, between an owner's reader and its writer.
 
 **Appends** go through the leader, which writes each batch past the end and commits the size together with the calls'
 identities. A durable mark comes first, so that its successor knows to fence the last chunk before it appends. (Since

@@ -5,7 +5,7 @@ striped over all chains runs at that drive's speed. Acknowledging at two of thre
 
 The rules for probes and demotion below have since become part of [one mechanism for drives and links](faulty-parts.md).
 
-`scripts/slow-disks` repeats the measurements: 12 servers of 2 drives at 50 MiB/s, on tmpfs, 2 mounts. Each trial starts a fresh
+`testing/measure/slow-disks` repeats the measurements: 12 servers of 2 drives at 50 MiB/s, on tmpfs, 2 mounts. Each trial starts a fresh
 lab, measures it healthy, slows random drives to a tenth without warning, and measures again. Every byte is restored and checked. The
 machine was at a load of 60 to 180 on 32 cores, but the throttle was the limit: a healthy 2 GiB checkpoint takes 5.3 to 5.8 s, which
 is 89 to 97% of a third of the drives' bandwidth.
@@ -98,12 +98,12 @@ happen again, but the cause was plain in 64 probes under the same load: they too
 twice that wait, since the threads ahead of it at the drive wait too. Its peers' probes are not, which errs on the side of keeping it.
 
 Giving no verdicts while a server is starved was rejected: on a small, busy machine a drive that is really slow would stay for ever. With the excuse,
-`scripts/slow-disks one-slow` gave 1.09, 1.07 and 1.10 at a load of over 100. Doubts are still raised, and a probe clears them in about 0.2 s.
+`testing/measure/slow-disks one-slow` gave 1.09, 1.07 and 1.10 at a load of over 100. Doubts are still raised, and a probe clears them in about 0.2 s.
 
 ## Checked
 
-`catena lab chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation; today, seed 3:
-128,000 calls, 17 faults, none. `scripts/slow-disks killed --checkpoint-mib 1024` kills a server while a checkpoint is being hedged around a slow
+`catena-test chaos DIR --faults slow,kill --on storage --ignore-stalls`, seeds 1 and 2: 590,000 calls, 47 faults, no violation; today, seed 3:
+128,000 calls, 17 faults, none. `testing/measure/slow-disks killed --checkpoint-mib 1024` kills a server while a checkpoint is being hedged around a slow
 drive. In three runs every byte was restored, and 3 s after the recovery no copy was left. The
 simulator slows drives and answers probes; 20,000 seeds pass, with 780 slow members evicted. It found that a drive in doubt with fewer than
 two peers left could never be cleared. It also [races new chunks](simulator.md#files-late-binding-and-shared-fetches) over its chains.

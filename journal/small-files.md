@@ -5,7 +5,7 @@ durable steps in a row: its name, its bytes, its size. And `stat` ran at 26,000 
 
 Figures are from a quiet 32-core VM with the lab on its disk, three runs each, in turn, unless they say otherwise.
 
-    scripts/measure-small-files MOUNT MOUNT 8 2        # the second line; a fresh lab's first is a twentieth to a tenth slower
+    testing/measure/measure-small-files MOUNT MOUNT 8 2        # the second line; a fresh lab's first is a twentieth to a tenth slower
     catena bench metadata MOUNT MOUNT --seconds 2
 
 | | Before (2338d52) | After (af9fce4) |

@@ -79,7 +79,7 @@ both. Passing the window alone changed nothing that we could see. Passing the bu
 
 ## Beside the peers
 
-`scripts/measure-small-operations MOUNT MOUNT` with `SECONDS_EACH=1`, and the workload above. Six servers on one disk, one system after
+`testing/measure/measure-small-operations MOUNT MOUNT` with `SECONDS_EACH=1`, and the workload above. Six servers on one disk, one system after
 another, twice, at load averages of 20 to 50 from other work: take only large ratios from this. The first round was a few commits earlier.
 
 | | Catena | MooseFS | GlusterFS | CephFS |

@@ -10,7 +10,7 @@ Catena reached about 60% of what plain TCP carries between the same machines. Th
 ## How it was measured
 
 Four servers, four hosts and a control machine, as VMs of four cores. Their traffic passes through a tunnel that runs on
-those cores, and its speed differs by up to 2.6 times between machines and drifts from minute to minute. So `scripts/plain-tcp` ran
+those cores, and its speed differs by up to 2.6 times between machines and drifts from minute to minute. So `testing/measure/plain-tcp` ran
 just before each benchmark, in the same pattern as the benchmark's traffic. The reads came from the servers' memory, and the hosts kept nothing.
 
     catena bench read --readers 8 --data 1G --seconds 6 --ranks 4 ...

@@ -1,8 +1,8 @@
 """Compares the package with the mount on a running lab, three times each in turn. Every byte is checked.
 
 catena lab up /dev/shm/lab
-scripts/python scripts/measure-python.py /dev/shm/lab reads
-scripts/python --pytorch scripts/measure-python.py /dev/shm/lab save
+scripts/python testing/measure/measure-python.py /dev/shm/lab reads
+scripts/python --pytorch testing/measure/measure-python.py /dev/shm/lab save
 """
 
 import argparse

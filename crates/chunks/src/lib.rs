@@ -59,7 +59,7 @@ pub use reader::{Loan, Part, READ_BUFFER_BYTES, Reader};
 pub use scrub::{ScrubPlace, Scrubbed};
 pub use throttle::THROTTLE_FILE;
 
-/// What `fuzz/` needs to tamper with a drive.
+/// What `testing/fuzz` needs to tamper with a drive.
 #[cfg(fuzzing)]
 pub mod fuzzing {
     pub use crate::record::{Change, Key, Record};

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-/// Sets the default for every new lab, including those that tests, `lab races` and `lab chaos` start.
+/// Sets the default for every new lab, including those that tests, `catena-test races` and `catena-test chaos` start.
 const VARIABLE: &str = "CATENA_LAB_CONFINE_MOUNTS";
 const CAP_SYS_PTRACE: libc::c_ulong = 19;
 

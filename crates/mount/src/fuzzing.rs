@@ -1,4 +1,4 @@
-//! The adapter without a kernel, for `fuzz/`.
+//! The adapter without a kernel, for `testing/fuzz`.
 
 use std::cell::RefCell;
 use std::sync::Arc;

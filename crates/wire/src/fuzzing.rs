@@ -1,4 +1,4 @@
-//! Connections whose opening stops part of the way, for `fuzz/`.
+//! Connections whose opening stops part of the way, for `testing/fuzz`.
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,4 +1,4 @@
-//! `catena lab fleet`: a cluster of the full size on one machine, with little data.
+//! `catena-test fleet`: a cluster of the full size on one machine, with little data.
 //!
 //! Servers are the lab's ordinary processes. Clients are the real library, a few dozen to a process
 //! (`hosts`), each with its own connections, session and chain table. They read and write throughout, and

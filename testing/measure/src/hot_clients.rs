@@ -1,5 +1,5 @@
 //! The workload of `catena bench hot`, with a chunk client for each reader and writer, so that nothing is
-//! shared on their side. `scripts/hot-chunks` builds and runs it.
+//! shared on their side. `testing/measure/hot-chunks` builds and runs it.
 //!
 //! Each piece has one writer. So a history is linearizable exactly if every read is whole, no older than what
 //! had been written or read when it began, and no newer than what was being written when it ended.

@@ -1,6 +1,6 @@
 //! Measures repair on throwaway labs whose drives are throttled, so that they and not the machine set the pace.
 //!
-//! `scripts/measure-resync` builds and runs it. With `TMPDIR=/dev/shm` no real disk takes part.
+//! `testing/measure/measure-resync` builds and runs it. With `TMPDIR=/dev/shm` no real disk takes part.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! Short runs of `catena lab chaos`. Each ends with SIGKILL for every process, a restart and an audit.
+//! Short runs of `catena-test chaos`. Each ends with SIGKILL for every process, a restart and an audit.
 //!
 //! Stalls are reported but not judged, since tests must pass on a machine that is too busy to keep time.
 

@@ -1,4 +1,4 @@
-//! `catena lab fleet`, at the smallest size that has racks.
+//! `catena-test fleet`, at the smallest size that has racks.
 
 use std::process::Command;
 

@@ -1,4 +1,4 @@
-//! A short run of `catena lab races`.
+//! A short run of `catena-test races`.
 
 use std::process::Command;
 

@@ -1,4 +1,4 @@
-//! Measures the metadata service of a running lab that has etcd. `scripts/measure-volumes` runs it.
+//! Measures the metadata service of a running lab that has etcd. `testing/measure/measure-volumes` runs it.
 
 mod bulk;
 mod clients;
