@@ -1,18 +1,21 @@
-//! Whether some order of concurrent steps keeps to the clock and is legal for a model.
+//! Decides whether a history is linearizable: whether some order of its steps respects real time and is legal for a
+//! sequential [`Model`].
 //!
-//! This is Wing and Gong's search, with Lowe's memory of the situations that have already failed.
+//! This is Wing and Gong's search (1993). It never visits a situation twice (Lowe, 2017). A situation lists only the
+//! steps that are in progress, so a long history with few concurrent steps takes time in proportion to its length.
 
 use std::collections::HashSet;
 use std::hash::Hash;
 use std::ops::Range;
 use std::time::Duration;
 
-/// Beyond this many, a search gives up. Appends that nobody reads for long can be ordered in too many ways.
-const SITUATIONS_MAX: usize = 200_000;
-
 /// An object, as a single machine would keep it.
 pub trait Model: Clone + Default + Eq + Hash {
+    /// One operation on the object, together with its answer.
     type Step: Clone;
+
+    /// The search gives up after this many situations. Appends that nobody reads for long can be ordered in too many ways.
+    const SITUATIONS_MAX: usize = 200_000;
 
     /// Returns false if the step could not have had its answer in this state.
     fn apply(&mut self, step: &Self::Step) -> bool;
@@ -20,6 +23,7 @@ pub trait Model: Clone + Default + Eq + Hash {
     fn only_looks(step: &Self::Step) -> bool;
 }
 
+/// A step, and when it ran.
 #[derive(Clone)]
 pub struct Event<Step> {
     /// The index of the call that it is a part of.
@@ -31,20 +35,35 @@ pub struct Event<Step> {
     pub is_optional: bool,
 }
 
+/// What [`judge`] found.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
+    /// The history is linearizable.
     Explained,
+    /// The search reached [`Model::SITUATIONS_MAX`].
     Undecided,
     /// These calls have no order.
     Wrong(Vec<usize>),
 }
 
+/// What [`search`] found.
+pub enum Outcome<M> {
+    /// The history is linearizable.
+    Ordered,
+    /// The search reached [`Model::SITUATIONS_MAX`].
+    GaveUp,
+    /// There is no order. The longest legal prefix of one ends in `state`, which fits none of the `calls` in progress.
+    Stuck { state: M, calls: Vec<usize> },
+}
+
+/// Searches, and reduces a wrong history to the few calls that prove it wrong. That repeats the search once for each
+/// event, so use [`search`] for a long history.
 pub fn judge<M: Model>(mut events: Vec<Event<M::Step>>) -> Verdict {
     events.sort_by_key(|event| event.time.start);
-    match has_order::<M>(&events) {
-        Some(true) => Verdict::Explained,
-        None => Verdict::Undecided,
-        Some(false) => Verdict::Wrong(shrink::<M>(events).iter().map(|event| event.call).collect()),
+    match search::<M>(&events) {
+        Outcome::Ordered => Verdict::Explained,
+        Outcome::GaveUp => Verdict::Undecided,
+        Outcome::Stuck { .. } => Verdict::Wrong(shrink::<M>(events).iter().map(|event| event.call).collect()),
     }
 }
 
@@ -53,7 +72,7 @@ fn shrink<M: Model>(mut events: Vec<Event<M::Step>>) -> Vec<Event<M::Step>> {
     for index in (0..events.len()).rev() {
         if M::only_looks(&events[index].step) {
             let look = events.remove(index);
-            if has_order::<M>(&events) != Some(false) {
+            if !is_wrong::<M>(&events) {
                 events.insert(index, look);
             }
         }
@@ -61,39 +80,68 @@ fn shrink<M: Model>(mut events: Vec<Event<M::Step>>) -> Vec<Event<M::Step>> {
     let looks = events.iter().filter(|event| M::only_looks(&event.step));
     let last = looks.map(|look| look.time.end).max().unwrap_or(Duration::MAX);
     let early = Vec::from_iter(events.iter().filter(|event| event.time.start <= last).cloned());
-    if has_order::<M>(&early) == Some(false) { early } else { events }
+    if is_wrong::<M>(&early) { early } else { events }
 }
 
-/// The events are sorted by their starts.
-fn has_order<M: Model>(events: &[Event<M::Step>]) -> Option<bool> {
-    let first = (Vec::from_iter(0..events.len() as u16), M::default());
-    let (mut seen, mut open) = (HashSet::new(), vec![first]);
-    while let Some((left, state)) = open.pop() {
-        let event = |place: usize| &events[usize::from(left[place])];
-        let Some(deadline) = (0..left.len()).map(|place| event(place).time.end).min() else {
-            return Some(true);
-        };
-        let due = 0..left.partition_point(|&index| events[usize::from(index)].time.start <= deadline);
-        let after = |place: usize| {
-            let mut state = state.clone();
-            state.apply(&event(place).step).then_some((place, state))
-        };
-        // A look that fits now can never be better placed later.
-        let look = due.clone().filter(|&place| M::only_looks(&event(place).step)).find_map(after);
-        let moves = look.map(|look| vec![look]).unwrap_or_else(|| {
-            let skips =
-                due.clone().filter(|&place| event(place).is_optional).map(|place| (place, state.clone()));
-            skips.chain(due.clone().rev().filter_map(after)).collect()
-        });
-        for (place, state) in moves {
-            let situation = ([&left[..place], &left[place + 1..]].concat(), state);
-            if seen.insert(situation.clone()) {
-                open.push(situation);
-            }
+fn is_wrong<M: Model>(events: &[Event<M::Step>]) -> bool {
+    matches!(search::<M>(events), Outcome::Stuck { .. })
+}
+
+/// Searches for an order, starting from the model's default state. The events must be sorted by their starts.
+pub fn search<M: Model>(events: &[Event<M::Step>]) -> Outcome<M> {
+    assert!(events.is_sorted_by_key(|event| event.time.start));
+    let mut furthest = Situation::new(events, 0, Vec::new(), M::default());
+    let (mut seen, mut open) = (HashSet::new(), vec![furthest.clone()]);
+    while let Some(situation) = open.pop() {
+        if situation.due.is_empty() {
+            return Outcome::Ordered;
         }
-        if seen.len() > SITUATIONS_MAX {
-            return None;
+        open.extend(situation.successors(events).into_iter().filter(|next| seen.insert(next.clone())));
+        if seen.len() > M::SITUATIONS_MAX {
+            return Outcome::GaveUp;
         }
+        furthest = std::cmp::max_by_key(furthest, situation, |it| it.begun - it.due.len());
     }
-    Some(false)
+    let calls = furthest.due.iter().map(|&index| events[index].call).collect();
+    Outcome::Stuck { state: furthest.state, calls }
+}
+
+/// A point in the search. The order so far holds the first `begun` events, except for those that are `due`.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Situation<M> {
+    begun: usize,
+    /// The events that may come next: no event outside the order ended before they began.
+    due: Vec<usize>,
+    state: M,
+}
+
+impl<M: Model> Situation<M> {
+    /// Adds to `due` the later events that may now come next.
+    fn new(events: &[Event<M::Step>], mut begun: usize, mut due: Vec<usize>, state: M) -> Self {
+        let mut deadline = due.iter().map(|&index| events[index].time.end).min().unwrap_or(Duration::MAX);
+        while let Some(event) = events.get(begun).filter(|event| event.time.start <= deadline) {
+            deadline = deadline.min(event.time.end);
+            due.push(begun);
+            begun += 1;
+        }
+        Self { begun, due, state }
+    }
+
+    fn successors(&self, events: &[Event<M::Step>]) -> Vec<Self> {
+        let without = |index: usize, state: M| {
+            let rest = self.due.iter().copied().filter(|&other| other != index).collect();
+            Self::new(events, self.begun, rest, state)
+        };
+        let after = |index: usize| {
+            let mut state = self.state.clone();
+            state.apply(&events[index].step).then(|| without(index, state))
+        };
+        let due = self.due.iter().copied();
+        // A step that changes nothing and fits now can never be better placed later.
+        if let Some(next) = due.clone().filter(|&index| M::only_looks(&events[index].step)).find_map(after) {
+            return vec![next];
+        }
+        let optional = due.clone().filter(|&index| events[index].is_optional);
+        optional.map(|index| without(index, self.state.clone())).chain(due.rev().filter_map(after)).collect()
+    }
 }

@@ -1,12 +1,11 @@
 //! Decides whether one chunk's history is linearizable, from what its clients saw and nothing else.
 //!
-//! It searches for an order of the calls that respects real time, and in which a plain array gives the same
-//! answers (Wing and Gong, 1993). A client's calls never overlap, so a point in the search is one position
-//! for each client and the array's contents, and no point is explored twice (Lowe, 2017).
+//! The model is a plain array of cells. [`search`] looks for an order of the calls in which it gives the same answers.
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
+
+use catena_harness::linearizability::{Event, Model, Outcome, search};
 
 /// Names the write that filled a cell. Zero is a gap.
 pub type Tag = u64;
@@ -57,54 +56,47 @@ impl Action {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Point {
-    /// How many of each client's calls are in the order so far.
-    placed: Vec<usize>,
-    contents: Contents,
-}
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Chunk(Contents);
 
-impl Point {
-    fn next_calls<'a>(&self, clients: &'a [Vec<Call>]) -> Vec<(usize, &'a Call)> {
-        let next = clients.iter().zip(&self.placed).enumerate();
-        next.filter_map(|(client, (calls, placed))| Some((client, calls.get(*placed)?))).collect()
+impl Model for Chunk {
+    type Step = Action;
+
+    /// Every history must be decided.
+    const SITUATIONS_MAX: usize = usize::MAX;
+
+    fn apply(&mut self, action: &Action) -> bool {
+        action.apply(&self.0).map(|contents| self.0 = contents).is_some()
     }
 
-    fn successors(&self, next: &[(usize, &Call)]) -> Vec<Self> {
-        let first_end = next.iter().map(|(_, call)| call.ended).min().unwrap_or_default();
-        let mut successors = Vec::new();
-        for (client, call) in next.iter().filter(|(_, call)| call.began <= first_end) {
-            let Some(contents) = call.action.apply(&self.contents) else { continue };
-            let mut placed = self.placed.clone();
-            placed[*client] += 1;
-            // A read changes nothing, so if it fits here there is nothing to gain by putting it later.
-            if matches!(call.action, Action::Read { .. }) {
-                return vec![Self { placed, contents }];
-            }
-            successors.push(Self { placed, contents });
-        }
-        successors
+    fn only_looks(action: &Action) -> bool {
+        matches!(action, Action::Read { .. })
     }
 }
 
 /// Takes each client's calls in order, on a chunk that starts absent. The error shows how far any order gets.
 pub fn check(clients: &[Vec<Call>]) -> Result<(), String> {
-    let mut furthest = Point { placed: vec![0; clients.len()], contents: None };
-    let (mut open, mut seen) = (vec![furthest.clone()], HashSet::new());
-    while let Some(point) = open.pop() {
-        let next = point.next_calls(clients);
-        if next.is_empty() {
-            return Ok(());
+    let (mut calls, mut events) = (Vec::new(), Vec::new());
+    for (client, log) in clients.iter().enumerate() {
+        // A client's calls keep their order even if the clock did not advance between them.
+        let mut earliest = Duration::ZERO;
+        for call in log {
+            let time = call.began.max(earliest)..call.ended.max(earliest);
+            earliest = time.end + Duration::from_nanos(1);
+            events.push(Event { call: calls.len(), step: call.action.clone(), time, is_optional: false });
+            calls.push((client, call));
         }
-        open.extend(point.successors(&next).into_iter().filter(|successor| seen.insert(successor.clone())));
-        furthest = std::cmp::max_by_key(furthest, point, |point| point.placed.iter().sum::<usize>());
     }
-    let next = furthest.next_calls(clients).into_iter();
-    let next: String = next.map(|(client, call)| format!("\n  client {client}: {call:?}")).collect();
-    Err(format!(
-        "not linearizable: with the chunk at {:?}, nothing can come next of{next}",
-        furthest.contents
-    ))
+    events.sort_by_key(|event| event.time.start);
+    match search::<Chunk>(&events) {
+        Outcome::Ordered => Ok(()),
+        Outcome::GaveUp => unreachable!("this search has no limit"),
+        Outcome::Stuck { state: Chunk(contents), calls: next } => {
+            let next = next.into_iter().map(|index| calls[index]);
+            let next: String = next.map(|(client, call)| format!("\n  client {client}: {call:?}")).collect();
+            Err(format!("not linearizable: with the chunk at {contents:?}, nothing can come next of{next}"))
+        }
+    }
 }
 
 mod tests {
