@@ -4,3 +4,4 @@
 
 pub mod linearizability;
 pub mod mapping;
+pub mod python;

@@ -30,7 +30,6 @@ pub trait Descriptor: Send {
 }
 
 /// `st_mode` and `st_size`.
-#[derive(serde::Deserialize)]
 pub struct Status(pub u32, pub u64);
 
 pub fn written(bytes: &[u8], count: usize) -> Reply {

@@ -1,12 +1,11 @@
-//! A host that is a Python process: each call is sent to `python/host.py`, which makes it.
+//! A host that is a Python process, and makes its calls through the package.
 //!
-//! The recorder's clock still times the call, so its interval grows by the trip and stays true. The package
-//! has no `O_SYNC` or `O_DIRECT`: one becomes an `fsync` within the call, the other a batched read.
+//! `O_SYNC` becomes an `fsync` within the call, and `O_DIRECT` a batched read.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::os::unix::net::UnixStream;
+use std::io;
 use std::path::PathBuf;
 
+use catena_harness::python::{Connection, Stat};
 use rustix::fs::FlockOperation;
 use rustix::io::{Errno, Result};
 use serde::de::DeserializeOwned;
@@ -14,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::LockStyle;
 use super::host::{Descriptor, Host, Status, written};
-use crate::history::{Flush, Kind, Mode, Reply};
+use crate::history::{Access, Flush, Kind, Mode, Reply};
 
 pub struct Package {
     pub socket: PathBuf,
@@ -22,79 +21,62 @@ pub struct Package {
     pub root: String,
 }
 
-struct Connection {
-    stream: UnixStream,
+struct File {
+    connection: Connection,
     reads_in_batches: bool,
 }
 
-impl Package {
-    fn connect(&self, reads_in_batches: bool) -> Result<Connection> {
-        let stream = UnixStream::connect(&self.socket).map_err(|_| Errno::NOTCONN)?;
-        Ok(Connection { stream, reads_in_batches })
-    }
+fn errno(error: io::Error) -> Errno {
+    Errno::from_io_error(&error).expect("a connection fails only with an errno")
+}
 
+fn status(stat: Stat) -> Status {
+    Status(stat.mode, stat.size)
+}
+
+impl Package {
     fn place(&self, path: &str) -> String {
         format!("{}/{path}", self.root)
     }
 
     fn call<T: DeserializeOwned>(&self, name: &str, arguments: Value) -> Result<T> {
-        self.connect(false)?.call(name, arguments)
-    }
-}
-
-impl Connection {
-    fn call<T: DeserializeOwned>(&self, name: &str, arguments: Value) -> Result<T> {
-        self.transfer(name, arguments, &[], &mut []).map(|(value, _)| value)
-    }
-
-    /// Gives the answer, and how many bytes came with it. A host that is gone is `ENOTCONN`, as a mount is.
-    fn transfer<T: DeserializeOwned>(
-        &self,
-        name: &str,
-        arguments: Value,
-        sent: &[u8],
-        received: &mut [u8],
-    ) -> Result<(T, usize)> {
-        let mut exchange = || -> io::Result<(i32, Value, usize)> {
-            (&self.stream).write_all(format!("{}\n", json!([name, arguments, sent.len()])).as_bytes())?;
-            (&self.stream).write_all(sent)?;
-            let (mut reader, mut line) = (BufReader::new(&self.stream), String::new());
-            reader.read_line(&mut line)?;
-            let (errno, value, length) = serde_json::from_str(&line)?;
-            reader.read_exact(&mut received[..length])?;
-            Ok((errno, value, length))
-        };
-        match exchange().map_err(|_| Errno::NOTCONN)? {
-            (0, value, length) => {
-                Ok((serde_json::from_value(value).expect("the host keeps to its form"), length))
-            }
-            (errno, ..) => Err(Errno::from_raw_os_error(errno)),
-        }
+        Connection::new(&self.socket).and_then(|connection| connection.call(name, arguments)).map_err(errno)
     }
 }
 
 impl Host for Package {
     fn open(&self, path: &str, mode: Mode) -> Result<Box<dyn Descriptor>> {
-        let connection = self.connect(mode.direct)?;
-        connection
-            .call::<()>("open", json!([self.place(path), mode.access, mode.flush != Flush::OnRequest]))?;
-        Ok(Box::new(connection))
+        let modes: &[&str] = match mode.access {
+            Access::Create => &["x+b", "r+b"],
+            Access::Read => &["rb"],
+            Access::Append => &["ab"],
+            Access::Update => &["r+b"],
+        };
+        let connection = Connection::new(&self.socket).map_err(errno)?;
+        let arguments = json!([self.place(path), modes, mode.flush != Flush::OnRequest]);
+        connection.call::<()>("open", arguments).map_err(errno)?;
+        Ok(Box::new(File { connection, reads_in_batches: mode.direct }))
     }
 
     fn lstat(&self, path: &str) -> Result<Status> {
-        self.call("lstat", json!([self.place(path)]))
+        self.call("lstat", json!([self.place(path)])).map(status)
     }
 
     fn list(&self, path: &str) -> Result<Vec<String>> {
-        self.call("list", json!([self.place(path)]))
+        self.call("listdir", json!([self.place(path)]))
     }
 
     fn make(&self, path: &str, kind: Kind) -> Result<()> {
-        self.call("make", json!([self.place(path), kind]))
+        let name = match kind {
+            Kind::File => "mknod",
+            Kind::Directory => "mkdir",
+            Kind::Symlink => "symlink",
+        };
+        self.call(name, json!([self.place(path)]))
     }
 
     fn remove(&self, path: &str, kind: Kind) -> Result<()> {
-        self.call("remove", json!([self.place(path), kind]))
+        self.call(if kind == Kind::Directory { "rmdir" } else { "unlink" }, json!([self.place(path)]))
     }
 
     fn link(&self, _: &str, _: &str) -> Result<()> {
@@ -102,7 +84,7 @@ impl Host for Package {
     }
 
     fn rename(&self, path: &str, to: &str) -> Result<()> {
-        self.call("rename", json!([self.place(path), self.place(to)]))
+        self.call("rename", json!([self.place(path), self.place(to), true]))
     }
 
     fn chmod(&self, path: &str, permissions: u32) -> Result<()> {
@@ -110,30 +92,34 @@ impl Host for Package {
     }
 }
 
-impl Descriptor for Connection {
+impl Descriptor for File {
     fn write(&self, bytes: &[u8], offset: u64) -> Result<Reply> {
-        self.transfer("write", json!([offset]), bytes, &mut []).map(|(count, _)| written(bytes, count))
+        let (count, _) = self.connection.transfer("write", json!([offset]), bytes, &mut []).map_err(errno)?;
+        Ok(written(bytes, count))
     }
 
     fn append(&self, bytes: &[u8]) -> Result<Reply> {
-        self.transfer("append", json!([]), bytes, &mut []).map(|(offset, _)| Reply::Landed(offset))
+        let (offset, _) = self.connection.transfer("append", json!([]), bytes, &mut []).map_err(errno)?;
+        Ok(Reply::Landed(offset))
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64) -> Result<usize> {
-        let arguments = json!([offset, bytes.len(), self.reads_in_batches]);
-        self.transfer("read", arguments, &[], bytes).map(|((), count)| count)
+        let name = if self.reads_in_batches { "read_batch" } else { "read" };
+        let ((), count) =
+            self.connection.transfer(name, json!([offset, bytes.len()]), &[], bytes).map_err(errno)?;
+        Ok(count)
     }
 
     fn stat(&self) -> Result<Status> {
-        self.call("stat", json!([]))
+        self.connection.call("fstat", json!([])).map(status).map_err(errno)
     }
 
     fn truncate(&self, size: u64) -> Result<()> {
-        self.call("truncate", json!([size]))
+        self.connection.call("truncate", json!([size])).map_err(errno)
     }
 
     fn sync(&self, _: bool) -> Result<()> {
-        self.call("sync", json!([]))
+        self.connection.call("sync", json!([])).map_err(errno)
     }
 
     fn lock(&self, _: LockStyle, _: FlockOperation) -> Result<()> {
@@ -141,6 +127,6 @@ impl Descriptor for Connection {
     }
 
     fn close(self: Box<Self>) -> Result<()> {
-        self.call("close", json!([]))
+        self.connection.call("close", json!([])).map_err(errno)
     }
 }

@@ -1,19 +1,16 @@
-//! A Python process that uses the package. Each call goes over a Unix socket to `package.py`, which makes it.
-//!
-//! Calls are timed on this side, so their intervals grow by the trip and still contain the real call.
+//! A host that is a Python process, and makes its calls through the package.
 
-use std::io::{BufRead, BufReader, Error, Read, Result, Write};
-use std::os::unix::net::UnixStream;
+use std::io::{BufRead, BufReader, Error, Result};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 
 use anyhow::{Context, ensure};
 use catena_client::{LockKind, RenameMode};
+use catena_harness::python::{self, Connection, Stat};
 use catena_lab::Lab;
 use catena_wire::Role;
 use rustix::fs::FallocateFlags;
-use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{File, Folder, Status};
 use crate::history::{Opening, Request};
@@ -29,16 +26,18 @@ impl Interpreter {
     pub fn start(python: &Path, lab: &Lab, name: &str) -> anyhow::Result<Self> {
         let socket = lab.directory().root().join(format!("{name}.socket"));
         let managers = Vec::from_iter(lab.plan().managers().iter().map(ToString::to_string));
-        let mut command = Command::new(python);
-        command.args(["-I", "-c", include_str!("package.py")]).arg(&socket);
-        command
-            .env("CATENA_MANAGERS", managers.join(","))
-            .env("CATENA_CREDENTIALS", lab.credentials(Role::Client));
+        let credentials = lab.credentials(Role::Client);
+        let mut command = python::command(python, &socket, &managers.join(","), &credentials, json!({}));
         let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut process = spawned.with_context(|| format!("cannot run {}", python.display()))?;
         let mut line = String::new();
         BufReader::new(process.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
-        ensure!(line == "ready\n", "{name} did not start; check that {} has the package", python.display());
+        let advice = format!("{name} did not start; check that {} has the package", python.display());
+        ensure!(line.trim_end() == python::LISTENING, advice);
+        let connection = Connection::new(&socket)?;
+        // New files get mode 600, as on the other hosts.
+        connection.call::<()>("umask", json!([0o066]))?;
+        connection.call::<Stat>("stat", json!(["/"]))?;
         Ok(Self { _process: process, socket })
     }
 }
@@ -67,37 +66,8 @@ fn unsupported<T>() -> Result<T> {
     Err(Error::from_raw_os_error(libc::ENOTSUP))
 }
 
-fn status((inode, size, links, permissions): (u64, u64, u32, u16)) -> Status {
-    Status { inode, size, links, permissions }
-}
-
-struct Connection(UnixStream);
-
-impl Connection {
-    fn call<T: DeserializeOwned>(&self, name: &str, arguments: Value) -> Result<T> {
-        self.transfer(name, arguments, &[], &mut []).map(|(value, _)| value)
-    }
-
-    /// Returns the answer, and how many bytes came with it.
-    fn transfer<T: DeserializeOwned>(
-        &self,
-        name: &str,
-        arguments: Value,
-        sent: &[u8],
-        received: &mut [u8],
-    ) -> Result<(T, usize)> {
-        let request = format!("{}\n", json!([name, arguments, sent.len()]));
-        (&self.0).write_all(&[request.as_bytes(), sent].concat())?;
-        let (mut reader, mut line) = (BufReader::new(&self.0), String::new());
-        reader.read_line(&mut line)?;
-        let (errno, value, length): (i32, Value, usize) = serde_json::from_str(&line)?;
-        reader.read_exact(&mut received[..length])?;
-        if errno == 0 {
-            Ok((serde_json::from_value(value)?, length))
-        } else {
-            Err(Error::from_raw_os_error(errno))
-        }
-    }
+fn status(Stat { inode, size, links, mode }: Stat) -> Status {
+    Status { inode, size, links, permissions: (mode & 0o7777) as u16 }
 }
 
 pub struct Directory {
@@ -109,7 +79,7 @@ pub struct Directory {
 impl Directory {
     pub fn enter(interpreter: &Interpreter, name: &str, new: bool) -> Result<Self> {
         let (socket, path) = (interpreter.socket.clone(), format!("/{name}"));
-        let connection = Connection(UnixStream::connect(&socket)?);
+        let connection = Connection::new(&socket)?;
         if new {
             connection.call::<()>("mkdir", json!([path]))?;
         }
@@ -131,13 +101,13 @@ impl Folder for Directory {
             Opening { truncate: false, .. } => "r+b",
             _ => return unsupported(),
         };
-        let connection = Connection(UnixStream::connect(&self.socket)?);
-        let inode = connection.call("open", json!([self.path_of(name), mode, opening.sync]))?;
+        let connection = Connection::new(&self.socket)?;
+        let inode = connection.call("open_inode", json!([self.path_of(name), mode, opening.sync]))?;
         Ok(Box::new(Descriptor { connection, inode }))
     }
 
     fn find(&self, name: &str) -> Result<Status> {
-        self.connection.call("find", json!([self.path_of(name)])).map(status)
+        self.connection.call("stat", json!([self.path_of(name)])).map(status)
     }
 
     fn unlink(&self, name: &str) -> Result<()> {
@@ -153,7 +123,7 @@ impl Folder for Directory {
     }
 
     fn list(&self) -> Result<Vec<(String, u64)>> {
-        self.connection.call("list", json!([self.path]))
+        self.connection.call("scan", json!([self.path]))
     }
 
     fn remove(&self) -> Result<()> {
@@ -176,7 +146,7 @@ impl File for Descriptor {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.connection.transfer("write", json!([offset]), bytes, &mut []).map(|((), _)| ())
+        self.connection.transfer("write", json!([offset]), bytes, &mut []).map(|(_count, _): (usize, _)| ())
     }
 
     fn append(&self, bytes: &[u8], _asks_where: bool) -> Result<Option<u64>> {
@@ -184,7 +154,7 @@ impl File for Descriptor {
     }
 
     fn stat(&self) -> Result<Status> {
-        self.connection.call("stat", json!([])).map(status)
+        self.connection.call("fstat", json!([])).map(status)
     }
 
     fn truncate(&self, size: u64) -> Result<()> {

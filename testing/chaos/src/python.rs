@@ -1,11 +1,11 @@
 //! Hosts that use the Python package. Each mount has one for a *twin*, which is killed and frozen with it.
 
-use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::Result;
+use catena_harness::python;
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::helper::Helper;
 
@@ -25,7 +25,7 @@ pub struct Contact {
 
 /// Without an interpreter there are none, and nothing here does anything.
 pub struct Twins {
-    interpreter: Option<OsString>,
+    interpreter: Option<PathBuf>,
     contact: Contact,
     round: PathBuf,
     running: Vec<Option<Helper>>,
@@ -46,12 +46,11 @@ impl Twins {
         let socket = socket(&self.round, mount);
         // Only one that was killed has left its socket.
         let _ = std::fs::remove_file(&socket);
-        let mut command = Command::new(interpreter);
-        command.args(["-I", "-c", include_str!("host.py")]).arg(socket);
-        command.env("CATENA_MANAGERS", &self.contact.managers);
-        command.env("CATENA_CREDENTIALS", &self.contact.credentials);
+        let Contact { managers, credentials } = &self.contact;
+        let command =
+            python::command(interpreter, &socket, managers, credentials, json!({ "wait_seconds": 300 }));
         let mut twin = Helper::spawn(&format!("python-{mount}"), command, &self.round)?;
-        twin.await_sign(|output| output.contains("listening"))?;
+        twin.await_sign(|output| output.contains(python::LISTENING))?;
         self.running[usize::from(mount)] = Some(twin);
         Ok(())
     }
