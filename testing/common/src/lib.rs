@@ -5,3 +5,4 @@
 pub mod linearizability;
 pub mod mapping;
 pub mod python;
+pub mod workers;

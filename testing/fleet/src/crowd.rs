@@ -1,12 +1,10 @@
 //! Starts the processes of clients, and gives orders to all of them at once.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
 use std::ops::Range;
-use std::path::PathBuf;
-use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use catena_harness::workers::Workers;
 use catena_lab::Lab;
 use catena_wire::Role;
 
@@ -15,14 +13,10 @@ use crate::hosts::{Order, Tally};
 /// With a lane to each of 240 servers, they fit the 20,000 open files that some containers allow.
 const CLIENTS_IN_A_PROCESS: u32 = 50;
 
-pub struct Crowd(Vec<Hosts>);
-
-struct Hosts {
-    process: Child,
-    orders: ChildStdin,
-    answers: BufReader<ChildStdout>,
-    numbers: Range<u32>,
-    log: PathBuf,
+pub struct Crowd {
+    workers: Workers,
+    /// The clients of each worker.
+    numbers: Vec<Range<u32>>,
 }
 
 impl Crowd {
@@ -30,11 +24,16 @@ impl Crowd {
         // Even shares leave no client without a neighbour to audit it.
         let processes = clients.div_ceil(CLIENTS_IN_A_PROCESS);
         let first = |process| (u64::from(clients) * u64::from(process) / u64::from(processes)) as u32;
-        let start = |process| {
-            let log = lab.directory().logs().join(format!("hosts-{process}.log"));
-            Hosts::start(first(process)..first(process + 1), log)
-        };
-        (0..processes).map(start).collect::<Result<_>>().map(Self)
+        let program = std::env::current_exe()?;
+        let workers = Workers::start((0..processes).map(|process| {
+            let mut command = Command::new(&program);
+            command.arg("hosts");
+            (command, lab.directory().logs().join(format!("hosts-{process}.log")))
+        }))?;
+        Ok(Self {
+            workers,
+            numbers: (0..processes).map(|process| first(process)..first(process + 1)).collect(),
+        })
     }
 
     pub fn connect(&mut self, lab: &Lab) -> Result<Tally> {
@@ -51,41 +50,11 @@ impl Crowd {
     }
 
     pub fn process_ids(&self) -> Vec<u32> {
-        self.0.iter().map(|hosts| hosts.process.id()).collect()
+        self.workers.process_ids()
     }
 
     fn order_each(&mut self, order: impl Fn(Range<u32>) -> Order) -> Result<Tally> {
-        for hosts in &mut self.0 {
-            let line = serde_json::to_string(&order(hosts.numbers.clone()))?;
-            writeln!(hosts.orders, "{line}").with_context(|| hosts.obituary())?;
-        }
-        self.0.iter_mut().try_fold(Tally::default(), |tally, hosts| Ok(tally.merge(hosts.answer()?)))
-    }
-}
-
-impl Hosts {
-    fn start(numbers: Range<u32>, log: PathBuf) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.arg("hosts").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(File::create(&log)?);
-        let mut process = command.spawn().context("cannot start a process of clients")?;
-        let (orders, answers) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
-        Ok(Self { process, orders, answers: BufReader::new(answers), numbers, log })
-    }
-
-    fn answer(&mut self) -> Result<Tally> {
-        let mut line = String::new();
-        self.answers.read_line(&mut line)?;
-        serde_json::from_str(&line).ok().with_context(|| self.obituary())
-    }
-
-    fn obituary(&self) -> String {
-        let log = std::fs::read_to_string(&self.log).unwrap_or_default();
-        format!("a client has failed; {} ends: {}", self.log.display(), log.lines().last().unwrap_or(""))
-    }
-}
-
-impl Drop for Hosts {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
+        let tallies = self.workers.order(|index| order(self.numbers[index].clone()))?;
+        Ok(tallies.into_iter().fold(Tally::default(), Tally::merge))
     }
 }

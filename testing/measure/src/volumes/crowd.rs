@@ -1,14 +1,14 @@
 //! Thousands of clients, a few hundred to a process, since one process can have only about 16,000 threads.
 
-use std::io::{BufRead, BufReader, Lines, Write};
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use catena_client::{AttributeChanges, Client, InodeId, OpenOptions, RenameMode};
+use catena_harness::workers::Workers;
 use serde::{Deserialize, Serialize};
 
 use super::clients::{each, shut_down};
@@ -28,49 +28,33 @@ enum Order {
     Open { corpus: InodeId, pause: Duration, span: Duration },
 }
 
-struct Hosts(Vec<(Child, Lines<BufReader<ChildStdout>>)>);
+struct Hosts(Workers);
 
 impl Hosts {
     fn start(rig: &Rig) -> Result<Self> {
-        let start = |first: usize| {
-            let mut command = Command::new(std::env::current_exe()?);
+        let program = std::env::current_exe()?;
+        let command = |first: usize| {
+            let mut command = Command::new(&program);
             command.arg("--catena").arg(&rig.binary).args(["measure", "volumes"]);
             command.arg(rig.lab.directory().root()).arg("hosts").args([
                 format!("--volume={}", rig.volume.0),
                 format!("--files={}", rig.files),
                 format!("--clients={}", CLIENTS_IN_A_PROCESS.min(rig.clients - first)),
             ]);
-            let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-            let answers = BufReader::new(child.stdout.take().context("no output")?).lines();
-            Ok((child, answers))
+            (command, rig.lab.directory().logs().join(format!("hosts-{first}.log")))
         };
-        (0..rig.clients).step_by(CLIENTS_IN_A_PROCESS).map(start).collect::<Result<_>>().map(Self)
+        Workers::start((0..rig.clients).step_by(CLIENTS_IN_A_PROCESS).map(command)).map(Self)
     }
 
     fn prepare(&mut self, order: &Order) -> Result<()> {
-        self.exchange(&serde_json::to_string(order)?).map(drop)
+        self.0.order::<_, u64>(|_| order).map(drop)
     }
 
     /// Returns the time that all took, and the longest call.
     fn go(&mut self) -> Result<(Duration, Duration)> {
         let began = Instant::now();
-        self.exchange("go").map(|longest| (began.elapsed(), longest))
-    }
-
-    fn exchange(&mut self, line: &str) -> Result<Duration> {
-        for (child, _) in &mut self.0 {
-            writeln!(child.stdin.as_mut().context("no input")?, "{line}")?;
-        }
-        self.0.iter_mut().try_fold(Duration::ZERO, |longest, (_, answers)| {
-            Ok(longest.max(Duration::from_micros(answers.next().context("a process has failed")??.parse()?)))
-        })
-    }
-}
-
-impl Drop for Hosts {
-    fn drop(&mut self) {
-        self.0.iter_mut().for_each(|(child, _)| child.stdin = None);
-        self.0.iter_mut().for_each(|(child, _)| _ = child.wait());
+        let longest_micros = self.0.order(|_| "go")?.into_iter().max();
+        Ok((began.elapsed(), Duration::from_micros(longest_micros.unwrap_or(0))))
     }
 }
 
@@ -92,6 +76,7 @@ impl Rig {
         client.setattr(file.inode, None, AttributeChanges { size: Some(1), ..Default::default() })?;
         println!("a file that all had cached was recalled and resized in {:.2?}", began.elapsed());
         expect(1)?;
+        hosts.0.finish()?;
         Ok(client.shutdown()?)
     }
 
@@ -120,7 +105,7 @@ impl Rig {
             "failover of {} files, {} sessions and {} holds: longest open {open:.2?}, longest rename {rename:.2?}",
             usage.files, usage.sessions, usage.holds
         );
-        drop(hosts);
+        hosts.0.finish()?;
         client.shutdown()?;
         println!("{leader} stood by again {:.1?} after its start", self.restart_meta(leader)?);
         Ok(())
