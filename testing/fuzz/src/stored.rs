@@ -2,10 +2,10 @@
 
 // Neither is public, and neither needs more of its crate than `Batch`.
 #[allow(dead_code, reason = "only the reader is fuzzed")]
-#[path = "../../crates/catena/src/backup/file.rs"]
+#[path = "../../../crates/catena/src/backup/file.rs"]
 mod backup_file;
 #[allow(dead_code, reason = "only the reader is fuzzed")]
-#[path = "../../crates/store/src/journal.rs"]
+#[path = "../../../crates/store/src/journal.rs"]
 mod journal;
 
 use std::os::unix::fs::FileExt;
