@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use catena_meta::Settings;
 use catena_meta::decisions::{Job, JobError, Output, Reader, Ticket, Time, Volume, Work};
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, Place, Run};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, Place, Run, Stripe};
 use catena_wire::meta::*;
 use catena_wire::{Scope, Volumes};
 use serde::Deserialize;
@@ -27,7 +27,17 @@ enum Step {
     Retry(u8, u64, Operation),
     Acquire(u8, InodeId, Want),
     Commit(u8, InodeId, Epoch, Range<u64>, Tenure),
+    /// Orders a record that the client writes to the chains itself, of this many times 64 KiB and one byte.
+    OrderDirect(u8, InodeId, u8),
+    /// Asks where the client's oldest unfinished direct record goes, and may report on the last answer.
+    PlaceDirect(u8, Option<Filled>),
+    /// Opens a file for shared writes, and leases chunks: the first, how many are needed, and how many more are wanted.
+    LeaseRange(u8, InodeId, u8, u8, u8),
+    /// Returns the client's newest range lease, having written this many of its chunks.
+    Publish(u8, u8),
     Rejoin(u8, Vec<Claim>, Vec<Unwritten>),
+    /// Rejoins with the client's unfinished direct records, as a real client does after a failover.
+    Reclaim(u8),
     /// Gives up whatever has been recalled.
     Oblige(u8),
     Pass(u8),
@@ -41,6 +51,11 @@ struct Peer {
     joined: Serial,
     sequence: u64,
     notices: Vec<Notice>,
+    /// The epoch of the newest grant on each file.
+    epochs: BTreeMap<InodeId, Epoch>,
+    /// Direct records that are ordered and have no final answer, each with its newest placement.
+    direct: Vec<(Unwritten, Option<Serial>)>,
+    ranges: Vec<(InodeId, Epoch, Range<u64>)>,
 }
 
 struct Rig<'a> {
@@ -52,6 +67,8 @@ struct Rig<'a> {
     now: Time,
     /// Who sent each ticket.
     senders: Vec<Option<u8>>,
+    /// The call that each ticket carried, by which its reply is understood.
+    calls: BTreeMap<u64, Call>,
     peers: [Peer; CLIENTS as usize],
     jobs: Vec<Job>,
 }
@@ -62,9 +79,9 @@ pub fn run(input: &[u8]) {
 
 /// The log that the volume wrote.
 pub fn play(input: &[u8]) -> Vec<Vec<u8>> {
-    let (store, now, senders, peers, jobs) = Default::default();
+    let (store, now, senders, calls, peers, jobs) = Default::default();
     let (source, volume) = (Source::new(input), elect(&store, 1, now));
-    let mut rig = Rig { source, volume, store, store_is_up: true, term: 1, now, senders, peers, jobs };
+    let mut rig = Rig { source, volume, store, store_is_up: true, term: 1, now, senders, calls, peers, jobs };
     rig.furnish();
     while let Some(step) = rig.source.next() {
         rig.take(step);
@@ -83,6 +100,31 @@ fn elect(store: &BTreeMap<Vec<u8>, Vec<u8>>, term: u64, now: Time) -> Volume {
 
 fn identity(client: u8) -> ClientId {
     ClientId((client % CLIENTS).into())
+}
+
+impl Peer {
+    /// Keeps what the later steps of a direct append or a range lease must repeat.
+    fn follow(&mut self, call: Call, response: &Response) {
+        match (call.operation, response) {
+            (Operation::OrderDirect { inode, length, .. }, Ok(Reply::OrderedDirect { ordered, .. })) => {
+                let (sequence, serial, bytes) = (call.sequence, ordered.serial, Default::default());
+                self.direct
+                    .push((Unwritten { inode, sequence, serial, bytes, direct_length: Some(length) }, None));
+            }
+            (Operation::PlaceDirect { ordered_by, .. }, Ok(Reply::Placed(placement))) => {
+                let record = self.direct.iter_mut().find(|(record, _)| record.sequence == ordered_by);
+                record.into_iter().for_each(|(_, newest)| *newest = Some(placement.id));
+            }
+            (Operation::PlaceDirect { .. }, Err(Error::Rejoin { .. })) => {}
+            (Operation::PlaceDirect { ordered_by, .. }, _) => {
+                self.direct.retain(|(record, _)| record.sequence != ordered_by);
+            }
+            (Operation::LeaseRange { inode, epoch, .. }, Ok(Reply::Leased(leased))) => {
+                self.ranges.push((inode, epoch, leased.indexes.clone()));
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Rig<'_> {
@@ -123,19 +165,27 @@ impl Rig<'_> {
                 self.call(client, None, vec![], Operation::Acquire { inode, want })
             }
             Step::Commit(client, inode, epoch, bytes, then) => {
-                let run =
-                    Run { indexes: indexes(&bytes), generation: epoch.0, stripe: [0, 1].map(ChainId).into() };
+                let run = Run { indexes: indexes(&bytes), generation: epoch.0, stripe: stripe() };
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
                 let (size, modified, discarded) = (bytes.end, None, vec![]);
                 let commit = Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, then };
                 self.call(client, None, vec![], Operation::Commit(commit));
             }
-            Step::Rejoin(client, claims, appends) => {
-                self.call(client, None, vec![], Operation::Release);
-                self.settle();
-                let floor = Some(self.peer(client).joined);
-                let join = Join { client: identity(client), floor, claims, appends, last: true };
-                self.post(Some(client), Request::Join(join));
+            Step::OrderDirect(client, inode, length) => {
+                let oldest = self.peer(client).direct.first().map(|(record, _)| record.serial);
+                let length = (u64::from(length) << 16) + 1;
+                self.call(client, None, vec![], Operation::OrderDirect { inode, length, oldest });
+            }
+            Step::PlaceDirect(client, filled) => self.place_direct(client, filled),
+            Step::LeaseRange(client, inode, first, count, ahead) => {
+                let first = u64::from(first % 16);
+                self.lease_range(client, inode, first..first + 1 + u64::from(count % 4), ahead.into());
+            }
+            Step::Publish(client, written) => self.publish(client, (written % 4).into()),
+            Step::Rejoin(client, claims, appends) => self.rejoin(client, claims, appends),
+            Step::Reclaim(client) => {
+                let appends = self.peer(client).direct.iter().map(|(record, _)| record.clone()).collect();
+                self.rejoin(client, vec![], appends);
             }
             Step::Oblige(client) => self.oblige(client),
             Step::Pass(ticks) => (0..ticks % 16).for_each(|_| {
@@ -159,6 +209,9 @@ impl Rig<'_> {
     fn post(&mut self, sender: Option<u8>, request: Request) {
         // Only what the decoder accepts can arrive.
         if let Ok(request) = postcard::from_bytes(&postcard::to_stdvec(&request).unwrap()) {
+            if let Request::Call(call) = &request {
+                self.calls.insert(self.senders.len() as u64, call.clone());
+            }
             self.senders.push(sender);
             let scope = match sender.map(|client| client % CLIENTS) {
                 Some(3) => Scope { read: Volumes::All, write: Volumes::NONE },
@@ -175,6 +228,43 @@ impl Rig<'_> {
         let (joined, sequence) = (peer.joined, sequence.unwrap_or(peer.sequence));
         let call = Call { client: identity(client), joined, sequence, settled: 0, releases, operation };
         self.post(Some(client), Request::Call(call));
+    }
+
+    fn place_direct(&mut self, client: u8, filled: Option<Filled>) {
+        let Some((record, placement)) = self.peer(client).direct.first() else { return };
+        let (inode, ordered_by, report) = (record.inode, record.sequence, placement.zip(filled));
+        self.call(
+            client,
+            None,
+            vec![],
+            Operation::PlaceDirect { inode, ordered_by, stripe: stripe(), report },
+        );
+    }
+
+    fn lease_range(&mut self, client: u8, inode: InodeId, needed: Range<u64>, ahead: u64) {
+        self.call(client, None, vec![], Operation::Acquire { inode, want: Want::WriteSlice });
+        self.settle();
+        let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
+        self.call(client, None, vec![], Operation::LeaseRange { inode, epoch, needed, ahead });
+    }
+
+    fn publish(&mut self, client: u8, written: u64) {
+        let Some((inode, epoch, leased)) = self.peer(client).ranges.pop() else { return };
+        let indexes = leased.start..leased.end.min(leased.start + written);
+        let size = if indexes.is_empty() { 0 } else { indexes.end * u64::from(CHUNK_BYTES) };
+        let run = Run { indexes, generation: epoch.0, stripe: stripe() };
+        let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
+        let (returned, discarded) = (vec![leased], vec![]);
+        let publication = Publication { inode, epoch, returned, bound, discarded, size, gaps_end: 0 };
+        self.call(client, None, vec![], Operation::Publish(publication));
+    }
+
+    fn rejoin(&mut self, client: u8, claims: Vec<Claim>, appends: Vec<Unwritten>) {
+        self.call(client, None, vec![], Operation::Release);
+        self.settle();
+        let floor = Some(self.peer(client).joined);
+        let join = Join { client: identity(client), floor, claims, appends, last: true };
+        self.post(Some(client), Request::Join(join));
     }
 
     fn oblige(&mut self, client: u8) {
@@ -220,9 +310,22 @@ impl Rig<'_> {
             match output {
                 Output::Job(job) => self.jobs.push(job),
                 Output::Reply(ticket, response) => {
-                    self.senders[ticket.0 as usize].inspect(|&client| self.hear(client, &response));
+                    let Some(client) = self.senders[ticket.0 as usize] else { continue };
+                    self.hear(client, &response);
+                    if let Some(call) = self.calls.remove(&ticket.0) {
+                        self.peer(client).follow(call, &response);
+                    }
                 }
             }
+        }
+    }
+
+    fn learn_node(&mut self, client: u8, node: &Node) {
+        self.source.learn("InodeId", node.inode.0);
+        self.source.learn("Serial", node.serial.0);
+        if let Some(epoch) = node.grant.as_ref().and_then(|(mode, _)| mode.epoch()) {
+            self.source.learn("Epoch", epoch.0);
+            self.peer(client).epochs.insert(node.inode, epoch);
         }
     }
 
@@ -231,13 +334,16 @@ impl Rig<'_> {
             &Ok(Reply::Joined(Joined { joined, .. })) | &Err(Error::Rejoin { floor: joined }) => {
                 self.peer(client).joined = joined;
             }
-            Ok(Reply::Node(node)) => {
-                self.source.learn("InodeId", node.inode.0);
-                self.source.learn("Serial", node.serial.0);
-                let epoch = node.grant.as_ref().and_then(|(mode, _)| mode.epoch());
-                epoch.inspect(|epoch| self.source.learn("Epoch", epoch.0));
+            Ok(Reply::Node(node)) => self.learn_node(client, node),
+            Ok(Reply::Created(created)) => self.learn_node(client, &created.node),
+            Ok(Reply::Found(found)) => self.learn_node(client, &found.node),
+            Ok(Reply::Ordered(ordered) | Reply::OrderedDirect { ordered, .. }) => {
+                self.source.learn("Serial", ordered.serial.0);
             }
-            Ok(Reply::Ordered(ordered)) => self.source.learn("Serial", ordered.serial.0),
+            Ok(Reply::Placed(placement)) => {
+                self.source.learn("Serial", placement.id.0);
+                self.source.learn("Epoch", placement.epoch.0);
+            }
             Ok(Reply::Notices { notices, .. }) => {
                 notices.iter().for_each(|notice| self.source.learn("Serial", notice.serial().0));
                 self.peer(client).notices.clone_from(notices);
@@ -245,6 +351,10 @@ impl Rig<'_> {
             _ => {}
         }
     }
+}
+
+fn stripe() -> Stripe {
+    [0, 1].map(ChainId).into()
 }
 
 fn indexes(bytes: &Range<u64>) -> Range<u64> {
