@@ -19,7 +19,7 @@ harnesses:
 	$(CARGO) build --locked --release --package catena --package catena-test
 
 test:
-	@scripts/provide compiler linters fuse etcd nftables conformance
+	@scripts/provide compiler linters cargo-deny fuse etcd nftables conformance
 	@scripts/test
 
 # The mount tests, races and chaos again, with mounts that cannot inspect their callers. Needs root.
@@ -58,6 +58,8 @@ demo: build
 	@target/release/catena demo
 
 lint:
-	@scripts/provide compiler linters
+	@scripts/provide compiler linters cargo-deny
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --locked --workspace --all-targets -- --deny warnings
+	RUSTDOCFLAGS="--deny warnings" $(CARGO) doc --locked --workspace --no-deps --document-private-items
+	scripts/check-dependencies

@@ -28,7 +28,7 @@ type Starter = Box<dyn Fn(UnixListener) -> io::Result<()> + Send + Sync>;
 /// Fills its first argument from its second.
 type Copier = fn(&mut [u8], &[u8]);
 
-/// Reads through the host's [proxy](super). Any number of threads may share it. Dropping it closes its files.
+/// Reads through the host's [proxy](crate::serve_proxy). Any number of threads may share it. Dropping it closes its files.
 pub struct ProxyClient {
     socket: PathBuf,
     start: Starter,

@@ -1,6 +1,6 @@
 //! Every mount has a word of its own in each of two chunks. It changes those, and watches the others' through a mapping.
 //!
-//! Each word must be a linearizable register, as in [`overwrite`](super::overwrite). So a mapping must be current after
+//! Each word must be a linearizable register, as in [`overwrite`]. So a mapping must be current after
 //! an `open`, and a store must not undo a neighbour's in the same page. Mappings of the third file are never refreshed
 //! by an `open`. They may lag by [`LAG_MAX`], not counting the time for which their host was hit. The fourth file is
 //! watched with plain reads, which the mount's cache answers.
