@@ -14,17 +14,26 @@ MIB, GIB = 1 << 20, 1 << 30
 
 
 class Lab:
-    """Up inside a `with`, and deleted after it. Other keywords are flags of `catena lab up`."""
+    """Up inside a `with`, and deleted after it.
 
-    def __init__(self, options, *flags, mounts=2, **shape):
-        self.options = options
-        self.root = tempfile.mkdtemp(prefix="catena-trial-", dir=options.directory)
+    `root` names its directory, and `program` another binary than `options.catena`. Other keywords are flags of
+    `catena lab up`.
+    """
+
+    def __init__(self, options, *flags, mounts=2, root=None, program=None, **shape):
+        self.options, self.program = options, program or options.catena
+        self.root = root or tempfile.mkdtemp(prefix="catena-trial-", dir=options.directory)
         self.mounts = [f"{self.root}/mnt/{index}" for index in range(mounts)]
         self.flags = [*flags, *(f"--{name.replace('_', '-')}={value}" for name, value in shape.items())]
         self.flags.append(f"--mounts={mounts}" if mounts else "--chains-only")
 
     def __enter__(self):
-        self.catena("lab", "up", self.root, *self.flags)
+        try:
+            self.catena("lab", "up", self.root, *self.flags)
+        except BaseException:
+            # Some nodes may have started. Their logs are kept.
+            self.catena("lab", "down", self.root)
+            raise
         return self
 
     def __exit__(self, *_):
@@ -32,7 +41,7 @@ class Lab:
         shutil.rmtree(self.root)
 
     def catena(self, *arguments):
-        command = [self.options.catena, *map(str, arguments)]
+        command = [self.program, *map(str, arguments)]
         done = subprocess.run(command, capture_output=True, text=True, timeout=600)
         # The status of a cluster that is unwell is an answer, whatever the exit code.
         if done.returncode != 0 and not (arguments[0] == "status" and done.stdout):
