@@ -5,7 +5,9 @@ from html import escape
 
 def element(tag, content="", **attributes):
     """An underscore in an attribute's name stands for a hyphen."""
-    shown = {name: f"{value:.1f}" if isinstance(value, float) else value for name, value in attributes.items()}
+    shown = {
+        name: f"{value:.1f}" if isinstance(value, float) else value for name, value in attributes.items()
+    }
     pairs = "".join(f' {name.replace("_", "-")}="{value}"' for name, value in shown.items())
     return f"<{tag}{pairs}>{content}</{tag}>" if content else f"<{tag}{pairs}/>"
 

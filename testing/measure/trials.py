@@ -16,8 +16,8 @@ MIB, GIB = 1 << 20, 1 << 30
 class Lab:
     """Up inside a `with`, and deleted after it.
 
-    `root` names its directory, and `program` another binary than `options.catena`. Other keywords are flags of
-    `catena lab up`.
+    `root` names its directory, and `program` another binary than `options.catena`. Other keywords are
+    flags of `catena lab up`.
     """
 
     def __init__(self, options, *flags, mounts=2, root=None, program=None, **shape):
