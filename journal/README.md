@@ -125,6 +125,8 @@ A figure is from the code of its day, and comes with its command and its conditi
 | [Appends behind a checkpoint](appends-on-full-links.md) | Why no batch of appends finished on saturated links, and their share of every queue |
 | [Large writes that stall on a healthy network](lost-segments.md) | Three timers that turned a lost packet into a stall |
 | [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
+| [Separating the product from its harnesses](harnesses.md) | `testing/` and `catena-test`, the lint that keeps them out of the product, and the duplicates that were merged |
+| [The processor time of `make test`](test-time.md) | Where it goes, seven optimisation settings, and why only half a minute of three was won |
 | [An `EIO` under starvation](eio-under-starvation.md) | Every path by which one failover test can fail, and the one fault that reproduces its error |
 | [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |
 | [Hostile writers](hostile-writers.md) | Sharing write memory between credentials without demanding a rate, and keeping the index from filling a drive |

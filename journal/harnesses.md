@@ -1,0 +1,34 @@
+# Separating the product from its test harnesses
+
+**Summary.** Chaos, races and the fleet were subcommands of the production binary, and their code lay among the product's crates. They now live under
+`testing/` and run as `catena-test`. A lint fails if the product comes to depend on them. Three pairs of duplicated harness code became one module each.
+
+## One binary for the harnesses
+
+| Option | Verdict |
+|---|---|
+| A Cargo feature of `catena` | The tests would run another binary than the one that ships |
+| A binary for each harness | Each would need its own copy of the hidden helper commands, and its own link step |
+| **One `catena-test`, which starts the production `catena`** | The servers under test are the shipped program, and `--catena` can name another build |
+
+The price is that Cargo does not know that `catena-test`'s tests need `catena`, so running one of them alone [needs a build first](../testing/README.md).
+The simulator keeps its own binary, because it turns on the feature that plants bugs in the product's crates.
+
+`scripts/check-dependencies` reads `cargo tree` for the binary and for the Python package. Adding the fleet to `catena`'s dependencies made it fail, as it should.
+
+## Merged code
+
+- **The linearizability search.** Races kept the list of all remaining steps in each situation, which is quadratic in the length of a history. The chain tests kept one position
+  for each client, which cannot express a step that may not have happened. The merged search keeps the steps in progress, and does both jobs. Races still gives up after 200,000 situations, and the chain tests never do.
+- **The Python host** of chaos and of races.
+- **The launcher of client processes** of the fleet and of the volume measurements.
+
+## `cargo deny`
+
+Debian 12 does not package it, and compiling it on every cold run would not fit [the time limit](test-time.md). `scripts/provide` installs a published build from PyPI, pinned by its hash,
+and compiles it only if that fails. The checks take under a second. The advisory check needs to download a database, so it is not part of `make test`.
+
+## The fuzzer and meta's newer operations
+
+The fuzzer derives its inputs from the message types, so it already sent direct appends and range leases. But their later steps must repeat a sequence number, a placement id or a leased range,
+and the fuzzer did not remember those. It now follows both protocols to their ends, and through failovers. From an empty corpus, 90 seconds of `scripts/fuzz volume` ran 110,607 inputs, reached 9,344 edges and found nothing.
