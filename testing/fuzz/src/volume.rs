@@ -119,7 +119,9 @@ impl Peer {
             (Operation::PlaceDirect { ordered_by, .. }, _) => {
                 self.direct.retain(|(record, _)| record.sequence != ordered_by);
             }
-            (Operation::LeaseRange { inode, epoch, .. }, Ok(Reply::Leased(leased))) => {
+            (Operation::LeaseRange { inode, epoch, .. }, Ok(Reply::Leased(leased)))
+                if !leased.indexes.is_empty() =>
+            {
                 self.ranges.push((inode, epoch, leased.indexes.clone()));
             }
             _ => {}
@@ -175,6 +177,7 @@ impl Rig<'_> {
                 let oldest = self.peer(client).direct.first().map(|(record, _)| record.serial);
                 let length = (u64::from(length) << 16) + 1;
                 self.call(client, None, vec![], Operation::OrderDirect { inode, length, oldest });
+                self.oblige_all();
             }
             Step::PlaceDirect(client, filled) => self.place_direct(client, filled),
             Step::LeaseRange(client, inode, first, count, ahead) => {
@@ -230,7 +233,16 @@ impl Rig<'_> {
         self.post(Some(client), Request::Call(call));
     }
 
+    /// The first client from `client` on for which a step makes sense, or else `client`.
+    fn first_that(&mut self, client: u8, fits: fn(&Peer) -> bool) -> u8 {
+        (0..CLIENTS)
+            .map(|step| client % CLIENTS + step)
+            .find(|&other| fits(self.peer(other)))
+            .unwrap_or(client)
+    }
+
     fn place_direct(&mut self, client: u8, filled: Option<Filled>) {
+        let client = self.first_that(client, |peer| !peer.direct.is_empty());
         let Some((record, placement)) = self.peer(client).direct.first() else { return };
         let (inode, ordered_by, report) = (record.inode, record.sequence, placement.zip(filled));
         self.call(
@@ -243,12 +255,13 @@ impl Rig<'_> {
 
     fn lease_range(&mut self, client: u8, inode: InodeId, needed: Range<u64>, ahead: u64) {
         self.call(client, None, vec![], Operation::Acquire { inode, want: Want::WriteSlice });
-        self.settle();
+        self.oblige_all();
         let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
         self.call(client, None, vec![], Operation::LeaseRange { inode, epoch, needed, ahead });
     }
 
     fn publish(&mut self, client: u8, written: u64) {
+        let client = self.first_that(client, |peer| !peer.ranges.is_empty());
         let Some((inode, epoch, leased)) = self.peer(client).ranges.pop() else { return };
         let indexes = leased.start..leased.end.min(leased.start + written);
         let size = if indexes.is_empty() { 0 } else { indexes.end * u64::from(CHUNK_BYTES) };
@@ -265,6 +278,13 @@ impl Rig<'_> {
         let floor = Some(self.peer(client).joined);
         let join = Join { client: identity(client), floor, claims, appends, last: true };
         self.post(Some(client), Request::Join(join));
+    }
+
+    /// Lets a call that waits for other clients' leases go on.
+    fn oblige_all(&mut self) {
+        self.settle();
+        (0..CLIENTS).for_each(|client| self.oblige(client));
+        self.settle();
     }
 
     fn oblige(&mut self, client: u8) {
