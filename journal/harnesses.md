@@ -31,4 +31,7 @@ and compiles it only if that fails. The checks take under a second. The advisory
 ## The fuzzer and meta's newer operations
 
 The fuzzer derives its inputs from the message types, so it already sent direct appends and range leases. But their later steps must repeat a sequence number, a placement id or a leased range,
-and the fuzzer did not remember those. It now follows both protocols to their ends, and through failovers. From an empty corpus, 90 seconds of `scripts/fuzz volume` ran 110,607 inputs, reached 9,344 edges and found nothing.
+and the fuzzer did not remember those. It now follows both protocols to their ends, and through failovers.
+
+Our first version added edges, but a count of meta's replies showed that no append had ever finished and no range had been published: the client that a step chose at random seldom had one in progress.
+Steps now choose a client that does. In 60 seconds of `scripts/fuzz volume`, 51,378 inputs then finished 298 direct appends and had about 1,300 publications accepted. Nothing crashed.
