@@ -11,7 +11,7 @@ Several other changes were measured and dropped.
 **Figure.** The second pass of new mappings is 23% faster, and 2.4 to 3.1 times as fast as at `c411024`. The aim of 5 is missed. Small calls (65-68% of
 whole reads) and mapped samples (32-33%) did not get faster.
 
-Unless stated, figures are from a quiet 32-core AMD EPYC VM with Linux 6.18 and the drives of `scripts/from-drives --gib 4`. That is not the Intel VM of the
+Unless stated, figures are from a quiet 32-core AMD EPYC VM with Linux 6.18 and the drives of `testing/measure/from-drives --gib 4`. That is not the Intel VM of the
 README, which is twice as fast. Trials used 32 readers for 2 s, and ran once, so differences under 15% are noise. Those without a commit were temporary changes to constants.
 
 ## Where the time goes
@@ -89,7 +89,7 @@ Only opening files without `FOPEN_DIRECT_IO` would keep the pages. The mount can
 
 ## Results
 
-`scripts/from-drives --gib 4 --server ... --repeats 3 train --seconds 4`, and `scripts/real-programs A B --only memmap-per-batch --scale 0.3`, the versions in turn.
+`testing/measure/from-drives --gib 4 --server ... --repeats 3 train --seconds 4`, and `testing/measure/real-programs A B --only memmap-per-batch --scale 0.3`, the versions in turn.
 "After" still had the change that was then removed as useless.
 
 | | `c411024` | Before | After |

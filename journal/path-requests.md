@@ -83,7 +83,7 @@ So we tried to remove every wake-up of an idle core from a request (`365e0bb`, r
 - While one thread has sent all requests of the last 10 ms, one receiver serves them without calling another. A standby thread replaces that receiver within 1 ms if it holds up a request.
 - The receiver moves to the caller's core, and has the policy `SCHED_IDLE` while it writes the reply. The kernel then counts that core as idle, and wakes the caller there.
 
-`scripts/real-programs A B` on an otherwise idle 32-core VM, labs of three servers on its disk, in turn. The second column has all changes since `c411024`, and not only this one. Seconds:
+`testing/measure/real-programs A B` on an otherwise idle 32-core VM, labs of three servers on its disk, in turn. The second column has all changes since `c411024`, and not only this one. Seconds:
 
 | | `c411024` | With the prototype | Ratio of the medians | That ratio [without it](from-the-drives.md#real-programs), on another VM |
 |---|---|---|---|---|

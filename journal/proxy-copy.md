@@ -16,7 +16,7 @@ for nine measurements each, on 32 cores at a load of 80 to 110. Medians, with th
 | The loader's own client | 14.0 (8.6 to 19.5) | 0.38 (0.36 to 0.47) |
 
     catena lab up /tmp/lab --servers 3 --drives 1 --mounts 1 --cache-mib 600
-    scripts/python scripts/measure-python.py /tmp/lab reads --shard-mib 64 --cache-mib 16 --seconds 0.7 --proxy
+    scripts/python testing/measure/measure-python.py /tmp/lab reads --shard-mib 64 --cache-mib 16 --seconds 0.7 --proxy
 
 Leave out `--proxy` for the last row. With these sizes the mount serves everything from its cache, so ignore its columns. An earlier series had the same CPU figures within 0.03,
 but its median throughput was lower after the change than before (9.1 against 10.1 GiB/s). Some of its CPU figures were negative, because the script lost the time of a

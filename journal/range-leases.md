@@ -56,7 +56,7 @@ but Linux still locks the file exclusively for a write that extends it. That is 
 all the host's other calls, and later calls wait behind it. One writer's round trip therefore stops all eight. Early in the trace, each host had only one call in progress.
 Most of these steps come once for each slice, so they should matter less for slices of gigabytes. We did not have the memory to measure that.
 
-`scripts/from-drives --gib 3 checkpoint [--one-file] --writers 24 --seconds 5`, alternately on each of two such VMs. Figures are GiB/s.
+`testing/measure/from-drives --gib 3 checkpoint [--one-file] --writers 24 --seconds 5`, alternately on each of two such VMs. Figures are GiB/s.
 
 | | First VM | Second VM |
 |---|---|---|
