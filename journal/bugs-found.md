@@ -140,4 +140,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: `getcwd` never recovered in a directory that another host had renamed. It did at `c411024` | The cure for renames with two winners gave the directory a new node | [The directory keeps its node](moved-directories.md#a-rename-within-one-parent), unless the lookup may be a rename's second | `a_working_directory_follows_another_hosts_rename_once_its_new_name_is_looked_up` |
 | Review: a host that was cut off from the storage servers alone blocked a shared file for every other host | It kept its lease, so others waited for its large append or its buffered writes, which it could not write | [Meta relays its writes](relayed-writes.md), and the status names it | `a_host_that_reaches_only_meta_holds_nobody_up_loses_nothing_and_is_named` |
 | A profile: a full host cache kept allocating memory, and random samples flushed it | A sample that overlapped a finished one was taken for the leader of several ranks, which may evict early | [A follower must have read since the leader began](loader-bottlenecks.md#small-calls) | `a_sample_that_overlaps_a_finished_one_does_not_flush_the_cache` |
-| `scripts/partial-failures`: a lossy path stalled an overwrite for 7.1 s. Separate machines: a lossy link among full ones was never taken out | Trials compared only speeds, and excused a part whose server was busy with other traffic | [They compare retransmissions too](lossy-links.md) | The simulator's `LossIgnored` |
+| `testing/measure/partial-failures`: a lossy path stalled an overwrite for 7.1 s. Separate machines: a lossy link among full ones was never taken out | Trials compared only speeds, and excused a part whose server was busy with other traffic | [They compare retransmissions too](lossy-links.md) | The simulator's `LossIgnored` |

@@ -50,7 +50,7 @@ machines a healthy link failed one trial (34% against 11%), short of that durati
 
 ## Measurements
 
-`scripts/partial-failures`, on a 32-core machine with a load average of 30 to 110. No call failed, and every byte was checked.
+`testing/measure/partial-failures`, on a 32-core machine with a load average of 30 to 110. No call failed, and every byte was checked.
 
 | Trial | Longest overwrite, s | Longest read, s | Named in the status, s |
 |---|---|---|---|
@@ -71,13 +71,13 @@ For full links, twelve threads overwrote and synced 1 MiB beside a job that aske
 
 | Where | Links | Fault | Taken out after | Longest overwrite |
 |---|---|---|---|---|
-| Eight servers, as `scripts/full-links` starts them | 200 Mbit/s, queues of 20 ms | One loses 30% of what it sends | 4.5 s | 5.3 s |
+| Eight servers, as `testing/measure/full-links` starts them | 200 Mbit/s, queues of 20 ms | One loses 30% of what it sends | 4.5 s | 5.3 s |
 | Eight servers on virtual machines * | 200 Mbit/s | The same | 12.5 s | 4.7 s |
 | The same * | 80 Mbit/s | None, for 79 s | Nothing was | 29 s |
 
 \* With the least duration at 1.5 s. Two trials passed the lossy link before a third failed it: in one its loss did not stand out at the end, and in the other it carried as much as its partners.
 
-Nothing was taken out by `scripts/full-links` with [24 servers and 48 mounts](full-links.md). `scripts/outages saturated` on four cores changed no chain;
+Nothing was taken out by `testing/measure/full-links` with [24 servers and 48 mounts](full-links.md). `testing/measure/outages saturated` on four cores changed no chain;
 we shortened it to four minutes, and ran it with the least duration at 1.5 s.
 
 The simulator has a bad link and a bad path among full links, one overloaded link, and all links overloaded. Its seeds catch three planted bugs: `LossIgnored`, `LossWithoutPeers` and `FullLinkBlamed`.
