@@ -39,7 +39,7 @@ Meta's unit tests: the time to compile them, and to run `some_seed_catches_each_
 | Level `s`, as before | 30.7 | 20.9 |
 | Level 2 | 39.0 | 13.9 |
 
-Level 2 with little inlining beat level `s` on both counts, so we expected it to win everywhere, and built the whole workspace that way (commit `LOSER`). It did not.
+Level 2 with little inlining beat level `s` on both counts, so we expected it to win everywhere, and built the whole workspace that way (commit `8e19514`). It did not.
 At level `s` a crate reuses the generic functions that its dependencies have compiled, and at level 2 it compiles its own: `client` went from 18 to 28, and `storage` from 17 to 28.
 
 | Whole workspace | Compile | Unit tests and simulator | CPU for each call in chaos |
