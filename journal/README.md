@@ -2,7 +2,7 @@
 
 One entry for each decision: the problem, the options that were tried, their figures, and the guesses that were wrong.
 A figure is from the code of its day, and comes with its command and its conditions. For how things are now, see
-[the architecture](../docs/architecture.md).
+[the architecture](../docs/architecture.md). Older entries use words that have since been replaced: see [older terms](older-terms.md).
 
 ## The aim
 

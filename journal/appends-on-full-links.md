@@ -59,7 +59,7 @@ The last queue was the link. TCP shares it equally among connections, so a batch
 one after another. That share carries less than the 300 to 400 kB/s that these runs append, so each batch was larger than the last.
 
 A server whose heartbeats are slow now lets only four large writes use its link at once in each direction, and only one for five seconds after a batch
-has passed (`storage/src/link_turns.rs`). The limit does not apply while large writes take under 100 ms, so a fast link on a busy machine is left alone.
+has passed (`storage/src/link_permits.rs`). The limit does not apply while large writes take under 100 ms, so a fast link on a busy machine is left alone.
 
 These runs use the command above with 50 mounts for the 400 hosts, which a shared machine can carry. Each figure is one run, at a load of 40 to 210 on 32 cores.
 No server was evicted in any of them. `STORAGE_FLAGS="--full-link-writes 1"` sets the limit.

@@ -73,7 +73,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a read and a `stat` could disagree on whether an append came before an overwrite | The read saw the append in its chunk, while the size was not yet published | [Sizes wait for it](races.md#what-it-did-not-find) | `no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more` |
 | Full links: healthy servers lost their leases | Three losses in a row outlast a lease, and a late grant was thrown away | [Late grants count, and a second connection is tried](full-links.md#leases) | `a_race_hears_a_leader_that_is_late_and_a_standby_that_takes_over_meanwhile` |
 | The same: healthy servers were parted | Only the accuser's own losses excused a silence | [Both ends' delays do](full-links.md#neighbours) | `a_full_link_at_either_end_delays_a_parting_but_does_not_prevent_it`; `testing/measure/full-links` |
-| The same: a server received four times what it stored | Slow transfers timed out, and began again | [Only a standstill does](full-links.md#a-collapse) | `a_link_that_drops_one_heartbeat_in_ten_earns_patience_until_it_stops`, for the receiver's part alone |
+| The same: a server received four times what it stored | Slow transfers timed out, and began again | [Only a standstill does](full-links.md#a-collapse) | `a_link_that_drops_one_heartbeat_in_ten_earns_a_longer_timeout_until_it_stops`, for the receiver's part alone |
 | The same: a restore fetched each byte three times | A reader that was waiting counted as idle | It does not | `what_is_slow_to_arrive_is_kept_for_its_reader` |
 | 240 servers: a frozen rack stalled a write for 3.002 s | Its 7,700 chains take four commits, in no useful order | Those that calls are stuck on go first | `a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits` |
 | Chaos: a cut of 2 s stalled a write for 3.3 s | It healed before any eviction, and TCP's next retransmission was due then | [TCP's wait is capped](one-machine.md#a-cut-that-ends-too-soon) | None: it is the kernel's timer, and tests judge no stalls |

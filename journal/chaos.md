@@ -54,7 +54,7 @@ before they are on any disk, and all of it through a real power cut.
 | How to order calls on separate machines | All hosts of a history share one machine, and so one monotonic clock; the servers are elsewhere | Clocks synchronised to within a round trip blur exactly the races that matter, which last less than one |
 
 Each of these is `catena-test chaos DIR --python PYTHON --ignore-stalls`, on drives in tmpfs at a load average of up to 150. With three shorter runs
-they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `catena-test witness`, on [separate machines](separate-machines.md#every-promise-checked-from-outside), then found two that they had not.
+they made 4.99 million calls, 380 faults and 21 crashes of everything, and no violation. `catena-test record-remote`, on [separate machines](separate-machines.md#every-promise-checked-from-outside), then found two that they had not.
 
 | Commit | Flags | Calls | Faults |
 |---|---|---|---|
@@ -170,7 +170,7 @@ But at that commit the chaos test of `make test` (seed 1, a debug build, a busy 
 | 40.899-40.920 | 0 | Write 55,040 bytes at 8,443,240 | |
 
 The read had its length from before B and its bytes from after D. Each byte was one that the file held during the call, and the next read saw all four writes, so nothing was lost.
-A read that meets the end asks for the size again after fetching (`client/src/read.rs`, `growing.rs`), which should rule this out. Reading that code, the hedged fetch and meta's answer did not show how it got through.
+A read that meets the end asks for the size again after fetching (`client/src/read/mod.rs`, `growing.rs`), which should rule this out. Reading that code, the hedged fetch and meta's answer did not show how it got through.
 Ten thousand rounds of those same calls, with no faults, did not reproduce it.
 
 They were not the same calls. The history shows an append as a write at the offset where it must land, and we had replayed it as one. What gave it away was that B took 2 ms, too little for any disk.

@@ -29,7 +29,7 @@ Data stops short of the end of the file system, and leaves between 160 MiB and 1
 bytes reserved nothing, so such writes could use up the slack. The next checkpoint then failed, and so did the one that opening a drive makes.
 
 Refusing every write without bytes on a full drive would refuse deletions. Allowing every deletion is no better, since deleting a chunk that
-never existed leaves a tombstone. So `chunks/src/slack.rs` refuses in steps:
+never existed leaves a tombstone. So `chunks/src/disk/slack.rs` refuses in steps:
 
 | Slack used | Refused |
 |---|---|

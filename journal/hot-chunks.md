@@ -39,7 +39,7 @@ twice and its file was overwritten on that drive. A new version is kept as it is
 one reader at a time, so a write finds at most one such read ahead of it. Bytes are kept by address: versions share
 what they have in common, and the chain alone still decides which version a read gets.
 
-**A mount's readers share fetches** (`chunk-client/src/read/crowd.rs`, 128 MiB at most). For each range of a shared file
+**A mount's readers share fetches** (`chunk-client/src/read/coalesce/mod.rs`, 128 MiB at most). For each range of a shared file
 one fetch is out at a time, and it serves those who were waiting when it began. It names the version that the mount
 already has, so bytes cross the network once for each version. Every read still costs an answer from a replica.
 

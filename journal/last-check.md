@@ -4,7 +4,7 @@ A tester who had written none of the system listed the promises from the documen
 `511f423`, and again after the fix that this led to, `d247b10`. The one machine was shared with other work, at loads of up to 460 on 32 cores.
 
     catena-test chaos DIR --python PYTHON --keep-going --seconds N --seed S [--overlap 1]
-    catena-test races DIR --faults reset,meta,manager,storage,lapse --keep-going --seconds N --seed S [--large]
+    catena-test races DIR --faults reset,meta,manager,storage,expiry --keep-going --seconds N --seed S [--large]
 
 | Commit | Campaign | Seeds | Faults | Calls | Violations |
 |---|---|---|--:|--:|---|

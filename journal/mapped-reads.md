@@ -33,7 +33,7 @@ Refilling from the cache was not enough, because the kernel spends most of a fau
 
 The kernel copies the setting into each file as it is opened. So the mount records how far each file's runs of page reads go, and changes the setting just before it answers an
 `open`: 16 to 64 KiB for short runs, 256 KiB for runs of 2 MiB or more, and the operator's value otherwise. A mistake costs only time. The limits are that it needs a writable `/sys`,
-and that a descriptor keeps the window with which it was opened. The code is `mount/src/adapter/windows.rs`.
+and that a descriptor keeps the window with which it was opened. The code is `mount/src/kernel/windows.rs`.
 
 | Window for 1-8 MiB samples, KiB | GiB/s with 6 readers, with 12 | Fetched for each byte used |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** The kernel writes a mapping back in whole pages. Two hosts that filled alternate 4,000-byte rows of one `numpy.memmap` lost half of all
 values, with no error. **Choice.** The mount remembers what each page held when the kernel got it, and writes back only the bytes that differ from that.
-Where it cannot, the write-back fails with `EIO`. No value is now lost in that run. The code is `mount/src/adapter/baselines.rs` and `client/src/write/merge.rs`.
+Where it cannot, the write-back fails with `EIO`. No value is now lost in that run. The code is `mount/src/kernel/baselines.rs` and `client/src/write/merge.rs`.
 
 ## How we knew
 

@@ -36,7 +36,7 @@ Recovery is harder. A batch that is lost from the log may have changed any chunk
 | Skip the batch | Stale reads |
 | Checkpoint whenever the drive is idle | It does not help a busy drive |
 | A second copy inside the log file | One sync for both, but the previous release would take the file for damaged, and empty the drive |
-| A mirror file, synced with each batch | Two syncs for each small write, where [carrying small writes in the log](../crates/chunks/src/carried.rs) had just brought it down to one |
+| A mirror file, synced with each batch | Two syncs for each small write, where [carrying small writes in the log](../crates/chunks/src/log/inline.rs) had just brought it down to one |
 | A mirror file, synced within a second | Chosen. It costs one buffered write for each page of the log |
 
 The mirror is complete after the death of a process. After a power cut it can lack the last second. If the log also has a bad sector in just that

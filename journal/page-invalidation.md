@@ -2,7 +2,7 @@
 
 **Problem.** A mapping still showed old bytes 20 s after another host had written and closed the file, and would have for ever. **Choice.** A file's pages are
 dropped whenever the lease under which they were read ends, in the one function through which every lease ends. They are also dropped when the session runs out by
-this host's clock, and once a second while the file is shared. The code is `client/src/pages.rs`.
+this host's clock, and once a second while the file is shared. The code is `client/src/read/pages.rs`.
 
 ## How we knew
 

@@ -37,11 +37,11 @@ Then we planted bugs by hand, one at a time, and ran seed 1 for a minute (90 s w
 | A writer hands no kept appends to a new leader (`--faults meta`) | 5.8 s |
 | A read does not check that its lease held | 17 s |
 | The head takes a retry for a new write (`--faults reset`) | 28 s |
-| A repair drops a closed file's proposed size (`--faults lapse`, five kinds of call) | 59 s |
+| A repair drops a closed file's proposed size (`--faults expiry`, five kinds of call) | 59 s |
 | A reader joins a fetch that was already out | Missed: no two threads read the same range. Then 0.8 s |
 | `stat` takes the owner's answer to an older query | Missed: the owner had finished before anyone looked. With paced threads, 55 s |
-| The head ignores fences (`--faults lapse`) | Missed: under contention nobody holds much to lose. With threads that come late, 63 s |
-| `stat` trusts a lease that has run out (`--faults lapse`) | Missed likewise. Then 80 s |
+| The head ignores fences (`--faults expiry`) | Missed: under contention nobody holds much to lose. With threads that come late, 63 s |
+| `stat` trusts a lease that has run out (`--faults expiry`) | Missed likewise. Then 80 s |
 | A lookup does the same | **Missed** |
 | A dirty read takes the tail's answer to an older query | **Missed.** [The simulator](simulator.md) finds it |
 
@@ -71,7 +71,7 @@ With those fixed, at `dd636c0`, on a crowded machine:
 | `catena-test races DIR` | Calls | Faults | Rounds | Undecided | Wrong |
 |---|---|---|---|---|---|
 | `--seconds 420 --seed 21 --faults manager,storage,reset` | 1,138,156 | 198 | 9,963 | 103 | 0 |
-| `--seconds 420 --seed 20 --faults lapse,reset,meta --lanes 12` | 371,003 | 82 | 3,197, with lost writes or leases in 119 | 82 | 0 |
+| `--seconds 420 --seed 20 --faults expiry,reset,meta --lanes 12` | 371,003 | 82 | 3,197, with lost writes or leases in 119 | 82 | 0 |
 
 ## What it did not find
 

@@ -124,4 +124,4 @@ on one machine took no longer for it (2.72 s before and after). But a server tha
 | Move a copy through a fourth drive | Copies terabytes to change an order |
 | **Hold new writes until every member says that nothing is pending, and then reorder** | Chosen: two versions, and no copy lost |
 
-The order is the one that most lowers the squares of the drives' excess duties, so turning ends. Reordering without the wait (`TurnUnderWrites`) loses a write at seed 9.
+The order is the one that most lowers the squares of the drives' excess duties, so turning ends. Reordering without the wait (`ReorderUnderWrites`) loses a write at seed 9.

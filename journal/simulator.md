@@ -62,7 +62,7 @@ lost), `Outbox` (when a send may begin, and what a commit says) and `Sharing` (w
 |---|---|---|
 | DeletedCopyKept | 958 | Not linearizable |
 | EarlierFetchJoined | 68 | Not linearizable |
-| FailedFetchVouches | 12 | Not linearizable |
+| FailedFetchValidates | 12 | Not linearizable |
 | SizeBeforeChunks | 267 | A committed chunk is a hole |
 | UnpublishedSwept | 257 | A sweep would delete a chunk that is about to be committed |
 | LoserUnreported | 222 | A copy that no commit gave up |

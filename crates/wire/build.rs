@@ -5,7 +5,8 @@ use std::fs;
 use std::path::Path;
 
 /// Wherever a type that crosses the network is declared.
-const SOURCES: [&str; 4] = ["src", "../types/src", "../chain/src/message.rs", "../storage/src/parcel.rs"];
+const SOURCES: [&str; 4] =
+    ["src", "../types/src", "../chain/src/message.rs", "../storage/src/replica/peer_data.rs"];
 
 fn main() {
     let mut declarations = Vec::new();

@@ -22,8 +22,8 @@ tests:
       - {series: 'catena_drive_copied_bytes_total', values: 0+1000x70}
       - {series: 'catena_cluster_drive_state{state="draining"}', values: 1x70}
       - {series: 'catena_drive_works', values: 1x70}
-      - {series: 'catena_drive_mended_total', values: 4x10 0x60}
-      - {series: 'catena_drive_unmendable_total', values: 0x70}
+      - {series: 'catena_drive_repaired_total', values: 4x10 0x60}
+      - {series: 'catena_drive_unrepairable_total', values: 0x70}
       - {series: 'catena_mount_oldest_call_seconds', values: 11x70}
       - {series: 'catena_mount_errors_total{errno="EDQUOT"}', values: 0+1x70}
       - {series: 'catena_cluster_free_bytes', values: 16x70}
@@ -44,8 +44,8 @@ tests:
       - {series: 'catena_meta_leads{volume="0"}', values: 1x40}
       - {series: 'catena_meta_leads{volume="1"}', values: 1 stale}
       - {series: 'catena_cluster_server_up{server="s"}', values: 0x40}
-      - {series: catena_cluster_cut_off_hosts, values: 0x39 1 1}
-      - {series: 'catena_cluster_unreachable_from{office="meta", address="m"}', values: _x39 3 3}
+      - {series: catena_cluster_partitioned_hosts, values: 0x39 1 1}
+      - {series: 'catena_cluster_unreachable_from{service="meta", address="m"}', values: _x39 3 3}
       - {series: 'up{job="catena-mount", instance="a"}', values: 0x40}
       - {series: 'up{job="catena-mount", instance="b"}', values: 0x40}
       - {series: 'catena_cluster_chains{state="unavailable"}', values: 3x40}
@@ -54,13 +54,13 @@ tests:
       - {series: 'catena_cluster_possibly_rolled_back_chains', values: 0x39 2}
       - {series: 'catena_cluster_work_chains{kind="repair"}', values: 50x40}
       - {series: 'catena_drive_copied_bytes_total', values: 1000x40}
-      - {series: 'catena_cluster_drive_state{state="laggard"}', values: 1x40}
+      - {series: 'catena_cluster_drive_state{state="slow"}', values: 1x40}
       - {series: 'catena_cluster_faulty_part{part="drive 0 of s"}', values: 1x40}
       - {series: 'catena_drive_works', values: 0x40}
       - {series: 'catena_drive_file_system_full', values: 1x40}
       - {series: 'catena_drive_has_read_errors', values: 1x40}
-      - {series: 'catena_drive_mended_total', values: 0x20 1x20}
-      - {series: 'catena_drive_unmendable_total', values: 0x20 1x20}
+      - {series: 'catena_drive_repaired_total', values: 0x20 1x20}
+      - {series: 'catena_drive_unrepairable_total', values: 0x20 1x20}
       - {series: 'catena_mount_oldest_call_seconds{instance="a"}', values: 0+60x40}
       - {series: 'catena_mount_oldest_call_seconds{instance="b"}', values: 0+60x40}
       - {series: 'catena_mount_errors_total{errno="EIO", instance="a"}', values: 0x30 1x10}
@@ -86,7 +86,7 @@ tests:
           - {labels: '{alertname="CatenaNoManagerLeads"}', value: 1}
           - {labels: '{alertname="CatenaNoMetaLeads"}', value: 1}
           - {labels: '{alertname="CatenaLeaderOrStandbyUnreachable"}', value: 1}
-          - {labels: '{alertname="CatenaHostCutOff"}', value: 1}
+          - {labels: '{alertname="CatenaHostPartitioned"}', value: 1}
           - {labels: '{alertname="CatenaCallsStall"}', value: 1}
           - {labels: '{alertname="CatenaApplicationErrors"}', value: 1}
           - {labels: '{alertname="CatenaDataCorrupt"}', value: 1}
@@ -96,7 +96,7 @@ tests:
           - {labels: '{alertname="CatenaDriveFileSystemFull"}', value: 1}
           - {labels: '{alertname="CatenaDriveReadErrors"}', value: 1}
           - {labels: '{alertname="CatenaDriveImpaired"}', value: 1}
-          - {labels: '{alertname="CatenaCorruptionMended"}', value: 1}
+          - {labels: '{alertname="CatenaCorruptionRepaired"}', value: 1}
           - {labels: '{alertname="CatenaRepairStuck"}', value: 1}
           - {labels: '{alertname="CatenaSpaceLow"}', value: 1}
           - {labels: '{alertname="CatenaVolumeNearLimit"}', value: 1}

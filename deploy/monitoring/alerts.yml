@@ -56,15 +56,15 @@ groups:
         expr: max without (instance) (catena_cluster_unreachable_from)
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} machines cannot reach the {{ $labels.office }} server at {{ $labels.address }}"
+          summary: "{{ $value }} machines cannot reach the {{ $labels.service }} server at {{ $labels.address }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaleaderorstandbyunreachable
 
-      - alert: CatenaHostCutOff
-        expr: max without (instance) (catena_cluster_cut_off_hosts) > 0
+      - alert: CatenaHostPartitioned
+        expr: max without (instance) (catena_cluster_partitioned_hosts) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} hosts cannot reach a storage server that is up"
-          runbook: /usr/share/doc/catena/docs/monitoring.md#catenahostcutoff
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenahostpartitioned
 
       - alert: CatenaCallsStall
         expr: count(catena_mount_oldest_call_seconds > 30)
@@ -82,7 +82,7 @@ groups:
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaapplicationerrors
 
       - alert: CatenaDataCorrupt
-        expr: increase(catena_drive_unmendable_total[1h]) > 0
+        expr: increase(catena_drive_unrepairable_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} drive {{ $labels.drive }} has a block that is corrupt in every copy"
@@ -126,19 +126,19 @@ groups:
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivereaderrors
 
       - alert: CatenaDriveImpaired
-        expr: max without (instance) (catena_cluster_drive_state{state=~"laggard|cut off"})
+        expr: max without (instance) (catena_cluster_drive_state{state=~"slow|partitioned"})
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} drive {{ $labels.drive }}: {{ $labels.state }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadriveimpaired
 
-      - alert: CatenaCorruptionMended
-        expr: increase(catena_drive_mended_total[6h]) > 0
+      - alert: CatenaCorruptionRepaired
+        expr: increase(catena_drive_repaired_total[6h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} drive {{ $labels.drive }} returned bad bytes, which were mended"
-          runbook: /usr/share/doc/catena/docs/monitoring.md#catenacorruptionmended
+          summary: "{{ $labels.instance }} drive {{ $labels.drive }} returned bad bytes, which were repaired"
+          runbook: /usr/share/doc/catena/docs/monitoring.md#catenacorruptionrepaired
 
       - alert: CatenaRepairStuck
         expr: max without (instance) (catena_cluster_work_chains{kind="repair"}) > 0 unless on () sum(rate(catena_drive_copied_bytes_total[5m])) > 0

@@ -18,7 +18,7 @@ use crate::call::{detached, os_error};
 use crate::handle::Handle;
 
 /// A longer range is shared between threads. It is cut only between chunks, so each chunk's part stays atomic.
-const PART_BYTES_MAX: usize = 16 << 20;
+const MAX_PART_BYTES: usize = 16 << 20;
 /// Little of a batch this large is still in the processor's cache when the call returns.
 const LARGE_BATCH_BYTES: usize = 32 << 20;
 
@@ -136,8 +136,8 @@ fn check_apart(spans: &[Range<*mut u8>]) -> PyResult<()> {
 }
 
 fn cut<'a>(mut rest: Part<'a>, parts: &mut Vec<Part<'a>>) {
-    while rest.into.len() > PART_BYTES_MAX {
-        let length = PART_BYTES_MAX - (rest.offset % u64::from(CHUNK_BYTES)) as usize;
+    while rest.into.len() > MAX_PART_BYTES {
+        let length = MAX_PART_BYTES - (rest.offset % u64::from(CHUNK_BYTES)) as usize;
         let into = rest.into.split_off_mut(..length).expect("it is longer");
         parts.push(Part { into, ..rest });
         rest.offset = rest.offset.saturating_add(length as u64);

@@ -13,7 +13,7 @@ use crate::backend::Backend;
 use crate::identity::{Identity, READ, SEARCH, WRITE};
 
 /// As in Linux.
-const MOST_LINKS: usize = 40;
+const MAX_LINKS: usize = 40;
 
 /// Makes one call, for one caller.
 pub struct Paths<'a> {
@@ -222,7 +222,7 @@ impl<'a> Paths<'a> {
             match found {
                 Some(link) if link.kind == Kind::Symlink && (follow || !ahead.is_empty()) => {
                     links += 1;
-                    if links > MOST_LINKS {
+                    if links > MAX_LINKS {
                         return Err(Errno::LOOP.into());
                     }
                     let target = self.backend.reader().readlink(link.inode)?;

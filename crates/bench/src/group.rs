@@ -17,7 +17,7 @@ use crate::config::Ranks;
 const MEETING_LIMIT: Duration = Duration::from_secs(300);
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(20);
-const MOST_MESSAGE_BYTES: u32 = 64 << 20;
+const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 
 /// Rank 0 has a link to every other rank, in their order; they have one, to it.
 pub struct Group {
@@ -155,7 +155,7 @@ fn receive<T: DeserializeOwned>(mut link: &TcpStream) -> Result<T> {
     let mut length = [0; 4];
     link.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length);
-    ensure!(length <= MOST_MESSAGE_BYTES, "a message of {length} bytes is too long");
+    ensure!(length <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too long");
     let mut body = vec![0; length as usize];
     link.read_exact(&mut body)?;
     Ok(postcard::from_bytes(&body)?)

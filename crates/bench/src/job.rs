@@ -13,7 +13,7 @@ use crate::config::{Config, Plan};
 use crate::group::Group;
 use crate::pattern::Pattern;
 use crate::progress::{Observer, Progress};
-use crate::tally::{Meter, Tally};
+use crate::stats::{Meter, Stats};
 
 /// How long other file systems may take to show one mount what another did, outside what is measured.
 pub const CACHE_LIMIT: Duration = Duration::from_secs(10);
@@ -153,14 +153,14 @@ impl Job {
         group: &Group,
         count: usize,
         work: impl Fn(Worker, &mut Meter) -> Result<()> + Sync,
-    ) -> Result<Tally> {
+    ) -> Result<Stats> {
         group.barrier()?;
         let start = Instant::now();
-        let tallies = self.spread(count, |worker| {
+        let all_stats = self.spread(count, |worker| {
             let mut meter = self.meter(start);
             work(worker, &mut meter).map(|()| meter.finish())
         })?;
-        group.combine(Tally::sum(tallies), Tally::merge)
+        group.combine(Stats::sum(all_stats), Stats::merge)
     }
 
     /// Runs `work` on `count` threads. The first to fail stops the others, and its error is returned.

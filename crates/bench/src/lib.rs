@@ -12,7 +12,7 @@ mod pattern;
 mod progress;
 mod report;
 mod sampler;
-mod tally;
+mod stats;
 mod workload;
 
 use std::io::Write;

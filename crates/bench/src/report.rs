@@ -9,13 +9,13 @@ use serde_json::{Map, Value, json};
 
 use crate::config::GIB;
 use crate::job::Job;
-use crate::tally::{Tally, gibps};
+use crate::stats::{Stats, gibps};
 
 pub struct Report {
     title: String,
     lines: Vec<(&'static str, String)>,
     fields: Map<String, Value>,
-    operations: Vec<(&'static str, Tally)>,
+    operations: Vec<(&'static str, Stats)>,
 }
 
 impl Report {
@@ -42,8 +42,8 @@ impl Report {
     }
 
     /// Adds a row to the table. The first one's figures also stand at the top of the JSON.
-    pub(crate) fn operation(&mut self, name: &'static str, tally: Tally) -> &mut Self {
-        self.operations.push((name, tally));
+    pub(crate) fn operation(&mut self, name: &'static str, stats: Stats) -> &mut Self {
+        self.operations.push((name, stats));
         self
     }
 
@@ -54,11 +54,11 @@ impl Report {
     }
 
     pub fn json(&self) -> Value {
-        let mut object = self.operations.first().map(|(_, tally)| summary(tally)).unwrap_or_default();
+        let mut object = self.operations.first().map(|(_, stats)| summary(stats)).unwrap_or_default();
         object.extend(self.fields.clone());
-        let operations = self.operations.iter().map(|(name, tally)| {
-            let mut operation = summary(tally);
-            operation.insert("timeline".into(), timeline(tally));
+        let operations = self.operations.iter().map(|(name, stats)| {
+            let mut operation = summary(stats);
+            operation.insert("timeline".into(), timeline(stats));
             (name.replace(' ', "_"), Value::Object(operation))
         });
         object.insert("operations".into(), Value::Object(operations.collect()));
@@ -72,21 +72,21 @@ impl Report {
         }
         let headings = ["count", "per second", "GiB/s", "p50 ms", "p99 ms", "p99.9 ms", "longest ms"];
         text += &row("", headings.map(String::from));
-        for (name, tally) in &self.operations {
-            let totals = tally.totals();
+        for (name, stats) in &self.operations {
+            let totals = stats.totals();
             let rates = [
                 totals.operations.to_string(),
-                format!("{:.1}", tally.per_second()),
-                if totals.bytes == 0 { "-".into() } else { format!("{:.3}", tally.gibps()) },
+                format!("{:.1}", stats.per_second()),
+                if totals.bytes == 0 { "-".into() } else { format!("{:.3}", stats.gibps()) },
             ];
             let waits =
-                [50.0, 99.0, 99.9, 100.0].map(|percent| format!("{:.2}", ms(tally.percentile(percent))));
+                [50.0, 99.0, 99.9, 100.0].map(|percent| format!("{:.2}", ms(stats.percentile(percent))));
             text += &row(name, rates.into_iter().chain(waits));
         }
-        for (name, tally) in self.operations.iter().filter(|_| with_timeline) {
+        for (name, stats) in self.operations.iter().filter(|_| with_timeline) {
             text += "\n";
             text += &row(name, ["second", "count", "GiB/s", "longest ms"].map(String::from));
-            for (second, totals) in tally.timeline.iter().enumerate() {
+            for (second, totals) in stats.timeline.iter().enumerate() {
                 let (rate, longest) = (gibps(totals.bytes, Duration::from_secs(1)), ms(totals.longest));
                 let counts = [second.to_string(), totals.operations.to_string()];
                 text += &row("", counts.into_iter().chain([format!("{rate:.3}"), format!("{longest:.2}")]));
@@ -104,24 +104,24 @@ fn ms(duration: Duration) -> f64 {
     duration.as_secs_f64() * 1000.0
 }
 
-fn summary(tally: &Tally) -> Map<String, Value> {
-    let totals = tally.totals();
+fn summary(stats: &Stats) -> Map<String, Value> {
+    let totals = stats.totals();
     let fields = [
         ("count", json!(totals.operations)),
         ("bytes", json!(totals.bytes)),
-        ("seconds", json!(tally.elapsed.as_secs_f64())),
-        ("per_second", json!(tally.per_second())),
-        ("gib_per_second", json!(tally.gibps())),
-        ("p50_ms", json!(ms(tally.percentile(50.0)))),
-        ("p99_ms", json!(ms(tally.percentile(99.0)))),
-        ("p999_ms", json!(ms(tally.percentile(99.9)))),
+        ("seconds", json!(stats.elapsed.as_secs_f64())),
+        ("per_second", json!(stats.per_second())),
+        ("gib_per_second", json!(stats.gibps())),
+        ("p50_ms", json!(ms(stats.percentile(50.0)))),
+        ("p99_ms", json!(ms(stats.percentile(99.0)))),
+        ("p999_ms", json!(ms(stats.percentile(99.9)))),
         ("longest_ms", json!(ms(totals.longest))),
     ];
     fields.into_iter().map(|(key, value)| (key.to_owned(), value)).collect()
 }
 
-fn timeline(tally: &Tally) -> Value {
-    let seconds = tally.timeline.iter();
+fn timeline(stats: &Stats) -> Value {
+    let seconds = stats.timeline.iter();
     seconds
         .map(|second| json!({"count": second.operations, "bytes": second.bytes, "longest_ms": ms(second.longest)}))
         .collect()

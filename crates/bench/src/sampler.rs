@@ -11,7 +11,7 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::config::{Access, MIB, Method};
 use crate::corpus::{Corpus, PAGE_BYTES, STRETCH_BYTES, Shard, read_whole, shard_path, shard_pattern};
-use crate::tally::Meter;
+use crate::stats::Meter;
 
 /// With `--cold`, this much on each side of a sample is dropped with it. Otherwise pages that were read ahead and
 /// not used would serve later samples, and the waste would not show.

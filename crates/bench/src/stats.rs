@@ -26,7 +26,7 @@ impl Totals {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Stats {
     pub elapsed: Duration,
     /// What finished in each second.
     pub timeline: Vec<Totals>,
@@ -34,9 +34,9 @@ pub struct Tally {
     waits: BTreeMap<u64, u64>,
 }
 
-impl Tally {
-    pub fn sum(tallies: impl IntoIterator<Item = Self>) -> Self {
-        tallies.into_iter().fold(Self::default(), Self::merge)
+impl Stats {
+    pub fn sum(all_stats: impl IntoIterator<Item = Self>) -> Self {
+        all_stats.into_iter().fold(Self::default(), Self::merge)
     }
 
     /// Adds what happened at the same time.
@@ -101,7 +101,7 @@ pub fn gibps(bytes: u64, elapsed: Duration) -> f64 {
 /// One thread's tally in the making.
 pub struct Meter<'job> {
     pub start: Instant,
-    tally: Tally,
+    stats: Stats,
     waits: Histogram<u64>,
     progress: &'job Progress,
 }
@@ -109,7 +109,7 @@ pub struct Meter<'job> {
 impl<'job> Meter<'job> {
     pub fn new(start: Instant, progress: &'job Progress) -> Self {
         let waits = Histogram::new(2).expect("two digits are within the supported precision");
-        Self { start, tally: Tally::default(), waits, progress }
+        Self { start, stats: Stats::default(), waits, progress }
     }
 
     pub fn time<T>(&mut self, bytes: usize, operation: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -123,15 +123,15 @@ impl<'job> Meter<'job> {
     /// Notes an operation that ended `at` this time into the run.
     pub fn record(&mut self, at: Duration, wait: Duration, bytes: usize) -> Result<()> {
         let operation = Totals { operations: 1, bytes: bytes as u64, longest: wait };
-        self.tally.second(at.as_secs() as usize).add(operation);
+        self.stats.second(at.as_secs() as usize).add(operation);
         self.progress.moved(bytes);
         Ok(self.waits.record(wait.as_nanos() as u64)?)
     }
 
-    pub fn finish(self) -> Tally {
+    pub fn finish(self) -> Stats {
         let buckets = self.waits.iter_recorded();
         let waits = buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect();
-        Tally { elapsed: self.start.elapsed(), waits, ..self.tally }
+        Stats { elapsed: self.start.elapsed(), waits, ..self.stats }
     }
 }
 
@@ -142,7 +142,7 @@ mod tests {
     #[test]
     fn percentiles_span_all_threads() {
         let progress = Progress::new(None);
-        let tally = Tally::sum([1..=500, 501..=1000].map(|waits_ms| {
+        let stats = Stats::sum([1..=500, 501..=1000].map(|waits_ms| {
             let mut meter = Meter::new(Instant::now(), &progress);
             for wait in waits_ms.map(Duration::from_millis) {
                 meter.record(wait * 2, wait, 10).unwrap();
@@ -150,9 +150,9 @@ mod tests {
             meter.finish()
         }));
         for (percent, expected_ms) in [(50.0, 500), (99.0, 990), (100.0, 1000)] {
-            let found_ms = tally.percentile(percent).as_millis();
+            let found_ms = stats.percentile(percent).as_millis();
             assert!((expected_ms..=expected_ms * 101 / 100).contains(&found_ms), "p{percent}: {found_ms}");
         }
-        assert_eq!(tally.timeline.iter().map(|second| second.bytes).collect::<Vec<_>>(), [4990, 5000, 10]);
+        assert_eq!(stats.timeline.iter().map(|second| second.bytes).collect::<Vec<_>>(), [4990, 5000, 10]);
     }
 }

@@ -9,10 +9,10 @@ use anyhow::{Result, anyhow, bail, ensure};
 use catena_lab::Lab;
 use catena_wire::manager::{Admin, CHECK_ADDRESSES, Manager, Request, Response, Status};
 use catena_wire::meta::Meta;
-use catena_wire::{Credentials, Endpoint, Leader, Role};
+use catena_wire::{Credentials, Endpoint, LeaderClient, Role};
 
 /// Long enough to sit out a leader's failover.
-pub const PATIENCE: Duration = Duration::from_secs(5);
+pub const TIMEOUT: Duration = Duration::from_secs(5);
 pub const ATTEMPT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -30,7 +30,7 @@ pub struct Address {
 
 pub struct Cluster {
     pub endpoint: Endpoint,
-    manager: Leader<Manager>,
+    manager: LeaderClient<Manager>,
 }
 
 impl Address {
@@ -60,7 +60,7 @@ impl Address {
 impl Cluster {
     fn new(credentials: &Path, managers: &[SocketAddr]) -> Result<Self> {
         let endpoint = Endpoint::new(Credentials::load(credentials)?);
-        Ok(Self { manager: Leader::new(&endpoint, managers), endpoint })
+        Ok(Self { manager: LeaderClient::new(&endpoint, managers), endpoint })
     }
 
     pub fn status(&self) -> Result<Status> {
@@ -70,13 +70,13 @@ impl Cluster {
         }
     }
 
-    pub fn meta(&self, status: &Status, volume: u32) -> Result<Leader<Meta>> {
+    pub fn meta(&self, status: &Status, volume: u32) -> Result<LeaderClient<Meta>> {
         let addresses = status.metas_of(volume);
         ensure!(
             !addresses.is_empty(),
             "volume {volume} has no meta server: start `catena meta --volume {volume}`"
         );
-        Ok(Leader::new(&self.endpoint, &addresses))
+        Ok(LeaderClient::new(&self.endpoint, &addresses))
     }
 
     /// Returns once the order is durable.
@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     pub fn ask(&self, request: &Request) -> Result<Response> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             match self.manager.call_blocking(request, ATTEMPT, deadline).map_err(unanswered)? {
                 Response::NotYet => std::thread::sleep(Duration::from_millis(50)),

@@ -71,7 +71,7 @@ pub struct Terms {
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// How long the credentials last
-    #[arg(long, value_name = "N", default_value_t = Authority::USUAL_DAYS, value_parser = clap::value_parser!(u32).range(1..=36500))]
+    #[arg(long, value_name = "N", default_value_t = Authority::DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..=36500))]
     days: u32,
     #[command(flatten)]
     output: Output,

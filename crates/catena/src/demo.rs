@@ -18,7 +18,7 @@ const VICTIM: Node = Kind::Storage.node(3);
 const LIFETIME: Duration = Duration::from_secs(3);
 /// The share of the healthy peak that the second run asks for.
 const LOAD: f64 = 0.7;
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Parser)]
 struct Bench {
@@ -42,7 +42,7 @@ pub fn run() -> Result<()> {
 
     say(format!("\n3. {VICTIM} returns, and catches up on what it missed.\n"))?;
     lab.start(VICTIM)?;
-    lab::wait(&lab, Goal::Whole, PATIENCE)?;
+    lab::wait(&lab, Goal::FullyReplicated, TIMEOUT)?;
     drop(lab);
 
     say(format!(

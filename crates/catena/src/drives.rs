@@ -9,12 +9,12 @@ use catena_wire::manager::{Admin, Drives, ServerStatus, Status, TargetState};
 use catena_wire::storage::{Request, Response};
 use serde_json::json;
 
-use crate::cluster::{Address, Cluster, PATIENCE};
+use crate::cluster::{Address, Cluster, TIMEOUT};
 use crate::status;
 use crate::terminal::{Output, Step};
 
 /// Opening a drive replays its log, and closing one waits for its last writes.
-const SERVER_PATIENCE: Duration = Duration::from_secs(60);
+const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(allow_missing_positional = true)]
@@ -64,7 +64,7 @@ pub enum Change {
 
 impl Selection {
     fn drives(&self) -> Drives {
-        Drives { server: self.server.clone(), slot: self.drive }
+        Drives { server: self.server.clone(), drive_number: self.drive }
     }
 
     fn report(&self, state: &str, text: String) -> Result<()> {
@@ -123,7 +123,8 @@ fn remove(selection: &Selection) -> Result<()> {
     let (cluster, drives) = (selection.address.connect()?, selection.drives());
     let number = selection.drive.context("say which drive, with --drive")?;
     let server = find_server(&cluster, &drives.server)?;
-    let states = Vec::from_iter(server.targets.iter().filter(|it| it.slot == number).map(|it| it.state));
+    let states =
+        Vec::from_iter(server.targets.iter().filter(|it| it.drive_number == number).map(|it| it.state));
     if states.iter().any(|state| !matches!(state, TargetState::Failed | TargetState::Down)) {
         cluster.order(Admin::Drain(drives.clone()))?;
         await_drained(&cluster, &drives);
@@ -153,7 +154,7 @@ fn find_server(cluster: &Cluster, name: &str) -> Result<ServerStatus> {
 fn ask_server(cluster: &Cluster, server: &ServerStatus, request: &Request) -> Result<Option<BayInfo>> {
     let exchange = || {
         let mut lane =
-            LanePool::new(&cluster.endpoint).get(server.address, Instant::now() + SERVER_PATIENCE)?;
+            LanePool::new(&cluster.endpoint).get(server.address, Instant::now() + SERVER_TIMEOUT)?;
         lane.send(request)?;
         lane.receive()
     };
@@ -164,7 +165,7 @@ fn ask_server(cluster: &Cluster, server: &ServerStatus, request: &Request) -> Re
 }
 
 fn retry<T>(mut step: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match step() {
             Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(100)),
@@ -190,6 +191,7 @@ fn is_drained(status: &Status, drives: &Drives) -> bool {
     let servers = status.servers.iter().filter(|server| server.name == drives.server);
     let mut targets = servers.flat_map(|server| &server.targets);
     targets.all(|target| {
-        drives.slot.is_some_and(|slot| slot != target.slot) || target.state == TargetState::Drained
+        drives.drive_number.is_some_and(|drive_number| drive_number != target.drive_number)
+            || target.state == TargetState::Drained
     })
 }

@@ -1,7 +1,7 @@
 //! `catena fsck`: runs the [check](catena_meta::check), and says what its findings mean.
 
 use anyhow::{Context, Result, ensure};
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_meta::check::{Check, Finding, Flaw, Report};
 use catena_meta::restore::Image;
 use catena_types::CHUNK_BYTES;
@@ -9,7 +9,7 @@ use catena_wire::manager::Status;
 use catena_wire::meta::VolumeId;
 
 use crate::backup::{read_log, read_table};
-use crate::cluster::{Address, PATIENCE};
+use crate::cluster::{Address, TIMEOUT};
 use crate::status::render::{drive_name, list};
 use crate::terminal::{Output, Step, plural, printable};
 
@@ -17,7 +17,7 @@ use crate::terminal::{Output, Step, plural, printable};
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// Also read every byte of every copy from its drive, in the gaps between clients' requests. Servers mend what
+    /// Also read every byte of every copy from its drive, in the gaps between clients' requests. Servers repair what
     /// they can, as their scrubbers would
     #[arg(long)]
     data: bool,
@@ -30,7 +30,7 @@ pub fn run(options: &Options) -> Result<()> {
     let step = Step::begin("Checking");
     let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
     let volumes = Vec::from_iter(read_table(&cluster)?.1.into_iter().map(|volume| VolumeId(volume as u16)));
-    chunks.wait_for_table(Patience::within(PATIENCE))?;
+    chunks.wait_for_table(Deadline::within(TIMEOUT))?;
     let load = |VolumeId(volume)| {
         let mut image = Image::default();
         let read = read_log(&cluster, volume.into(), |page| image.add(&page));
@@ -93,7 +93,7 @@ fn meaning(flaw: Flaw) -> &'static str {
         Flaw::Orphaned => {
             "Orphaned chunks, which no file names. This is harmless: the next sweep deletes them"
         }
-        Flaw::Mended => "Copies that were corrupt, and have been mended. Watch those drives",
+        Flaw::Repaired => "Copies that were corrupt, and have been repaired. Watch those drives",
     }
 }
 

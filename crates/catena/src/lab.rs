@@ -148,7 +148,7 @@ pub fn run(command: Command) -> Result<()> {
             subject.apply(|lab, node| lab.drive_fault(node, drive, fault.as_ref()))
         }
         Command::Wait { place, settled, seconds } => {
-            let goal = if settled { Goal::Settled } else { Goal::Whole };
+            let goal = if settled { Goal::Settled } else { Goal::FullyReplicated };
             wait(&place.open()?, goal, seconds.map_or(Duration::MAX, Duration::from_secs))
         }
         Command::Env(place) => print_environment(&place.open()?),

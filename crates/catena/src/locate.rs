@@ -7,14 +7,14 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_client::{Client, Config, ROOT};
 use catena_types::{CHUNK_BYTES, Chain, ChainId, InodeId, Layout, TargetId};
 use catena_wire::manager::{Status, TargetState};
 use catena_wire::meta::{Reply, Request, VolumeId};
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, PATIENCE};
+use crate::cluster::{ATTEMPT, Address, TIMEOUT};
 use crate::terminal::{Output, bytes, plural, printable, table};
 
 /// The text shows this many of a chain's chunks. The JSON has them all.
@@ -51,13 +51,13 @@ struct Holder {
     /// Their indexes in the file.
     chunks: Vec<u64>,
     /// Head first.
-    members: Vec<Seat>,
-    joiner: Option<Seat>,
+    members: Vec<Replica>,
+    joiner: Option<Replica>,
     is_abandoned: bool,
 }
 
 #[derive(Serialize)]
-struct Seat {
+struct Replica {
     server: String,
     drive: u16,
     target: TargetId,
@@ -68,7 +68,7 @@ pub fn run(options: &Options) -> Result<()> {
     let cannot = || format!("cannot locate {}", options.file.display());
     let cluster = options.address.connect()?;
     let (status, inode) = (cluster.status()?, find(options).with_context(cannot)?);
-    let (volume, deadline) = (VolumeId::of(inode), Instant::now() + PATIENCE);
+    let (volume, deadline) = (VolumeId::of(inode), Instant::now() + TIMEOUT);
     let reply =
         cluster.meta(&status, volume.0.into())?.call_blocking(&Request::Layout(inode), ATTEMPT, deadline)?;
     let Reply::Layout { size, mut layout, is_being_written } = reply.with_context(cannot)? else {
@@ -78,7 +78,7 @@ pub fn run(options: &Options) -> Result<()> {
         layout = layout.slice(index..index + 1);
     }
     let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
-    chunks.wait_for_table(Patience::within(PATIENCE))?;
+    chunks.wait_for_table(Deadline::within(TIMEOUT))?;
     let chains = holders(&layout, &status, |id| chunks.chain(id).as_deref().cloned().unwrap_or_default());
     let report = Report { inode, volume, size, chunk_bytes: CHUNK_BYTES, is_being_written, chains };
     options.output.report(&report, render(&report, &options.file))
@@ -109,14 +109,19 @@ fn is_catena(device: u64) -> bool {
 fn holders(layout: &Layout, status: &Status, chain_of: impl Fn(ChainId) -> Chain) -> Vec<Holder> {
     let mut by_chain = BTreeMap::<_, Vec<_>>::new();
     layout.places().for_each(|(index, place)| by_chain.entry(place.chain).or_default().push(index));
-    let seat = |id: TargetId| {
+    let replica = |id: TargetId| {
         let (server, target) = status.drive(id)?;
-        Some(Seat { server: server.name.clone(), drive: target.slot, target: id, state: target.state })
+        Some(Replica {
+            server: server.name.clone(),
+            drive: target.drive_number,
+            target: id,
+            state: target.state,
+        })
     };
     let mut holders = Vec::from_iter(by_chain.into_iter().map(|(id, chunks)| {
         let chain = chain_of(id);
-        let members = chain.members.iter().filter_map(|member| seat(member.target)).collect();
-        let joiner = chain.joiner.and_then(|joiner| seat(joiner.member.target));
+        let members = chain.members.iter().filter_map(|member| replica(member.target)).collect();
+        let joiner = chain.joiner.and_then(|joiner| replica(joiner.member.target));
         Holder { chain: id, chunks, members, joiner, is_abandoned: chain.abandoned }
     }));
     holders.sort_by_key(|holder| holder.chunks[0]);
@@ -143,11 +148,11 @@ fn render(report: &Report, file: &Path) -> String {
 }
 
 fn copies(holder: &Holder) -> String {
-    let name = |seat: &Seat| match seat.state {
-        TargetState::Up => format!("{}/{}", seat.server, seat.drive),
-        state => format!("{}/{} ({state})", seat.server, seat.drive),
+    let name = |replica: &Replica| match replica.state {
+        TargetState::Up => format!("{}/{}", replica.server, replica.drive),
+        state => format!("{}/{} ({state})", replica.server, replica.drive),
     };
-    let joiner = holder.joiner.iter().map(|seat| format!("{} (joining)", name(seat)));
+    let joiner = holder.joiner.iter().map(|replica| format!("{} (joining)", name(replica)));
     let names = Vec::from_iter(holder.members.iter().map(name).chain(joiner));
     match names.is_empty() {
         true if holder.is_abandoned => "ABANDONED: these chunks are lost".into(),

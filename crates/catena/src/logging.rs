@@ -4,7 +4,7 @@ use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use catena_wire::{Expiry, Reminder};
+use catena_wire::{Expiry, ExpiryWarner};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -59,7 +59,7 @@ fn parse_level(text: &str) -> anyhow::Result<String> {
 /// For a certificate that is not the cluster's own, and so is not followed by the wire.
 pub fn warn_before_expiry(certificate: PathBuf) {
     std::thread::spawn(move || {
-        let mut reminder = Reminder::new(certificate.clone());
+        let mut reminder = ExpiryWarner::new(certificate.clone());
         loop {
             Expiry::in_file(&certificate).into_iter().for_each(|expiry| reminder.remind(expiry));
             std::thread::sleep(Duration::from_secs(60));

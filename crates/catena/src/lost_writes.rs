@@ -74,9 +74,9 @@ fn describe_possible(chain: &ChainId) -> String {
     format!("Chain {chain} MAY have lost writes. It dropped some that only one drive had after an outage.")
 }
 
-fn describe(RolledBackChain { chain, kept_on }: &RolledBackChain) -> String {
-    let drives = Vec::from_iter(kept_on.iter().map(ToString::to_string)).join(" and ");
-    if kept_on.is_empty() {
+fn describe(RolledBackChain { chain, preserved_on }: &RolledBackChain) -> String {
+    let drives = Vec::from_iter(preserved_on.iter().map(ToString::to_string)).join(" and ");
+    if preserved_on.is_empty() {
         format!("Chain {chain} served old data for a time. No copy is waiting for a decision.")
     } else {
         format!("Chain {chain} lacks writes that are kept on {drives}.")

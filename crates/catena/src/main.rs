@@ -54,7 +54,7 @@ enum Command {
     Mount(catena_mount::Config),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
-    /// Watch a cluster live: rates, laggards, hot files and repairs
+    /// Watch a cluster live: rates, stragglers, hot files and repairs
     Top(top::Options),
     /// Show which chains, servers and drives hold a file's chunks
     Locate(locate::Options),

@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use catena_wire::meta::{Limit, Reply, Request, Usage};
+use catena_wire::meta::{QuotaLimit, Reply, Request, Usage};
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, PATIENCE, volumes};
+use crate::cluster::{ATTEMPT, Address, TIMEOUT, volumes};
 use crate::terminal::{Output, bytes, table};
 
 #[derive(clap::Args)]
@@ -18,10 +18,10 @@ pub struct Options {
     volume: Option<u32>,
     /// Limit the bytes in its files, as du counts them: 500G, 2T, or none
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
-    bytes: Option<Limit>,
+    bytes: Option<QuotaLimit>,
     /// Limit its files, directories and symbolic links: a number, or none
     #[arg(long, value_name = "N", value_parser = parse_files)]
-    files: Option<Limit>,
+    files: Option<QuotaLimit>,
     #[command(flatten)]
     output: Output,
 }
@@ -44,8 +44,7 @@ pub fn run(options: &Options) -> Result<()> {
         volume => (vec![volume.unwrap_or(0)], Request::SetQuota(limits)),
     };
     let ask = |volume| {
-        let reply =
-            cluster.meta(&status, volume)?.call_blocking(&request, ATTEMPT, Instant::now() + PATIENCE);
+        let reply = cluster.meta(&status, volume)?.call_blocking(&request, ATTEMPT, Instant::now() + TIMEOUT);
         match reply.with_context(|| format!("no meta server leads volume {volume}"))?? {
             Reply::Usage(usage) => Ok(Row { volume, usage, warnings: usage.warnings(volume) }),
             reply => bail!("the meta server answered {reply:?}"),
@@ -72,11 +71,11 @@ pub fn render(volumes: impl Iterator<Item = (u32, Usage)>) -> String {
     table(&["VOLUME"], &["BYTES", "QUOTA", "FILES", "QUOTA", "ROOM FOR", "CLIENTS"], rows)
 }
 
-fn parse_bytes(text: &str) -> Result<Limit, String> {
-    Ok(Limit::Bytes((text != "none").then(|| catena_bench::parse_bytes(text)).transpose()?))
+fn parse_bytes(text: &str) -> Result<QuotaLimit, String> {
+    Ok(QuotaLimit::Bytes((text != "none").then(|| catena_bench::parse_bytes(text)).transpose()?))
 }
 
-fn parse_files(text: &str) -> Result<Limit> {
+fn parse_files(text: &str) -> Result<QuotaLimit> {
     let files = (text != "none").then(|| text.parse()).transpose();
-    Ok(Limit::Files(files.context("write a whole number, or none")?))
+    Ok(QuotaLimit::Files(files.context("write a whole number, or none")?))
 }

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_catena");
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 struct Script(ScratchLab);
 
@@ -47,7 +47,7 @@ impl Script {
     }
 
     fn await_health(&self, health: &str) {
-        assert!(poll(PATIENCE, || Ok(self.status()["health"] == health)).unwrap(), "{:#}", self.status());
+        assert!(poll(TIMEOUT, || Ok(self.status()["health"] == health)).unwrap(), "{:#}", self.status());
     }
 
     fn process_ids(&self) -> Vec<i32> {
@@ -81,7 +81,7 @@ fn is_running(id: i32) -> bool {
 }
 
 fn has_ended(child: &mut Child) -> bool {
-    poll(PATIENCE, || Ok(child.try_wait()?.is_some())).unwrap()
+    poll(TIMEOUT, || Ok(child.try_wait()?.is_some())).unwrap()
 }
 
 fn restarts_with_its_data_after_every_process_is_killed(etcd: bool) {

@@ -5,7 +5,7 @@ use catena_types::{
     Write,
 };
 
-use crate::{Envelope, Scope};
+use crate::{CopyScope, Envelope};
 
 /// The driver's name for a client's request. Each gets exactly one answer, unless the chain is stuck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -118,7 +118,7 @@ pub enum Action {
     Install {
         chunk: ChunkId,
         state: Option<ChunkState>,
-        scope: Scope,
+        scope: CopyScope,
         payload: Payload,
     },
 }

@@ -49,7 +49,7 @@ impl Replica {
             let chunk = queued.write.chunk;
             if let Err(refusal) = self.may_write(step, self.chain.version) {
                 step.refuse(queued.ticket, refusal);
-            } else if self.chain.is_turning || fencing.contains(&chunk.inode) || self.must_wait(chunk) {
+            } else if self.chain.is_reordering || fencing.contains(&chunk.inode) || self.must_wait(chunk) {
                 fencing.extend(chunk.is_fence().then_some(chunk.inode));
                 self.queue.push_back(queued);
             } else {
@@ -72,7 +72,9 @@ impl Replica {
         if !self.is_head() {
             return Err(Refusal::Invalid);
         }
-        if self.chain.members.len() < usize::from(self.chain.min_copies) || !self.chain.witnesses.is_empty() {
+        if self.chain.members.len() < usize::from(self.chain.min_copies)
+            || !self.chain.unreconciled.is_empty()
+        {
             return Err(Refusal::TooFewCopies);
         }
         if self.is_frozen() {

@@ -25,7 +25,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, RangeDigest, Version};
 
 use crate::replica::Step;
-use crate::{Action, Message, Replica, Scope, Stage};
+use crate::{Action, CopyScope, Message, Replica, Stage};
 
 /// Background copies that may be in transit or on their way to the disk.
 const COPY_WINDOW: usize = 4;
@@ -85,10 +85,10 @@ impl Fetching {
 }
 
 impl Join {
-    /// `doubtful` are the chunks that a comparison of committed versions would misjudge: orphans, and
+    /// `uncertain` are the chunks that a comparison of committed versions would misjudge: orphans, and
     /// copies that an earlier pass has yet to land.
-    pub fn new(doubtful: impl Iterator<Item = ChunkId>) -> Self {
-        Self { wanted: doubtful.collect(), ..Self::default() }
+    pub fn new(uncertain: impl Iterator<Item = ChunkId>) -> Self {
+        Self { wanted: uncertain.collect(), ..Self::default() }
     }
 
     pub fn outcome(&self) -> Option<Note> {
@@ -204,12 +204,12 @@ impl Replica {
         nonce: u64,
         chunk: ChunkId,
         state: Option<ChunkState>,
-        scope: Scope,
+        scope: CopyScope,
         payload: Payload,
     ) {
         let length = match (&state, &scope) {
-            (_, Scope::Whole { .. }) => Some(state.as_ref().map_or(0, |state| state.length as usize)),
-            (Some(state), &Scope::Since(base))
+            (_, CopyScope::Whole { .. }) => Some(state.as_ref().map_or(0, |state| state.length as usize)),
+            (Some(state), &CopyScope::Since(base))
                 if step.index.state(chunk).is_some_and(|it| it.version == base) =>
             {
                 state.changed_since(base).map(|ranges| ranges.iter().map(ExactSizeIterator::len).sum())
@@ -271,9 +271,9 @@ impl Replica {
     }
 
     fn start_fetches(&self, join: &mut Join) {
-        let room = COPY_WINDOW.saturating_sub(join.fetching.len() + self.installing.len());
+        let free_window = COPY_WINDOW.saturating_sub(join.fetching.len() + self.installing.len());
         let urgent = join.held.keys().filter(|chunk| join.wanted.contains(chunk));
-        let candidates: Vec<_> = urgent.chain(join.wanted.iter().take(room)).copied().collect();
+        let candidates: Vec<_> = urgent.chain(join.wanted.iter().take(free_window)).copied().collect();
         for chunk in candidates {
             let pending = self.pending.get(&chunk);
             if pending.is_some_and(|pending| !pending.is_orphan()) {

@@ -36,5 +36,5 @@ mod replica;
 mod source;
 
 pub use event::{Action, Event, Index, Ticket};
-pub use message::{Envelope, Message, Scope, Stage};
+pub use message::{CopyScope, Envelope, Message, Stage};
 pub use replica::{Limits, Replica, TICK};

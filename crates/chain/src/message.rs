@@ -40,7 +40,7 @@ pub struct Stage {
 
 /// What the payload of a copy holds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Scope {
+pub enum CopyScope {
     /// The whole chunk. The blocks with these numbers are corrupt at every member, and must read as corrupt
     /// at the joiner too: holding the chunk back would keep the rest of its chain from ever being copied.
     Whole { lost_blocks: Vec<u32> },
@@ -48,7 +48,7 @@ pub enum Scope {
     Since(Version),
 }
 
-impl Scope {
+impl CopyScope {
     pub const WHOLE: Self = Self::Whole { lost_blocks: Vec::new() };
 
     /// The parts of the chunk that the payload holds.
@@ -62,7 +62,7 @@ impl Scope {
     /// Cuts a copy's payload up again, and puts each part at its place in the chunk.
     pub fn unpack(&self, state: &ChunkState, payload: &Payload) -> Vec<Payload> {
         let mut rest = payload.bytes().clone();
-        let part = |range: Range<u32>| Payload::seal(range.start, rest.split_to(range.len()));
+        let part = |range: Range<u32>| Payload::checksummed(range.start, rest.split_to(range.len()));
         self.ranges(state).into_iter().map(part).collect()
     }
 }
@@ -140,7 +140,7 @@ pub enum Message {
         nonce: u64,
         chunk: ChunkId,
     },
-    /// The joiner is a witness, and what it has is newer. It should keep that, and tell the manager.
+    /// The joiner is an unreconciled replica, and what it has is newer. It should keep that, and tell the manager.
     Behind {
         nonce: u64,
         chunk: ChunkId,
@@ -155,6 +155,6 @@ pub enum Message {
         nonce: u64,
         chunk: ChunkId,
         state: Option<ChunkState>,
-        scope: Scope,
+        scope: CopyScope,
     },
 }

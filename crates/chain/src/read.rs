@@ -14,7 +14,7 @@ use crate::{Action, Message, Replica, Ticket};
 
 const QUERY_RETRY: Duration = Duration::from_millis(100);
 /// After this long a read is sent away to try another replica.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+const MAX_WAIT: Duration = Duration::from_millis(500);
 const CHUNKS_IN_A_QUERY: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -109,7 +109,7 @@ impl Replica {
     pub(crate) fn tend_readers(&mut self, step: &mut Step) {
         let now = step.now;
         for pending in self.pending.values_mut() {
-            for read in pending.readers.extract_if(.., |read| now - read.arrived >= LONGEST_WAIT) {
+            for read in pending.readers.extract_if(.., |read| now - read.arrived >= MAX_WAIT) {
                 step.refuse(read.ticket, Refusal::Unavailable);
             }
         }

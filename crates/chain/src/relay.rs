@@ -18,7 +18,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A checkpoint's writes queue for longer than that with nothing amiss, and their probes would outnumber their
 /// other messages. They are probed this seldom for as long as the successor answers.
 const BULK_PROBE_INTERVAL: Duration = Duration::from_millis(300);
-const LEAST_BULK_BYTES: u32 = 1 << 20;
+const MIN_BULK_BYTES: u32 = 1 << 20;
 /// Probes overtake bytes that are merely queued, so `Missing` is believed only after this long.
 const RESEND_AFTER: Duration = Duration::from_millis(400);
 
@@ -83,12 +83,12 @@ impl Pending {
 }
 
 fn probe_interval(patch: Patch, silence: Duration) -> Duration {
-    let is_patient = patch.length >= LEAST_BULK_BYTES && silence <= BULK_PROBE_INTERVAL + TICK;
-    if is_patient { BULK_PROBE_INTERVAL } else { PROBE_INTERVAL }
+    let waits_longer = patch.length >= MIN_BULK_BYTES && silence <= BULK_PROBE_INTERVAL + TICK;
+    if waits_longer { BULK_PROBE_INTERVAL } else { PROBE_INTERVAL }
 }
 
 /// What this replica knows of a version that its predecessor speaks of.
-enum Standing {
+enum VersionState {
     Pending,
     Committed,
     Refused,
@@ -171,11 +171,11 @@ impl Replica {
     }
 
     pub(crate) fn take_probe(&mut self, step: &mut Step, chunk: ChunkId, version: Version, commit: bool) {
-        let reply = match self.standing(step, chunk, version) {
-            Standing::Committed => Message::Ack { chunk, version },
-            Standing::Refused => Message::NoSpace { chunk, version },
-            Standing::Unknown if !self.is_holding(chunk, version) => Message::Missing { chunk, version },
-            Standing::Unknown | Standing::Pending | Standing::Superseded => Message::Working,
+        let reply = match self.version_state(step, chunk, version) {
+            VersionState::Committed => Message::Ack { chunk, version },
+            VersionState::Refused => Message::NoSpace { chunk, version },
+            VersionState::Unknown if !self.is_holding(chunk, version) => Message::Missing { chunk, version },
+            VersionState::Unknown | VersionState::Pending | VersionState::Superseded => Message::Working,
         };
         self.send(step, self.predecessor(), reply);
         if commit {
@@ -328,32 +328,32 @@ impl Replica {
 
     /// Whether the version is new here. If it has settled here, tells the predecessor how.
     fn is_news(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> bool {
-        match self.standing(step, chunk, version) {
-            Standing::Unknown => return true,
-            Standing::Committed => self.send(step, self.predecessor(), Message::Ack { chunk, version }),
-            Standing::Refused => self.send(step, self.predecessor(), Message::NoSpace { chunk, version }),
-            Standing::Pending | Standing::Superseded => {}
+        match self.version_state(step, chunk, version) {
+            VersionState::Unknown => return true,
+            VersionState::Committed => self.send(step, self.predecessor(), Message::Ack { chunk, version }),
+            VersionState::Refused => self.send(step, self.predecessor(), Message::NoSpace { chunk, version }),
+            VersionState::Pending | VersionState::Superseded => {}
         }
         false
     }
 
-    fn standing(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> Standing {
+    fn version_state(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> VersionState {
         if self.pending_at(chunk, version).is_some() {
-            return Standing::Pending;
+            return VersionState::Pending;
         }
         if self.round.refused.contains(&version) {
-            return Standing::Refused;
+            return VersionState::Refused;
         }
         if version < self.round.settled_below {
-            return Standing::Superseded;
+            return VersionState::Superseded;
         }
         if self.is_being_copied(chunk) {
-            return Standing::Unknown;
+            return VersionState::Unknown;
         }
         match step.index.state(chunk).map(|state| state.version.cmp(&version)) {
-            Some(Ordering::Equal) => Standing::Committed,
-            Some(Ordering::Greater) => Standing::Superseded,
-            Some(Ordering::Less) | None => Standing::Unknown,
+            Some(Ordering::Equal) => VersionState::Committed,
+            Some(Ordering::Greater) => VersionState::Superseded,
+            Some(Ordering::Less) | None => VersionState::Unknown,
         }
     }
 

@@ -162,7 +162,7 @@ impl Replica {
                 && self.is_member()
                 && self.pending.is_empty()
                 && self.installing.is_empty())
-            .then_some(Note::Drained),
+            .then_some(Note::Quiesced),
             silent.map(|member| Note::Silent(member.target)),
         ]
         .into_iter()

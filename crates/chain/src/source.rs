@@ -4,7 +4,7 @@
 use catena_types::{ChunkId, Member, Version};
 
 use crate::replica::Step;
-use crate::{Action, Message, Replica, Scope};
+use crate::{Action, CopyScope, Message, Replica};
 
 /// A [`Message::Fetch`].
 pub(crate) struct Fetch {
@@ -59,7 +59,7 @@ impl Replica {
         let state = step.index.state(chunk);
         let committed = state.as_ref().map(|state| state.version);
         // Commit marks are lazy, so even an orphan may be a write that was acknowledged and that this drive lost.
-        if self.chain.witnesses.contains(&joiner.target) && have.max(orphan) > committed.max(pending) {
+        if self.chain.unreconciled.contains(&joiner.target) && have.max(orphan) > committed.max(pending) {
             return self.send(step, joiner, Message::Behind { nonce, chunk });
         }
         let is_ancestor = |old: &Version| state.as_ref().is_some_and(|it| it.changed_since(*old).is_some());
@@ -72,7 +72,7 @@ impl Replica {
         if is_current || left_for_live_pass {
             return self.send(step, joiner, Message::Keep { nonce, chunk });
         }
-        let scope = have.filter(is_ancestor).map_or(Scope::WHOLE, Scope::Since);
+        let scope = have.filter(is_ancestor).map_or(CopyScope::WHOLE, CopyScope::Since);
         let copy = Message::Copy { nonce, chunk, state, scope };
         let Some(version) = committed else { return self.send(step, joiner, copy) };
         self.send(step, joiner, Message::Working);

@@ -9,7 +9,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::{ChunkClient, Patience, Piece};
+use catena_chunk_client::{ChunkClient, Deadline, Piece};
 use catena_types::*;
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Data, Request, Response};
@@ -76,7 +76,7 @@ fn read_chunks(client: &ChunkClient, mut offset: usize, mut rest: &mut [u8]) {
         (offset, rest) = (offset + into.len(), after);
         pieces.push(Piece::new(ChainId(0), chunk, start, into));
     }
-    client.read(&mut pieces, Patience::default()).expect("nothing fails here");
+    client.read(&mut pieces, Deadline::default()).expect("nothing fails here");
 }
 
 fn bare_reader(corpus: Arc<Corpus>) -> io::Result<impl FnMut(usize, &mut [u8]) + Send> {
@@ -141,7 +141,7 @@ impl Corpus {
 
 impl LaneHandler for Corpus {
     fn serve(&self, lane: &mut Lane) -> io::Result<()> {
-        let (Request::Read(read) | Request::ReadUnlessCrowded { read, .. }) = lane.receive()? else {
+        let (Request::Read(read) | Request::ReadUnlessOverloaded { read, .. }) = lane.receive()? else {
             return lane.send(&Response::Pong);
         };
         let (offset, length) = read.span(CHUNK_BYTES);
@@ -156,7 +156,7 @@ impl LaneHandler for Corpus {
             checksums,
             queue_depth: 0,
             was_cached: false,
-            wants_receipt: false,
+            wants_ack: false,
         }))?;
         let mut bytes = &self.bytes[start..][..length as usize];
         while !lane.try_lend(&mut bytes)? {

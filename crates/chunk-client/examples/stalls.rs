@@ -6,7 +6,7 @@
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::{ChunkClient, Outcome, Patience, Piece};
+use catena_chunk_client::{ChunkClient, Deadline, Outcome, Piece};
 use catena_types::{ChunkId, Epoch, InodeId, Operation, Patch, Payload};
 use catena_wire::{Credentials, Endpoint};
 use parking_lot::Mutex;
@@ -22,15 +22,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (seconds, readers, writers) = (seconds.parse()?, count(0, 4)?, count(1, 1)?);
     let client =
         ChunkClient::new(&Endpoint::new(Credentials::load(credentials.as_ref())?), &[manager.parse()?]);
-    client.wait_for_table(Patience::default())?;
+    client.wait_for_table(Deadline::default())?;
 
     let chains = client.choose_chains(64, &[]);
     let any_chain = || chains[rand::random_range(0..chains.len())];
     let chunk = |index| ChunkId { inode: InodeId(u64::MAX), generation: 0, index };
-    let payload = Payload::seal(0, rand::random_iter().take(BYTES).collect::<Vec<u8>>().into());
+    let payload = Payload::checksummed(0, rand::random_iter().take(BYTES).collect::<Vec<u8>>().into());
     let replace = Operation::Patch { patch: Patch::replace(BYTES as u32), create: true };
     let write =
-        |chain, index| client.write(chain, chunk(index), Epoch(1), replace, &payload, Patience::default());
+        |chain, index| client.write(chain, chunk(index), Epoch(1), replace, &payload, Deadline::default());
     chains.iter().try_for_each(|&chain| write(chain, 0).map(drop))?;
 
     let (reads, writes) = (Waits::default(), Waits::default());
@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut bytes = vec![0; BYTES];
         reads.repeat(end, || {
             let outcome =
-                client.read(&mut [Piece::new(any_chain(), chunk(0), 0, &mut bytes)], Patience::default());
+                client.read(&mut [Piece::new(any_chain(), chunk(0), 0, &mut bytes)], Deadline::default());
             assert!(
                 matches!(outcome.as_deref(), Ok([Outcome::Filled { .. }])) && bytes == payload.bytes()[..]
             );

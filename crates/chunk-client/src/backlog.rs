@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 
 /// With fewer writes in flight the counts are mostly chance, and the client is not short of senders.
-const LEAST_WRITES: u32 = 16;
+const MIN_WRITES: u32 = 16;
 /// A server is behind once it has its even share of the writes, and one in this many of the rest too.
 const EXCESS_DIVISOR: u32 = 4;
 
@@ -43,7 +43,7 @@ impl Backlog {
     pub fn is_behind(&self, server: SocketAddr) -> bool {
         let even_share = self.copies.div_ceil(self.by_server.len().max(1) as u32);
         let excess = self.writes.saturating_sub(even_share).div_ceil(EXCESS_DIVISOR).max(1);
-        self.writes >= LEAST_WRITES && self.writes_to(server) >= even_share + excess
+        self.writes >= MIN_WRITES && self.writes_to(server) >= even_share + excess
     }
 }
 

@@ -11,9 +11,9 @@ use catena_wire::storage::{Request, Response, Route};
 use catena_wire::{Lane, Opening};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::liveness::{QUIET, Standing};
-use crate::patience::TICK;
-use crate::{Error, Patience, Shared};
+use crate::deadline::TICK;
+use crate::liveness::{LivenessState, QUIET};
+use crate::{Deadline, Error, Shared};
 
 /// After this long a lane to a server that is down is given up: should the network heal, a new lane will
 /// notice long before TCP's retransmissions do.
@@ -24,7 +24,7 @@ const LOST_AFTER: Duration = Duration::from_secs(60);
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// A checkpoint's writes queue for long, dozens at a time, so a call that is large or has waited long looks around
 /// less often.
-const SLOWEST_TICK: Duration = Duration::from_millis(40);
+const MAX_TICK: Duration = Duration::from_millis(40);
 const LARGE_BYTES: usize = 1 << 20;
 
 pub fn route(chain: &Chain, member: Member) -> Route {
@@ -120,25 +120,25 @@ impl<'a> Call<'a> {
     }
 
     /// Looks into a call that has gone quiet. An error means that it should be given up.
-    pub fn examine(&self, now: Instant) -> io::Result<Standing> {
+    pub fn examine(&self, now: Instant) -> io::Result<LivenessState> {
         let quiet = self.quiet_for(now);
         if quiet < QUIET {
-            return Ok(Standing::Answering);
+            return Ok(LivenessState::Answering);
         }
-        self.shared.liveness.question(self.address, now - QUIET, now);
-        let standing = self.shared.liveness.standing(self.address, now);
-        if let Some(chain) = self.chain.filter(|_| standing >= Standing::Silent || quiet >= STUCK_AFTER) {
+        self.shared.liveness.probe_if_quiet(self.address, now - QUIET, now);
+        let state = self.shared.liveness.state(self.address, now);
+        if let Some(chain) = self.chain.filter(|_| state >= LivenessState::Silent || quiet >= STUCK_AFTER) {
             self.shared.table.hurry(chain);
         }
-        if quiet >= if standing == Standing::Down { DEAD_LANE_AFTER } else { LOST_AFTER } {
+        if quiet >= if state == LivenessState::Down { DEAD_LANE_AFTER } else { LOST_AFTER } {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        Ok(standing)
+        Ok(state)
     }
 
     /// Has the server probed, unless it has spoken since this call last moved.
-    pub fn cast_doubt(&self) {
-        self.shared.liveness.question(self.address, self.last_progress, Instant::now());
+    pub fn request_probe(&self) {
+        self.shared.liveness.probe_if_quiet(self.address, self.last_progress, Instant::now());
     }
 
     /// For a call whose whole answer has been received.
@@ -149,43 +149,43 @@ impl<'a> Call<'a> {
     }
 
     /// As [`Self::finish`], and tells the server that it may reuse the memory that it sent the answer from.
-    pub fn finish_with_receipt(mut self) {
+    pub fn finish_with_ack(mut self) {
         let Link::Open(lane) = &mut self.link else { return };
-        if lane
-            .queue(&Request::Receipt)
-            .and_then(|()| lane.try_send(&mut &[][..]))
-            .is_ok_and(|is_sent| is_sent)
-        {
+        if lane.queue(&Request::Ack).and_then(|()| lane.try_send(&mut &[][..])).is_ok_and(|is_sent| is_sent) {
             self.finish();
         }
     }
 
     /// Waits for the response alone, for as long as `is_wanted` holds.
-    pub fn complete(mut self, patience: Patience<'_>, is_wanted: impl Fn() -> bool) -> Result<Ending, Error> {
+    pub fn complete(
+        mut self,
+        deadline: Deadline<'_>,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<CallOutcome, Error> {
         let began = Instant::now();
         let is_large = self.unsent.is_some_and(|bytes| bytes.len() >= LARGE_BYTES);
-        let quickest_tick = if is_large { SLOWEST_TICK } else { TICK };
+        let quickest_tick = if is_large { MAX_TICK } else { TICK };
         loop {
             match self.try_response() {
                 Ok(Some(response)) => {
                     if !matches!(&response, Response::Data(data) if data.length > 0) {
                         self.finish();
                     }
-                    return Ok(Ending::Answered(response));
+                    return Ok(CallOutcome::Answered(response));
                 }
                 Ok(None) if is_wanted() && self.examine(Instant::now()).is_ok() => {}
                 _ => {
-                    self.cast_doubt();
-                    return Ok(if self.has_begun() { Ending::Unanswered } else { Ending::Unsent });
+                    self.request_probe();
+                    return Ok(if self.has_begun() { CallOutcome::Unanswered } else { CallOutcome::Unsent });
                 }
             }
-            patience.check(format_args!("the storage server at {}", self.address))?;
-            wait(&mut [self.interest()], (began.elapsed() / 3).clamp(quickest_tick, SLOWEST_TICK));
+            deadline.check(format_args!("the storage server at {}", self.address))?;
+            wait(&mut [self.interest()], (began.elapsed() / 3).clamp(quickest_tick, MAX_TICK));
         }
     }
 }
 
-pub enum Ending {
+pub enum CallOutcome {
     Answered(Response),
     Unanswered,
     Unsent,

@@ -7,26 +7,26 @@ use crate::{Error, Relay};
 
 /// How often a stalled call looks up from its sockets.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
-pub struct Patience<'a> {
-    deadline: Instant,
+pub struct Deadline<'a> {
+    at: Instant,
     cancelled: &'a dyn Fn() -> bool,
     pub(crate) waits_for_copies: bool,
     pub(crate) relay: Option<&'a dyn Relay>,
 }
 
-impl Default for Patience<'_> {
+impl Default for Deadline<'_> {
     /// Ten minutes: enough to restart a whole cluster.
     fn default() -> Self {
         Self::within(Duration::from_secs(600))
     }
 }
 
-impl<'a> Patience<'a> {
-    pub fn until(deadline: Instant) -> Self {
-        Self { deadline, cancelled: &|| false, waits_for_copies: true, relay: None }
+impl<'a> Deadline<'a> {
+    pub fn until(at: Instant) -> Self {
+        Self { at, cancelled: &|| false, waits_for_copies: true, relay: None }
     }
 
     pub fn within(limit: Duration) -> Self {
@@ -52,7 +52,7 @@ impl<'a> Patience<'a> {
     pub(crate) fn check(&self, awaited: impl Display) -> Result<(), Error> {
         if (self.cancelled)() {
             Err(Error::Cancelled)
-        } else if Instant::now() >= self.deadline {
+        } else if Instant::now() >= self.at {
             Err(Error::TimedOut(awaited.to_string()))
         } else {
             Ok(())
@@ -66,7 +66,7 @@ pub(crate) struct Backoff(Duration);
 
 impl Backoff {
     pub fn next_pause(&mut self) -> Duration {
-        self.0 = (self.0 * 2).clamp(TICK / 2, LONGEST_PAUSE);
+        self.0 = (self.0 * 2).clamp(TICK / 2, MAX_PAUSE);
         self.0.mul_f64(rand::random_range(0.5..=1.0))
     }
 }

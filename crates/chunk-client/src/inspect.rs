@@ -3,9 +3,9 @@
 use catena_types::{ChainId, ChunkId, Refusal, TargetId, Version};
 use catena_wire::storage::{Inspection, Read, Request, Response, Route};
 
-use crate::call::{Call, Ending, route};
-use crate::patience::Backoff;
-use crate::{ChunkClient, Error, Patience};
+use crate::call::{Call, CallOutcome, route};
+use crate::deadline::Backoff;
+use crate::{ChunkClient, Deadline, Error};
 
 impl ChunkClient {
     /// A page of each member's index. For admins. With `reads_data`, the members verify those chunks on their drives.
@@ -14,10 +14,10 @@ impl ChunkClient {
         chain: ChainId,
         after: Option<ChunkId>,
         reads_data: bool,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Vec<(TargetId, Inspection)>, Error> {
         let understand = |response| if let Response::Inspected(page) = response { Some(page) } else { None };
-        self.ask_each(chain, |route| Request::Inspect { route, after, reads_data }, understand, patience)
+        self.ask_each(chain, |route| Request::Inspect { route, after, reads_data }, understand, deadline)
     }
 
     /// What a read of the chunk gets from each member, one after another. Nothing, where it is absent.
@@ -25,7 +25,7 @@ impl ChunkClient {
         &self,
         chain: ChainId,
         chunk: ChunkId,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Vec<(TargetId, Option<Version>)>, Error> {
         let read = |route| {
             Request::Read(Read {
@@ -43,7 +43,7 @@ impl ChunkClient {
             Response::Refused(Refusal::Absent) => Some(None),
             _ => None,
         };
-        self.ask_each(chain, read, understand, patience)
+        self.ask_each(chain, read, understand, deadline)
     }
 
     /// Goes on until every member of the chain's current version has answered. An abandoned chain has none.
@@ -52,11 +52,11 @@ impl ChunkClient {
         id: ChainId,
         request: impl Fn(Route) -> Request,
         understand: impl Fn(Response) -> Option<T>,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Vec<(TargetId, T)>, Error> {
         let (shared, mut backoff, mut answers) = (&*self.0, Backoff::default(), Vec::new());
         loop {
-            let chain = shared.table.wait_for_chain(id, patience)?;
+            let chain = shared.table.wait_for_chain(id, deadline)?;
             let kept = answers
                 .iter()
                 .zip(&chain.members)
@@ -67,7 +67,7 @@ impl ChunkClient {
                 else {
                     break;
                 };
-                let Ending::Answered(response) = call.complete(patience, || true)? else { break };
+                let CallOutcome::Answered(response) = call.complete(deadline, || true)? else { break };
                 match &response {
                     Response::Refused(Refusal::NewerChain(newer)) => shared.table.learn((**newer).clone()),
                     Response::Refused(Refusal::Forbidden) => {
@@ -81,7 +81,7 @@ impl ChunkClient {
             if chain.abandoned || !answers.is_empty() && answers.len() == chain.members.len() {
                 return Ok(answers);
             }
-            shared.table.pause(&chain, backoff.next_pause(), patience)?;
+            shared.table.pause(&chain, backoff.next_pause(), deadline)?;
         }
     }
 }

@@ -6,12 +6,12 @@
 mod backlog;
 mod call;
 mod counters;
+mod deadline;
 mod error;
 mod inspect;
 mod list;
 mod liveness;
 mod load;
-mod patience;
 mod placement;
 mod read;
 mod relay;
@@ -27,19 +27,20 @@ use catena_types::{Chain, ChainId, ChunkId, Epoch, InodeId, Operation, Payload, 
 use catena_wire::manager::{Manager, Space};
 use catena_wire::meta::RelayedWrite;
 use catena_wire::storage::{Response, Route};
-use catena_wire::{Endpoint, LanePool, Leader};
+use catena_wire::{Endpoint, LanePool, LeaderClient};
 pub use counters::Counters;
+pub use deadline::Deadline;
 pub use error::Error;
 use parking_lot::Mutex;
-pub use patience::Patience;
-pub use read::{Outcome, Piece, sharing};
+pub use read::coalesce::coalescer;
+pub use read::{Outcome, Piece};
 pub use relay::Relay;
 
 use crate::backlog::Backlog;
 use crate::liveness::Liveness;
 use crate::load::Load;
 use crate::table::Table;
-use crate::write::Turns;
+use crate::write::WritePermits;
 
 /// Clones share everything, including the identity under which they write.
 #[derive(Clone)]
@@ -54,8 +55,8 @@ struct Shared {
     recent: Mutex<read::Recent>,
     /// Calls to `read` in progress.
     reads: AtomicUsize,
-    crowds: Mutex<read::Crowds>,
-    turns: Turns,
+    coalesced_ranges: Mutex<read::CoalescedRanges>,
+    write_permits: WritePermits,
     relay_history: relay::RelayHistory,
     repairs: read::Repairs,
     counters: Mutex<Counters>,
@@ -65,7 +66,7 @@ impl ChunkClient {
     /// Returns at once. The chain table is fetched in the background, and calls wait for it.
     pub fn new(endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
         let lanes = LanePool::new(endpoint);
-        let manager = Leader::new(endpoint, managers);
+        let manager = LeaderClient::new(endpoint, managers);
         Self(Arc::new(Shared {
             table: Table::follow(manager.clone()),
             liveness: Liveness::new(lanes.clone(), manager),
@@ -74,8 +75,8 @@ impl ChunkClient {
             backlog: Mutex::default(),
             recent: Mutex::default(),
             reads: AtomicUsize::new(0),
-            crowds: Mutex::default(),
-            turns: Turns::new(),
+            coalesced_ranges: Mutex::default(),
+            write_permits: WritePermits::new(),
             relay_history: relay::RelayHistory::default(),
             repairs: read::Repairs::default(),
             counters: Mutex::default(),
@@ -83,20 +84,20 @@ impl ChunkClient {
     }
 
     /// Waits until the cluster has formed and its whole table is here. Wrong credentials fail at once.
-    pub fn wait_for_table(&self, patience: Patience<'_>) -> Result<(), Error> {
-        self.0.table.wait_until_whole(patience)
+    pub fn wait_for_table(&self, deadline: Deadline<'_>) -> Result<(), Error> {
+        self.0.table.wait_until_whole(deadline)
     }
 
     /// Reads the pieces in parallel, and gives an outcome for each, in order. Each is linearizable, and
     /// comes whole from one version. What an outcome does not report as filled may hold anything.
-    pub fn read(&self, pieces: &mut [Piece<'_>], patience: Patience<'_>) -> Result<Vec<Outcome>, Error> {
-        read::read(&self.0, pieces, patience)
+    pub fn read(&self, pieces: &mut [Piece<'_>], deadline: Deadline<'_>) -> Result<Vec<Outcome>, Error> {
+        read::read(&self.0, pieces, deadline)
     }
 
     /// Like [`Self::read`], for a chunk that may be changing under many readers. Callers that want the same range
     /// share fetches and a copy, at the price of copying it. The outcome is never `Unchanged`.
-    pub fn read_together(&self, piece: &mut Piece<'_>, patience: Patience<'_>) -> Result<Outcome, Error> {
-        read::read_together(&self.0, piece, patience)
+    pub fn read_coalesced(&self, piece: &mut Piece<'_>, deadline: Deadline<'_>) -> Result<Outcome, Error> {
+        read::read_coalesced(&self.0, piece, deadline)
     }
 
     /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,
@@ -111,9 +112,9 @@ impl ChunkClient {
         epoch: Epoch,
         operation: Operation,
         payload: &Payload,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Version, Error> {
-        write::write(&self.0, write::Change { chain, chunk, epoch, operation, payload }, patience)
+        write::write(&self.0, write::Change { chain, chunk, epoch, operation, payload }, deadline)
     }
 
     /// Meta's side of [`Relay::pass_on`]. The caller must have checked that the client may write the chunk.
@@ -121,9 +122,9 @@ impl ChunkClient {
         &self,
         route: Route,
         write: Option<&RelayedWrite>,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Option<Response> {
-        relay::deliver(&self.0, route, write, patience)
+        relay::deliver(&self.0, route, write, deadline)
     }
 
     /// Whether no member of the chain answers this client.
@@ -137,9 +138,9 @@ impl ChunkClient {
         chain: ChainId,
         chunk: ChunkId,
         epoch: Epoch,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Version, Error> {
-        self.write(chain, chunk, epoch, Operation::Delete, &Payload::default(), patience)
+        self.write(chain, chunk, epoch, Operation::Delete, &Payload::default(), deadline)
     }
 
     /// Once this returns, no write to the file from below `epoch` can take effect on the chain.
@@ -148,9 +149,9 @@ impl ChunkClient {
         chain: ChainId,
         inode: InodeId,
         epoch: Epoch,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Version, Error> {
-        self.write(chain, ChunkId::fence_of(inode), epoch, Operation::Fence, &Payload::default(), patience)
+        self.write(chain, ChunkId::fence_of(inode), epoch, Operation::Fence, &Payload::default(), deadline)
     }
 
     /// Up to `limit` of a chain's live chunks above `after`, in order, fences among them. Only the end
@@ -160,9 +161,9 @@ impl ChunkClient {
         chain: ChainId,
         after: Option<ChunkId>,
         limit: u32,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<Vec<ChunkId>, Error> {
-        list::list(&self.0, chain, after, limit, patience)
+        list::list(&self.0, chain, after, limit, deadline)
     }
 
     /// Up to `count` different chains for new data, best first, sharing as few targets as they can.
@@ -202,8 +203,8 @@ impl ChunkClient {
     }
 
     /// How long a write of this size has lately taken, at the median. Nothing before the first write.
-    pub fn usual_write_time(&self, bytes: usize) -> Option<Duration> {
-        self.0.load.lock().usual_write_time(bytes)
+    pub fn median_write_time(&self, bytes: usize) -> Option<Duration> {
+        self.0.load.lock().median_write_time(bytes)
     }
 
     /// The newest version that this client has heard of.
@@ -222,7 +223,7 @@ impl ChunkClient {
     }
 
     /// The connection to the manager, for those with other questions to ask it.
-    pub fn manager(&self) -> &Leader<Manager> {
+    pub fn manager(&self) -> &LeaderClient<Manager> {
         self.0.table.manager()
     }
 

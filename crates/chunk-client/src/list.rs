@@ -6,45 +6,47 @@ use catena_types::{ChainId, ChunkId, Refusal};
 use catena_wire::storage::{MAX_LISTED, Request, Response};
 use rand::seq::SliceRandom;
 
-use crate::call::{Call, Ending, route};
-use crate::liveness::Standing;
-use crate::patience::Backoff;
-use crate::{Error, Patience, Shared};
+use crate::call::{Call, CallOutcome, route};
+use crate::deadline::Backoff;
+use crate::liveness::LivenessState;
+use crate::{Deadline, Error, Shared};
 
 pub fn list(
     shared: &Shared,
     id: ChainId,
     after: Option<ChunkId>,
     limit: u32,
-    patience: Patience<'_>,
+    deadline: Deadline<'_>,
 ) -> Result<Vec<ChunkId>, Error> {
     let mut backoff = Backoff::default();
     loop {
-        let chain = shared.table.wait_for_chain(id, patience)?;
+        let chain = shared.table.wait_for_chain(id, deadline)?;
         if chain.abandoned {
             return Ok(Vec::new());
         }
         let mut members = chain.members.clone();
         members.shuffle(&mut rand::rng());
         members.sort_by_cached_key(|it| {
-            shared.liveness.standing(it.address, Instant::now()) >= Standing::Silent
+            shared.liveness.state(it.address, Instant::now()) >= LivenessState::Silent
         });
         for member in members {
             let request =
                 Request::List { route: route(&chain, member), after, limit: limit.clamp(1, MAX_LISTED) };
             let Ok(call) = Call::start(shared, member.address, request, &[]) else { continue };
-            match call.complete(patience, || true)? {
-                Ending::Answered(Response::Listed(chunks)) => return Ok(chunks),
-                Ending::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
+            match call.complete(deadline, || true)? {
+                CallOutcome::Answered(Response::Listed(chunks)) => return Ok(chunks),
+                CallOutcome::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
                     shared.table.learn(*newer);
                     break;
                 }
-                Ending::Answered(Response::Refused(refusal @ (Refusal::Forbidden | Refusal::Invalid))) => {
+                CallOutcome::Answered(Response::Refused(
+                    refusal @ (Refusal::Forbidden | Refusal::Invalid),
+                )) => {
                     return Err(Error::Refused { chain: id, refusal });
                 }
                 _ => {}
             }
         }
-        shared.table.pause(&chain, backoff.next_pause(), patience)?;
+        shared.table.pause(&chain, backoff.next_pause(), deadline)?;
     }
 }

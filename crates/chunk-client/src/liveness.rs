@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Request, Response};
-use catena_wire::{LanePool, Leader, REPORT_INTERVAL, runtime};
+use catena_wire::{LanePool, LeaderClient, REPORT_INTERVAL, runtime};
 use parking_lot::Mutex;
 
 /// A server that owes an answer is probed once it has said nothing, to any thread, for this long.
@@ -26,7 +26,7 @@ const STOPPED_AFTER: Duration = Duration::from_millis(400);
 const QUICK_PROBE: Duration = Duration::from_millis(10);
 const EXCESSES_FORGIVEN: u32 = 16;
 /// By then the manager has evicted a server that really stopped.
-const MOST_FORGIVEN: Duration = Duration::from_secs(2);
+const MAX_TOLERANCE: Duration = Duration::from_secs(2);
 const PROBES_REMEMBERED: usize = 8;
 const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,10 +36,10 @@ const REPORTED_FOR: Duration = Duration::from_secs(3);
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum LivenessState {
     Answering,
     /// A probe is out.
-    Questioned,
+    Probing,
     /// The probe's answer is late.
     Silent,
     /// A probe failed, and nothing has been heard since.
@@ -54,12 +54,12 @@ struct Server {
 }
 
 impl Server {
-    fn standing(&self, now: Instant, silent_after: impl Fn() -> Duration) -> Standing {
+    fn state(&self, now: Instant, silent_after: impl Fn() -> Duration) -> LivenessState {
         match self.probing_since {
-            _ if self.failed > self.heard => Standing::Down,
-            Some(since) if Some(since) > self.heard && now - since >= silent_after() => Standing::Silent,
-            Some(since) if Some(since) > self.heard => Standing::Questioned,
-            _ => Standing::Answering,
+            _ if self.failed > self.heard => LivenessState::Down,
+            Some(since) if Some(since) > self.heard && now - since >= silent_after() => LivenessState::Silent,
+            Some(since) if Some(since) > self.heard => LivenessState::Probing,
+            _ => LivenessState::Answering,
         }
     }
 }
@@ -75,12 +75,12 @@ impl Answers {
     }
 
     /// It goes by the second slowest, so that one server's hiccup does not count.
-    fn allowance(&self, now: Instant) -> Duration {
+    fn tolerance(&self, now: Instant) -> Duration {
         let recent = self.0.iter().filter(|&&(at, _)| now - at < PROBES_REMEMBERED_FOR);
         let two_slowest =
             |[first, second]: [Duration; 2], &(_, took)| [first.max(took), second.max(first.min(took))];
         let [_, second_slowest] = recent.fold([Duration::ZERO; 2], two_slowest);
-        (second_slowest.saturating_sub(QUICK_PROBE) * EXCESSES_FORGIVEN).min(MOST_FORGIVEN)
+        (second_slowest.saturating_sub(QUICK_PROBE) * EXCESSES_FORGIVEN).min(MAX_TOLERANCE)
     }
 }
 
@@ -89,12 +89,12 @@ pub struct Liveness {
     lanes: LanePool,
     servers: Arc<Mutex<HashMap<SocketAddr, Server>>>,
     answers: Arc<Mutex<Answers>>,
-    manager: Leader<Manager>,
+    manager: LeaderClient<Manager>,
     next_report: Arc<Mutex<Instant>>,
 }
 
 impl Liveness {
-    pub fn new(lanes: LanePool, manager: Leader<Manager>) -> Self {
+    pub fn new(lanes: LanePool, manager: LeaderClient<Manager>) -> Self {
         let next_report = Arc::new(Mutex::new(Instant::now()));
         Self { lanes, servers: Arc::default(), answers: Arc::default(), manager, next_report }
     }
@@ -104,32 +104,32 @@ impl Liveness {
     }
 
     /// Taking an interest in a server that is down is what keeps it probed.
-    pub fn standing(&self, address: SocketAddr, now: Instant) -> Standing {
-        let standing = self.standing_within(address, now, SILENT_AFTER);
-        if standing == Standing::Down {
-            self.question(address, now, now);
+    pub fn state(&self, address: SocketAddr, now: Instant) -> LivenessState {
+        let state = self.state_within(address, now, SILENT_AFTER);
+        if state == LivenessState::Down {
+            self.probe_if_quiet(address, now, now);
         }
-        standing
+        state
     }
 
     /// A surer verdict than `Silent`, for decisions that are costly when wrong. It keeps the server probed.
     pub fn has_stopped(&self, address: SocketAddr, now: Instant) -> bool {
-        self.question(address, now - 2 * PROBE_INTERVAL, now);
-        self.standing_within(address, now, STOPPED_AFTER) >= Standing::Silent
+        self.probe_if_quiet(address, now - 2 * PROBE_INTERVAL, now);
+        self.state_within(address, now, STOPPED_AFTER) >= LivenessState::Silent
     }
 
-    fn standing_within(&self, address: SocketAddr, now: Instant, limit: Duration) -> Standing {
-        let limit = || limit + self.answers.lock().allowance(now);
-        self.servers.lock().get(&address).map_or(Standing::Answering, |server| server.standing(now, limit))
+    fn state_within(&self, address: SocketAddr, now: Instant, limit: Duration) -> LivenessState {
+        let limit = || limit + self.answers.lock().tolerance(now);
+        self.servers.lock().get(&address).map_or(LivenessState::Answering, |server| server.state(now, limit))
     }
 
     pub fn probes_are_slow(&self, now: Instant) -> bool {
-        !self.answers.lock().allowance(now).is_zero()
+        !self.answers.lock().tolerance(now).is_zero()
     }
 
     /// Probes a server unless it has been heard after `since`, or on full links a while before that.
-    pub fn question(&self, address: SocketAddr, since: Instant, now: Instant) {
-        let since = since - self.answers.lock().allowance(now) / 2;
+    pub fn probe_if_quiet(&self, address: SocketAddr, since: Instant, now: Instant) {
+        let since = since - self.answers.lock().tolerance(now) / 2;
         let mut servers = self.servers.lock();
         let server = servers.entry(address).or_default();
         let just_failed = server.failed.is_some_and(|failed| now - failed < PROBE_INTERVAL);
@@ -183,7 +183,7 @@ impl Liveness {
     }
 
     fn ping(&self, address: SocketAddr, began: Instant) -> io::Result<()> {
-        let deadline = began + PROBE_TIMEOUT + self.answers.lock().allowance(began);
+        let deadline = began + PROBE_TIMEOUT + self.answers.lock().tolerance(began);
         let mut lane = match self.lanes.get(address, deadline) {
             // A refusal comes at once. Silence may be one packet that a full link has dropped.
             Err(_) if began.elapsed() >= STOPPED_AFTER => self.lanes.get(address, deadline),
@@ -202,12 +202,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slow_probes_earn_patience_only_if_several_are_and_not_for_ever() {
+    fn slow_probes_earn_a_longer_timeout_only_if_several_are_and_not_for_ever() {
         let (mut answers, now) = (Answers::default(), Instant::now());
         [2, 900, 3].into_iter().for_each(|took| answers.note(Duration::from_millis(took), now));
-        assert_eq!(answers.allowance(now), Duration::ZERO);
+        assert_eq!(answers.tolerance(now), Duration::ZERO);
         answers.note(Duration::from_millis(100), now);
-        assert!(answers.allowance(now) > Duration::from_secs(1));
-        assert_eq!(answers.allowance(now + PROBES_REMEMBERED_FOR), Duration::ZERO);
+        assert!(answers.tolerance(now) > Duration::from_secs(1));
+        assert_eq!(answers.tolerance(now + PROBES_REMEMBERED_FOR), Duration::ZERO);
     }
 }

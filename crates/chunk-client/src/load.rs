@@ -14,7 +14,7 @@ use catena_types::{ChainId, TargetId};
 const SAME_SPEED_FACTOR: f64 = 2.0;
 const SLACK_SECONDS: f64 = 0.002;
 /// Waiting less than this for each MiB means that neither a drive nor a link is holding reads up.
-const MEMORY_PACE: f64 = 0.001;
+const MEMORY_SERVICE_TIME: f64 = 0.001;
 /// A server that is merely waiting for a core is silent for less than this.
 const HARMLESS_SILENCE_SECONDS: f64 = 0.02;
 /// A read that misses the cache, on a drive that is writing a checkpoint.
@@ -22,11 +22,11 @@ const MISS_SECONDS: f64 = 0.05;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
 
 /// Until reads take this long, looking for a server with fewer readers costs more than it saves.
-const CROWDED_SECONDS: f64 = 0.1;
+const OVERLOADED_SECONDS: f64 = 0.1;
 /// What is left of the tolerable crowd after each read. About one read in four is then turned away.
-const CROWD_DECAY: f64 = 0.95;
+const TOLERABLE_READERS_DECAY: f64 = 0.95;
 
-const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const HEDGES_FOR_EACH_READ: f64 = 0.02;
 const HEDGE_BURST: f64 = 16.0;
 /// A new client cannot tell yet what is late, and thousands start at once. It earns the rest of its burst.
@@ -46,8 +46,8 @@ fn read_units(bytes: usize) -> f64 {
 }
 
 /// A target that answers from memory serves its reads side by side, so they are no queue at all.
-fn ahead_at_home(ahead: f64, pace: f64, detour_pace: f64) -> f64 {
-    if pace < MEMORY_PACE.max(detour_pace) { 0.0 } else { (ahead - 1.0).max(0.0) }
+fn ahead_at_home(ahead: f64, service_time: f64, fallback_service_time: f64) -> f64 {
+    if service_time < MEMORY_SERVICE_TIME.max(fallback_service_time) { 0.0 } else { (ahead - 1.0).max(0.0) }
 }
 
 /// A sync costs about as much as a MiB.
@@ -65,8 +65,12 @@ struct Fading {
 
 impl Fading {
     /// The more time it would cost to try the target again, the longer its pace is remembered.
-    fn pace(pace: f64, units: f64, now: Instant) -> Self {
-        Self { value: pace, half_life_seconds: (pace * units * 25.0).clamp(0.02, 2.0), since: Some(now) }
+    fn service_time(service_time: f64, units: f64, now: Instant) -> Self {
+        Self {
+            value: service_time,
+            half_life_seconds: (service_time * units * 25.0).clamp(0.02, 2.0),
+            since: Some(now),
+        }
     }
 
     /// A queue is remembered for about as long as it took to get through it.
@@ -79,8 +83,8 @@ impl Fading {
         self.since.map_or(0.0, |since| self.value / half_lives(since).exp2())
     }
 
-    fn blend(&mut self, pace: f64, weight: f64, units: f64, now: Instant) {
-        *self = Self::pace(self.at(now) * (1.0 - weight) + pace * weight, units, now);
+    fn blend(&mut self, service_time: f64, weight: f64, units: f64, now: Instant) {
+        *self = Self::service_time(self.at(now) * (1.0 - weight) + service_time * weight, units, now);
     }
 }
 
@@ -106,25 +110,25 @@ struct Target {
     writes: u32,
     /// Other clients' requests, as of the last answer.
     queue: Fading,
-    read_pace: Fading,
+    read_service_time: Fading,
     /// Of the latest read alone.
-    latest_read_pace: f64,
-    write_pace: Fading,
+    latest_read_service_time: f64,
+    write_service_time: Fading,
     last_chosen: u64,
 }
 
 impl Target {
     /// A drive that has just turned slow sends no answers to say so, and its last pace fades meanwhile.
-    fn expected_pace(&self, units: f64, now: Instant) -> f64 {
+    fn expected_service_time(&self, units: f64, now: Instant) -> f64 {
         let silence =
             self.owing_since.map_or(0.0, |since| (now - since).as_secs_f64() - HARMLESS_SILENCE_SECONDS);
-        self.read_pace.at(now).max(silence / units)
+        self.read_service_time.at(now).max(silence / units)
     }
 
     /// A read counts as no slower than the one before it. Any server is late once in a while, when it is
     /// descheduled, and to shun it for that would leave the reads of a healthy chain on one replica.
-    fn confirmed(&mut self, read_pace: f64) -> f64 {
-        std::mem::replace(&mut self.latest_read_pace, read_pace).min(read_pace)
+    fn confirmed(&mut self, read_service_time: f64) -> f64 {
+        std::mem::replace(&mut self.latest_read_service_time, read_service_time).min(read_service_time)
     }
 }
 
@@ -134,16 +138,16 @@ pub struct Load {
     full: HashMap<ChainId, Instant>,
     choices: u64,
     /// The 95th percentile of all reads, and the median of all writes.
-    slow_read_pace: Quantile,
-    usual_write_pace: Quantile,
+    slow_read_service_time: Quantile,
+    usual_write_service_time: Quantile,
     /// The 95th percentile for each [`size_class`]. A queue holds up a small read as long as a large one, so
     /// going by the small ones' pace, a large one would hardly ever be late.
-    slow_read_paces: [Quantile; SIZE_CLASSES],
+    slow_read_service_times: [Quantile; SIZE_CLASSES],
     /// The share of recent reads that were found in memory: at their chunks' homes, and at other members.
     home_hits: f64,
-    detour_hits: f64,
+    fallback_hits: f64,
     /// The number of readers beyond which a server counts as busier than most.
-    tolerable_crowd: f64,
+    tolerable_readers: f64,
     /// Those earned, less those spent.
     hedges_saved: f64,
 }
@@ -161,12 +165,12 @@ impl Load {
         let units = read_units(bytes);
         let unknown = Target::default();
         let known = |id: &TargetId| self.targets.get(id).unwrap_or(&unknown);
-        let detour_seconds = self.detour_seconds();
+        let fallback_seconds = self.fallback_seconds();
         let seconds = |id: &TargetId| {
-            let is_detour = home.is_some_and(|home| home != *id);
-            known(id).expected_pace(units, now) * units
+            let is_fallback = home.is_some_and(|home| home != *id);
+            known(id).expected_service_time(units, now) * units
                 + SLACK_SECONDS
-                + if is_detour { detour_seconds } else { 0.0 }
+                + if is_fallback { fallback_seconds } else { 0.0 }
         };
         let fastest = candidates.iter().map(seconds).reduce(f64::min)?;
         let rank = |id: &&TargetId| {
@@ -176,7 +180,7 @@ impl Load {
             let ahead = (target.read_units / units + queue).round();
             let is_home = Some(**id) == home;
             let ahead = if is_home {
-                ahead_at_home(ahead, target.expected_pace(units, now), detour_seconds / units)
+                ahead_at_home(ahead, target.expected_service_time(units, now), fallback_seconds / units)
             } else {
                 ahead
             };
@@ -201,59 +205,66 @@ impl Load {
     }
 
     pub fn read_answered(&mut self, id: TargetId, bytes: usize, waited: Duration, queue: u32, now: Instant) {
-        let pace = waited.as_secs_f64() / read_units(bytes);
-        self.slow_read_pace.observe(pace, 0.95);
-        self.slow_read_paces[size_class(bytes)].observe(pace, 0.95);
-        self.tolerable_crowd *= CROWD_DECAY;
+        let service_time = waited.as_secs_f64() / read_units(bytes);
+        self.slow_read_service_time.observe(service_time, 0.95);
+        self.slow_read_service_times[size_class(bytes)].observe(service_time, 0.95);
+        self.tolerable_readers *= TOLERABLE_READERS_DECAY;
         self.hedges_saved = (self.hedges_saved + HEDGES_FOR_EACH_READ).min(HEDGE_BURST - FIRST_HEDGES);
         let target = self.targets.entry(id).or_default();
         target.owing_since = target.owing_since.and(Some(now));
-        let pace = target.confirmed(pace);
-        target.read_pace.blend(pace, 0.25, read_units(bytes), now);
+        let service_time = target.confirmed(service_time);
+        target.read_service_time.blend(service_time, 0.25, read_units(bytes), now);
         let others = queue.saturating_sub(target.reads.saturating_sub(1));
-        target.queue = Fading::queue(others, pace * read_units(bytes), now);
+        target.queue = Fading::queue(others, service_time * read_units(bytes), now);
     }
 
     /// One client among thousands asks each server too seldom to know its queue. So when reads are slow, a server
     /// that has more readers than this is to say so, and another is asked.
-    pub fn tolerable_crowd(&self, bytes: usize) -> Option<u32> {
-        let slow_seconds = self.slow_read_pace.0? * read_units(bytes);
-        (slow_seconds > CROWDED_SECONDS + 4.0 * self.detour_seconds())
-            .then_some(self.tolerable_crowd.ceil() as u32)
+    pub fn tolerable_readers(&self, bytes: usize) -> Option<u32> {
+        let slow_seconds = self.slow_read_service_time.0? * read_units(bytes);
+        (slow_seconds > OVERLOADED_SECONDS + 4.0 * self.fallback_seconds())
+            .then_some(self.tolerable_readers.ceil() as u32)
     }
 
     pub fn turned_away(&mut self, readers: u32) {
-        self.tolerable_crowd += (f64::from(readers) - self.tolerable_crowd).max(0.0) / 2.0;
+        self.tolerable_readers += (f64::from(readers) - self.tolerable_readers).max(0.0) / 2.0;
     }
 
-    pub fn note_cache(&mut self, is_detour: bool, was_cached: bool) {
-        let hits = if is_detour { &mut self.detour_hits } else { &mut self.home_hits };
+    pub fn note_cache(&mut self, is_fallback: bool, was_cached: bool) {
+        let hits = if is_fallback { &mut self.fallback_hits } else { &mut self.home_hits };
         *hits += (f64::from(was_cached) - *hits) * 0.02;
     }
 
     /// What it is likely to cost to ask another member than a chunk's home.
-    fn detour_seconds(&self) -> f64 {
-        (self.home_hits - self.detour_hits).max(0.0) * MISS_SECONDS
+    fn fallback_seconds(&self) -> f64 {
+        (self.home_hits - self.fallback_hits).max(0.0) * MISS_SECONDS
     }
 
     /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.
     pub fn read_overtaken(&mut self, id: TargetId, bytes: usize, waited: Duration, now: Instant) {
         let target = self.targets.entry(id).or_default();
         let at_least = target.confirmed(waited.as_secs_f64() / read_units(bytes));
-        let pace = &mut target.read_pace;
-        *pace = Fading::pace(2.0 * pace.value.clamp(at_least, 4.0 * at_least), read_units(bytes), now);
+        let service_time = &mut target.read_service_time;
+        *service_time = Fading::service_time(
+            2.0 * service_time.value.clamp(at_least, 4.0 * at_least),
+            read_units(bytes),
+            now,
+        );
     }
 
     /// Whether nearly all reads come from memory, over links with room to spare.
     pub fn reads_are_quick(&self) -> bool {
-        self.slow_read_pace.0.is_some_and(|pace| pace < MEMORY_PACE)
+        self.slow_read_service_time.0.is_some_and(|service_time| service_time < MEMORY_SERVICE_TIME)
     }
 
     /// How long a read may wait before it is unusually late.
     pub fn hedge_delay(&self, bytes: usize) -> Duration {
-        let pace = self.slow_read_paces[size_class(bytes)].0.or(self.slow_read_pace.0).unwrap_or(0.01);
-        Duration::from_secs_f64(1.5 * pace * read_units(bytes)).max(SHORTEST_HEDGE_DELAY)
-            + Duration::from_secs_f64(self.detour_seconds())
+        let service_time = self.slow_read_service_times[size_class(bytes)]
+            .0
+            .or(self.slow_read_service_time.0)
+            .unwrap_or(0.01);
+        Duration::from_secs_f64(1.5 * service_time * read_units(bytes)).max(MIN_HEDGE_DELAY)
+            + Duration::from_secs_f64(self.fallback_seconds())
     }
 
     /// Draws on a budget that answered reads refill, so that hedges stay rare when everything is late.
@@ -274,33 +285,45 @@ impl Load {
     /// A write is as slow as its slowest target. So a quick one clears every target on its path, while a
     /// slow one only casts suspicion on each.
     pub fn write_answered(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
-        let pace = took.as_secs_f64() / write_units(bytes);
-        self.usual_write_pace.observe(pace, 0.5);
+        let service_time = took.as_secs_f64() / write_units(bytes);
+        self.usual_write_service_time.observe(service_time, 0.5);
         for &id in path {
-            let known = &mut self.targets.entry(id).or_default().write_pace;
-            known.blend(pace, if pace < known.at(now) { 1.0 } else { 0.5 }, write_units(bytes), now);
+            let known = &mut self.targets.entry(id).or_default().write_service_time;
+            known.blend(
+                service_time,
+                if service_time < known.at(now) { 1.0 } else { 0.5 },
+                write_units(bytes),
+                now,
+            );
         }
     }
 
     /// The writer stopped waiting. If the write was late by then, it would have been later still.
     pub fn write_abandoned(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
-        if self.usual_write_time(bytes).is_some_and(|usual| took > usual * 2) {
-            let pace = 4.0 * took.as_secs_f64() / write_units(bytes);
+        if self.median_write_time(bytes).is_some_and(|usual| took > usual * 2) {
+            let service_time = 4.0 * took.as_secs_f64() / write_units(bytes);
             path.iter().for_each(|&id| {
-                self.targets.entry(id).or_default().write_pace.blend(pace, 0.5, write_units(bytes), now)
+                self.targets.entry(id).or_default().write_service_time.blend(
+                    service_time,
+                    0.5,
+                    write_units(bytes),
+                    now,
+                )
             });
         }
     }
 
-    pub fn usual_write_time(&self, bytes: usize) -> Option<Duration> {
-        self.usual_write_pace.0.map(|pace| Duration::from_secs_f64(pace * write_units(bytes)))
+    pub fn median_write_time(&self, bytes: usize) -> Option<Duration> {
+        self.usual_write_service_time
+            .0
+            .map(|service_time| Duration::from_secs_f64(service_time * write_units(bytes)))
     }
 
     pub fn writes_slowly(&self, id: TargetId, now: Instant) -> bool {
-        let (Some(target), Some(usual)) = (self.targets.get(&id), self.usual_write_pace.0) else {
+        let (Some(target), Some(usual)) = (self.targets.get(&id), self.usual_write_service_time.0) else {
             return false;
         };
-        target.write_pace.at(now) > SLOW_WRITE_FACTOR * (usual + SLACK_SECONDS)
+        target.write_service_time.at(now) > SLOW_WRITE_FACTOR * (usual + SLACK_SECONDS)
     }
 
     pub fn writes_in_progress(&self, id: TargetId) -> u32 {

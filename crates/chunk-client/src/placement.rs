@@ -7,12 +7,12 @@ use std::time::Instant;
 
 use catena_types::{Chain, ChainId, TargetId};
 
-use crate::liveness::Standing;
+use crate::liveness::LivenessState;
 use crate::{Shared, relay};
 
 /// A large table is sampled. Each client draws its own sample, which also keeps them from herding.
 const SAMPLE_FOR_EACH_CHAIN: usize = 8;
-const SMALLEST_SAMPLE: usize = 64;
+const MIN_SAMPLE: usize = 64;
 /// For one chain that may be any. Every small file asks, and rating a chain takes microseconds.
 const QUICK_SAMPLE: usize = 12;
 
@@ -20,7 +20,7 @@ const QUICK_SAMPLE: usize = 12;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Healthy,
-    Doubtful,
+    Suspect,
     Full,
     Silent,
 }
@@ -43,7 +43,7 @@ pub fn is_avoided(shared: &Shared, chain: &Chain) -> bool {
 }
 
 pub fn choose(shared: &Shared, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
-    let least = if count == 1 && shunned.is_empty() { QUICK_SAMPLE } else { SMALLEST_SAMPLE };
+    let least = if count == 1 && shunned.is_empty() { QUICK_SAMPLE } else { MIN_SAMPLE };
     let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(least);
     let mut rated = rate_sample(shared, sample, shunned);
     if rated.iter().all(|(fitness, _)| *fitness != Fitness::Healthy) {
@@ -95,17 +95,17 @@ fn fitness(shared: &Shared, chain: &Chain, now: Instant) -> Option<Fitness> {
     if chain.members.len() < usize::from(chain.min_copies.max(1)) {
         return None;
     }
-    if chain.write_path().any(|member| shared.liveness.standing(member.address, now) >= Standing::Silent) {
+    if chain.write_path().any(|member| shared.liveness.state(member.address, now) >= LivenessState::Silent) {
         return Some(Fitness::Silent);
     }
     // New data on a chain that is short of a copy is less safe, and is more for its repair to copy.
-    let is_short = chain.members.len() < shared.table.view().usual_copies();
+    let is_short = chain.members.len() < shared.table.view().median_copies();
     let avoided = is_short || is_avoided(shared, chain);
     let load = shared.load.lock();
     Some(if load.is_full(chain.id, now) {
         Fitness::Full
     } else if avoided || !chain.takes_writes() || targets(chain).any(|id| load.writes_slowly(id, now)) {
-        Fitness::Doubtful
+        Fitness::Suspect
     } else {
         Fitness::Healthy
     })

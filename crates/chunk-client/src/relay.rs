@@ -11,9 +11,9 @@ use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Request, Response, Route};
 use parking_lot::Mutex;
 
-use crate::call::{Call, Ending};
-use crate::liveness::Standing;
-use crate::{Patience, Shared};
+use crate::call::{Call, CallOutcome};
+use crate::liveness::LivenessState;
+use crate::{Deadline, Shared};
 
 /// If the servers are really down, thousands of hosts ask meta at once. Each does so no more often than this.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -62,31 +62,36 @@ impl RelayHistory {
 /// Whether no member answers this client. Once the head is silent, asking has the others probed too.
 pub(crate) fn is_out_of_reach(shared: &Shared, chain: &Chain) -> bool {
     let now = Instant::now();
-    let Some(head) = chain.head().map(|head| shared.liveness.standing(head.address, now)) else {
+    let Some(head) = chain.head().map(|head| shared.liveness.state(head.address, now)) else {
         return false;
     };
     let stopped = || chain.members.iter().filter(|it| shared.liveness.has_stopped(it.address, now)).count();
-    head >= Standing::Silent && stopped() == chain.members.len() && head == Standing::Down
+    head >= LivenessState::Silent && stopped() == chain.members.len() && head == LivenessState::Down
 }
 
 /// The client's side. It pings first, so that megabytes are not sent to a leader that cannot deliver them.
-pub(crate) fn send(shared: &Shared, route: Route, write: RelayedWrite, patience: Patience<'_>) -> Ending {
+pub(crate) fn send(
+    shared: &Shared,
+    route: Route,
+    write: RelayedWrite,
+    deadline: Deadline<'_>,
+) -> CallOutcome {
     let (history, volume) = (&shared.relay_history, VolumeId::of(write.write.chunk.inode));
-    let Some(relay) = patience.relay.filter(|_| history.may_probe()) else { return Ending::Unsent };
+    let Some(relay) = deadline.relay.filter(|_| history.may_probe()) else { return CallOutcome::Unsent };
     let is_wanted = || {
         shared.table.hurry(route.chain);
         let head = shared.table.chain(route.chain).and_then(|chain| chain.head());
-        patience.check("meta").is_ok() && head.is_some_and(|head| head.target == route.target)
+        deadline.check("meta").is_ok() && head.is_some_and(|head| head.target == route.target)
     };
     if relay.pass_on(volume, route, None, &is_wanted) != Some(Response::Pong) {
-        return Ending::Unsent;
+        return CallOutcome::Unsent;
     }
     history.note_working();
     let response = relay.pass_on(volume, route, Some(write), &|| {
         history.note_working();
         is_wanted()
     });
-    response.map_or(Ending::Unanswered, Ending::Answered)
+    response.map_or(CallOutcome::Unanswered, CallOutcome::Answered)
 }
 
 /// Meta's side: one attempt. The server's address comes from meta's own table, never from the client.
@@ -94,25 +99,25 @@ pub(crate) fn deliver(
     shared: &Shared,
     route: Route,
     write: Option<&RelayedWrite>,
-    patience: Patience<'_>,
+    deadline: Deadline<'_>,
 ) -> Option<Response> {
     let head = || shared.table.chain(route.chain)?.head().filter(|head| head.target == route.target);
     let Some(address) = head().map(|head| head.address) else {
         shared.table.hurry(route.chain);
         return None;
     };
-    if shared.liveness.standing(address, Instant::now()) == Standing::Down {
+    if shared.liveness.state(address, Instant::now()) == LivenessState::Down {
         return None;
     }
-    let (request, bytes, patience) = match write {
-        None => (Request::Ping, &[][..], Patience::within(PING_LIMIT)),
+    let (request, bytes, deadline) = match write {
+        None => (Request::Ping, &[][..], Deadline::within(PING_LIMIT)),
         Some(relayed) if !is_well_formed(relayed) => return None,
         Some(RelayedWrite { write, checksums, bytes }) => {
-            (Request::Write { route, write: *write, checksums: checksums.clone() }, &bytes[..], patience)
+            (Request::Write { route, write: *write, checksums: checksums.clone() }, &bytes[..], deadline)
         }
     };
-    match Call::start(shared, address, request, bytes).ok()?.complete(patience, || head().is_some()) {
-        Ok(Ending::Answered(response)) => Some(response),
+    match Call::start(shared, address, request, bytes).ok()?.complete(deadline, || head().is_some()) {
+        Ok(CallOutcome::Answered(response)) => Some(response),
         _ => None,
     }
 }

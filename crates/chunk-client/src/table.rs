@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, TargetId};
 use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
-use catena_wire::{Leader, runtime};
+use catena_wire::{LeaderClient, runtime};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::patience::TICK;
-use crate::{Error, Patience};
+use crate::deadline::TICK;
+use crate::{Deadline, Error};
 
 const USUAL_INTERVAL: Duration = Duration::from_secs(1);
 /// While some call is stuck.
@@ -54,7 +54,7 @@ impl View {
     }
 
     /// How many members the median chain has.
-    pub fn usual_copies(&self) -> usize {
+    pub fn median_copies(&self) -> usize {
         let (known, mut so_far) = (self.by_copies.values().sum::<usize>(), 0);
         let median = self.by_copies.iter().find(|&(_, chains)| {
             so_far += chains;
@@ -105,7 +105,7 @@ pub struct Table {
 }
 
 struct Follower {
-    manager: Leader<Manager>,
+    manager: LeaderClient<Manager>,
     view: RwLock<View>,
     hurry: Notify,
     /// Chains that calls are stuck on.
@@ -114,13 +114,13 @@ struct Follower {
 }
 
 impl Table {
-    pub fn follow(manager: Leader<Manager>) -> Self {
+    pub fn follow(manager: LeaderClient<Manager>) -> Self {
         let (view, hurry, wanted, is_wanted) = Default::default();
         let follower = Arc::new(Follower { manager, view, hurry, wanted, is_wanted });
         Self { task: runtime().spawn(follower.clone().run()).abort_handle(), follower }
     }
 
-    pub fn manager(&self) -> &Leader<Manager> {
+    pub fn manager(&self) -> &LeaderClient<Manager> {
         &self.follower.manager
     }
 
@@ -154,20 +154,20 @@ impl Table {
         }
     }
 
-    pub fn wait_until_whole(&self, patience: Patience<'_>) -> Result<(), Error> {
-        self.wait_for("the cluster to form", patience, |view| view.whole.then_some(()))
+    pub fn wait_until_whole(&self, deadline: Deadline<'_>) -> Result<(), Error> {
+        self.wait_for("the cluster to form", deadline, |view| view.whole.then_some(()))
     }
 
-    pub fn wait_for_chain(&self, id: ChainId, patience: Patience<'_>) -> Result<Arc<Chain>, Error> {
-        self.wait_for(format_args!("news of chain {id}"), patience, |view| view.chain(id))
+    pub fn wait_for_chain(&self, id: ChainId, deadline: Deadline<'_>) -> Result<Arc<Chain>, Error> {
+        self.wait_for(format_args!("news of chain {id}"), deadline, |view| view.chain(id))
     }
 
     /// Sleeps for `pause`, or until the chain has a newer version.
-    pub fn pause(&self, chain: &Chain, pause: Duration, patience: Patience<'_>) -> Result<(), Error> {
+    pub fn pause(&self, chain: &Chain, pause: Duration, deadline: Deadline<'_>) -> Result<(), Error> {
         let end = Instant::now() + pause;
         while Instant::now() < end && self.chain(chain.id).is_some_and(|now| now.version == chain.version) {
             self.hurry(chain.id);
-            patience.check(format_args!("chain {}", chain.id))?;
+            deadline.check(format_args!("chain {}", chain.id))?;
             std::thread::sleep(TICK.min(pause));
         }
         Ok(())
@@ -176,7 +176,7 @@ impl Table {
     fn wait_for<T>(
         &self,
         awaited: impl std::fmt::Display,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
         find: impl Fn(&View) -> Option<T>,
     ) -> Result<T, Error> {
         loop {
@@ -189,8 +189,8 @@ impl Table {
                 Some(failure) if failure.is_permanent() && !self.view().whole => {
                     return Err(Error::Manager(failure));
                 }
-                Some(failure) => patience.check(format_args!("the manager ({failure})"))?,
-                None => patience.check(&awaited)?,
+                Some(failure) => deadline.check(format_args!("the manager ({failure})"))?,
+                None => deadline.check(&awaited)?,
             }
             self.follower.hurry.notify_one();
             std::thread::sleep(TICK);

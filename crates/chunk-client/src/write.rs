@@ -15,10 +15,10 @@ use catena_wire::meta::RelayedWrite;
 use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
-use crate::call::{Call, Ending, route};
-use crate::liveness::Standing;
-use crate::patience::{Backoff, TICK};
-use crate::{Error, Patience, Shared, relay};
+use crate::call::{Call, CallOutcome, route};
+use crate::deadline::{Backoff, TICK};
+use crate::liveness::LivenessState;
+use crate::{Deadline, Error, Shared, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
 const RETRIES_WHEN_CORRUPT: u32 = 30;
@@ -40,14 +40,14 @@ pub struct Change<'a> {
     pub payload: &'a Payload,
 }
 
-pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Result<Version, Error> {
-    let turn = shared.turns.take(change.chain, change.chunk, patience)?;
+pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Result<Version, Error> {
+    let permit = shared.write_permits.take(change.chain, change.chunk, deadline)?;
     let mut writing = Writing {
         shared,
         change,
-        patience,
-        request: turn.request,
-        floor: turn.newest_seen,
+        deadline,
+        request: permit.request,
+        floor: permit.newest_seen,
         in_doubt: false,
         head_was_unavailable: false,
         head_was_busy: false,
@@ -57,7 +57,7 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
     };
     let mut backoff = Backoff::default();
     loop {
-        let chain = shared.table.wait_for_chain(change.chain, patience)?;
+        let chain = shared.table.wait_for_chain(change.chain, deadline)?;
         match change.operation {
             Operation::Patch { .. } if chain.abandoned => return Err(Error::Abandoned(chain.id)),
             // Nothing is left there, and nothing can ever be written there.
@@ -65,20 +65,20 @@ pub fn write(shared: &Shared, change: Change<'_>, patience: Patience<'_>) -> Res
             _ => {}
         }
         if let Some(version) = writing.attempt(&chain)? {
-            shared.turns.saw(change.chain, version);
+            shared.write_permits.saw(change.chain, version);
             let mut counters = shared.counters.lock();
             counters.writes += 1;
             counters.written_bytes += change.payload.bytes().len() as u64;
             return Ok(version);
         }
-        shared.table.pause(&chain, backoff.next_pause() + writing.pause_for_busy_head(), patience)?;
+        shared.table.pause(&chain, backoff.next_pause() + writing.pause_for_busy_head(), deadline)?;
     }
 }
 
 struct Writing<'a> {
     shared: &'a Shared,
     change: Change<'a>,
-    patience: Patience<'a>,
+    deadline: Deadline<'a>,
     request: RequestId,
     /// Below any version that this write can have been given. It may rise only while nothing is in doubt.
     floor: Version,
@@ -97,7 +97,7 @@ impl Writing<'_> {
         let Some(head) = chain.head().filter(|_| chain.members.len() >= usize::from(chain.min_copies)) else {
             return self.refused(Refusal::TooFewCopies).map(|()| None);
         };
-        let ending = if self.is_relayed(chain) {
+        let call_outcome = if self.is_relayed(chain) {
             self.send_through_meta(chain, head)
         } else {
             let large = self.change.payload.bytes().len() > BLOCK_BYTES as usize;
@@ -107,11 +107,11 @@ impl Writing<'_> {
             }
             self.send(chain, head, relay.unwrap_or(head))?
         };
-        match ending {
-            Ending::Answered(Response::Written { version }) => return Ok(Some(version)),
-            Ending::Answered(Response::Refused(refusal)) => self.refused(refusal)?,
-            Ending::Answered(_) | Ending::Unanswered => self.in_doubt = true,
-            Ending::Unsent => {}
+        match call_outcome {
+            CallOutcome::Answered(Response::Written { version }) => return Ok(Some(version)),
+            CallOutcome::Answered(Response::Refused(refusal)) => self.refused(refusal)?,
+            CallOutcome::Answered(_) | CallOutcome::Unanswered => self.in_doubt = true,
+            CallOutcome::Unsent => {}
         }
         self.shared.counters.lock().write_retries += 1;
         Ok(None)
@@ -128,24 +128,24 @@ impl Writing<'_> {
     /// then passes the write on.
     fn relay(&mut self, chain: &Chain, head: Member) -> Option<Member> {
         let now = Instant::now();
-        let standing = |member: &Member| self.shared.liveness.standing(member.address, now);
-        if now < self.next_relay || standing(&head) != Standing::Down {
+        let state = |member: &Member| self.shared.liveness.state(member.address, now);
+        if now < self.next_relay || state(&head) != LivenessState::Down {
             return None;
         }
         self.next_relay = now + RELAY_INTERVAL;
-        chain.members.iter().copied().find(|member| standing(member) == Standing::Answering)
+        chain.members.iter().copied().find(|member| state(member) == LivenessState::Answering)
     }
 
     /// A probe ends this state as soon as a member answers again.
     fn is_relayed(&self, chain: &Chain) -> bool {
-        self.patience.relay.is_some() && relay::is_out_of_reach(self.shared, chain)
+        self.deadline.relay.is_some() && relay::is_out_of_reach(self.shared, chain)
     }
 
-    fn send_through_meta(&mut self, chain: &Chain, head: Member) -> Ending {
+    fn send_through_meta(&mut self, chain: &Chain, head: Member) -> CallOutcome {
         let (write, payload) = (self.next_attempt(chain), self.change.payload);
         let write =
             RelayedWrite { write, checksums: payload.checksums().into(), bytes: payload.bytes().clone() };
-        relay::send(self.shared, route(chain, head), write, self.patience)
+        relay::send(self.shared, route(chain, head), write, self.deadline)
     }
 
     fn next_attempt(&mut self, chain: &Chain) -> Write {
@@ -157,7 +157,7 @@ impl Writing<'_> {
         Write { request: self.request, chunk, epoch, floor: self.floor, operation }
     }
 
-    fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<Ending, Error> {
+    fn send(&mut self, chain: &Chain, head: Member, entry: Member) -> Result<CallOutcome, Error> {
         let (write, payload) = (self.next_attempt(chain), self.change.payload);
         let request =
             Request::Write { route: route(chain, entry), write, checksums: payload.checksums().into() };
@@ -167,19 +167,19 @@ impl Writing<'_> {
         self.shared.load.lock().begin_write(&path);
         self.shared.backlog.lock().begin_write(&servers);
         let began = Instant::now();
-        let ending = self.ask_head(head, entry, request, payload.bytes());
+        let call_outcome = self.ask_head(head, entry, request, payload.bytes());
         let (bytes, now) = (payload.bytes().len(), Instant::now());
         self.shared.backlog.lock().end_write(&servers);
         let mut load = self.shared.load.lock();
         load.end_write(&path);
-        match &ending {
-            Ok(Ending::Answered(Response::Written { .. })) => {
+        match &call_outcome {
+            Ok(CallOutcome::Answered(Response::Written { .. })) => {
                 load.write_answered(&path, bytes, now - began, now)
             }
             Err(_) => load.write_abandoned(&path, bytes, now - began, now),
             Ok(_) => {}
         }
-        ending
+        call_outcome
     }
 
     /// Asks with an empty read, so that megabytes are not sent only to be refused.
@@ -187,20 +187,26 @@ impl Writing<'_> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
         let read = Read { route, chunk, offset: 0, length: 0, known: None, verify: false, is_hot: false };
         Ok(match self.ask_head(head, head, Request::Read(read), &[])? {
-            Ending::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
+            CallOutcome::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
                 self.shared.table.learn(*newer);
                 false
             }
-            Ending::Answered(response) => response != Response::Refused(Refusal::Unavailable),
-            Ending::Unanswered | Ending::Unsent => false,
+            CallOutcome::Answered(response) => response != Response::Refused(Refusal::Unavailable),
+            CallOutcome::Unanswered | CallOutcome::Unsent => false,
         })
     }
 
     /// A head that keeps its place in a new version carries the write on, so only a new head ends the wait, or a
     /// chain that has gone out of reach.
-    fn ask_head(&self, head: Member, entry: Member, request: Request, bytes: &[u8]) -> Result<Ending, Error> {
+    fn ask_head(
+        &self,
+        head: Member,
+        entry: Member,
+        request: Request,
+        bytes: &[u8],
+    ) -> Result<CallOutcome, Error> {
         let Ok(call) = Call::start(self.shared, entry.address, request, bytes) else {
-            return Ok(Ending::Unsent);
+            return Ok(CallOutcome::Unsent);
         };
         let began = Instant::now();
         let is_head = || {
@@ -210,7 +216,7 @@ impl Writing<'_> {
             let chain = self.shared.table.chain(self.change.chain);
             chain.is_some_and(|now| now.head() == Some(head) && !self.is_relayed(&now))
         };
-        call.complete(self.patience, is_head)
+        call.complete(self.deadline, is_head)
     }
 
     /// An error if the refusal is final.
@@ -228,7 +234,7 @@ impl Writing<'_> {
             }
             Refusal::Unavailable => self.in_doubt = true,
             Refusal::Busy => self.head_was_busy = true,
-            Refusal::TooFewCopies if self.patience.waits_for_copies => {}
+            Refusal::TooFewCopies if self.deadline.waits_for_copies => {}
             Refusal::Forgotten { .. } if self.in_doubt => return Err(Error::Indeterminate { chunk }),
             Refusal::Forgotten { floor } => self.floor = floor,
             Refusal::Corrupt if self.corrupt_refusals < RETRIES_WHEN_CORRUPT => self.corrupt_refusals += 1,
@@ -253,43 +259,43 @@ impl Writing<'_> {
 }
 
 /// Lets one write to each chunk proceed at a time.
-pub struct Turns {
+pub struct WritePermits {
     client: ClientId,
-    state: Mutex<TurnState>,
+    state: Mutex<PermitState>,
     released: Condvar,
 }
 
 #[derive(Default)]
-struct TurnState {
+struct PermitState {
     taken: HashSet<(ChainId, ChunkId)>,
     last_sequence: u64,
     newest_seen: HashMap<ChainId, Version>,
 }
 
-struct Turn<'a> {
-    turns: &'a Turns,
+struct WritePermit<'a> {
+    write_permits: &'a WritePermits,
     key: (ChainId, ChunkId),
     request: RequestId,
     newest_seen: Version,
 }
 
-impl Turns {
+impl WritePermits {
     pub fn new() -> Self {
         Self { client: ClientId(rand::random()), state: Mutex::default(), released: Condvar::new() }
     }
 
-    fn take(&self, chain: ChainId, chunk: ChunkId, patience: Patience<'_>) -> Result<Turn<'_>, Error> {
+    fn take(&self, chain: ChainId, chunk: ChunkId, deadline: Deadline<'_>) -> Result<WritePermit<'_>, Error> {
         let mut state = self.state.lock();
         while !state.taken.insert((chain, chunk)) {
             self.released.wait_for(&mut state, TICK);
             parking_lot::MutexGuard::unlocked(&mut state, || {
-                patience.check(format_args!("an earlier write to chain {chain}"))
+                deadline.check(format_args!("an earlier write to chain {chain}"))
             })?;
         }
         state.last_sequence += 1;
         let request = RequestId { client: self.client, sequence: state.last_sequence };
         let newest_seen = state.newest_seen.get(&chain).copied().unwrap_or_default();
-        Ok(Turn { turns: self, key: (chain, chunk), request, newest_seen })
+        Ok(WritePermit { write_permits: self, key: (chain, chunk), request, newest_seen })
     }
 
     fn saw(&self, chain: ChainId, version: Version) {
@@ -299,9 +305,9 @@ impl Turns {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for WritePermit<'_> {
     fn drop(&mut self) {
-        self.turns.state.lock().taken.remove(&self.key);
-        self.turns.released.notify_all();
+        self.write_permits.state.lock().taken.remove(&self.key);
+        self.write_permits.released.notify_all();
     }
 }

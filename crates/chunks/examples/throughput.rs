@@ -49,7 +49,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut bytes = Buffer::new(chunk_bytes as usize);
     rand::fill(&mut bytes[..]);
-    let payload = Payload::seal(0, bytes.freeze());
+    let payload = Payload::checksummed(0, bytes.freeze());
     let write = |chunk| {
         let reservation = drive.reserve(CHAIN, chunk, Patch::replace(chunk_bytes)).unwrap();
         drive

@@ -12,23 +12,23 @@ use std::sync::Arc;
 
 use catena_types::{ChainId, ChunkId, ChunkState};
 
+use crate::disk::runs::{Run, subtract};
 use crate::index::chain_range;
-use crate::record::{Change, Entry, Holdings, Key, Record};
-use crate::runs::{Run, subtract};
+use crate::record::{Change, Entry, Inventory, Key, Record};
 
 /// Numbers changes in the log's order, from one, within one run of the process.
 pub type Ticket = u64;
 
 #[derive(Default)]
-pub struct Slot {
+pub struct CatalogEntry {
     pub entry: Entry,
-    pub claimed: bool,
+    pub is_locked: bool,
     changed: Ticket,
 }
 
-impl Slot {
+impl CatalogEntry {
     fn is_needed(&self, filed: Ticket) -> bool {
-        self.claimed || self.entry.staged.is_some() || self.changed > filed
+        self.is_locked || self.entry.staged.is_some() || self.changed > filed
     }
 }
 
@@ -40,10 +40,10 @@ struct Retired {
 
 #[derive(Default)]
 pub struct Catalog {
-    slots: BTreeMap<Key, Slot>,
+    entries: BTreeMap<Key, CatalogEntry>,
     pins: HashMap<Key, Vec<Arc<Record>>>,
     retired: Vec<Retired>,
-    pub holdings: Holdings,
+    pub inventory: Inventory,
     /// Changes that wait for the log.
     pub queue: Vec<(Key, Change)>,
     pub submitted: Ticket,
@@ -54,27 +54,31 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(holdings: Holdings, staged: Vec<(Key, Entry)>) -> Self {
-        let slots = staged.into_iter().map(|(key, entry)| (key, Slot { entry, ..Slot::default() })).collect();
-        Self { slots, holdings, ..Self::default() }
+    pub fn new(inventory: Inventory, staged: Vec<(Key, Entry)>) -> Self {
+        let entries = staged
+            .into_iter()
+            .map(|(key, entry)| (key, CatalogEntry { entry, ..CatalogEntry::default() }))
+            .collect();
+        Self { entries, inventory, ..Self::default() }
     }
 
-    pub fn slot(&self, key: Key) -> Option<&Slot> {
-        self.slots.get(&key)
+    pub fn catalog_entry(&self, key: Key) -> Option<&CatalogEntry> {
+        self.entries.get(&key)
     }
 
     /// `entry` must be the chunk's current one, and the chunk unclaimed.
-    pub fn claim(&mut self, key: Key, entry: Entry) {
-        let slot = self.slots.entry(key).or_insert(Slot { entry, ..Slot::default() });
-        assert!(!slot.claimed, "a chunk was claimed twice");
-        slot.claimed = true;
+    pub fn lock_chunk(&mut self, key: Key, entry: Entry) {
+        let catalog_entry =
+            self.entries.entry(key).or_insert(CatalogEntry { entry, ..CatalogEntry::default() });
+        assert!(!catalog_entry.is_locked, "a chunk was claimed twice");
+        catalog_entry.is_locked = true;
     }
 
     pub fn release(&mut self, key: Key) {
-        let slot = self.slots.get_mut(&key).expect("a claimed chunk has a slot");
-        slot.claimed = false;
-        if !slot.is_needed(self.filed) {
-            self.slots.remove(&key);
+        let catalog_entry = self.entries.get_mut(&key).expect("a locked chunk has a catalog entry");
+        catalog_entry.is_locked = false;
+        if !catalog_entry.is_needed(self.filed) {
+            self.entries.remove(&key);
         }
     }
 
@@ -86,11 +90,11 @@ impl Catalog {
 
     /// Makes a submitted change to a claimed chunk visible, and ends the claim.
     pub fn publish(&mut self, key: Key, change: &Change, ticket: Ticket) {
-        let slot = self.slots.get_mut(&key).expect("a claimed chunk has a slot");
-        let after = slot.entry.after(change);
-        let runs = slot.entry.runs_beyond(&after);
-        self.holdings.account(key.0, &slot.entry, &after);
-        (slot.entry, slot.changed) = (after, ticket);
+        let catalog_entry = self.entries.get_mut(&key).expect("a locked chunk has a catalog entry");
+        let after = catalog_entry.entry.after(change);
+        let runs = catalog_entry.entry.runs_beyond(&after);
+        self.inventory.account(key.0, &catalog_entry.entry, &after);
+        (catalog_entry.entry, catalog_entry.changed) = (after, ticket);
         if !runs.is_empty() {
             self.retired.push(Retired { key, runs, ticket });
         }
@@ -99,18 +103,20 @@ impl Catalog {
 
     /// Makes a change to an unclaimed chunk visible at once, and durable with the next batch.
     pub fn change_lazily(&mut self, key: Key, entry: Entry, change: Change) {
-        self.claim(key, entry);
+        self.lock_chunk(key, entry);
         let ticket = self.submit(key, change.clone());
         self.publish(key, &change, ticket);
     }
 
     pub fn mark_filed(&mut self, filed: Ticket) {
         self.filed = filed;
-        self.slots.retain(|_, slot| slot.is_needed(filed));
+        self.entries.retain(|_, catalog_entry| catalog_entry.is_needed(filed));
     }
 
     pub fn staged(&self) -> impl Iterator<Item = (Key, &ChunkState)> {
-        self.slots.iter().filter_map(|(&key, slot)| Some((key, &slot.entry.staged.as_ref()?.state)))
+        self.entries
+            .iter()
+            .filter_map(|(&key, catalog_entry)| Some((key, &catalog_entry.entry.staged.as_ref()?.state)))
     }
 
     /// What overrides the index after `after`, as far as the first `limit` chunks that exist.
@@ -121,11 +127,11 @@ impl Catalog {
         limit: usize,
     ) -> Vec<(ChunkId, Option<Arc<Record>>)> {
         let mut existing = 0;
-        let slots = self.slots.range(chain_range(chain, after)).take_while(|(_, slot)| {
-            existing += usize::from(slot.entry.committed.is_some());
+        let entries = self.entries.range(chain_range(chain, after)).take_while(|(_, catalog_entry)| {
+            existing += usize::from(catalog_entry.entry.committed.is_some());
             existing <= limit
         });
-        slots.map(|(key, slot)| (key.1, slot.entry.committed.clone())).collect()
+        entries.map(|(key, catalog_entry)| (key.1, catalog_entry.entry.committed.clone())).collect()
     }
 
     pub fn pin(&mut self, key: Key, record: Arc<Record>) {

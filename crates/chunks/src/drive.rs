@@ -6,29 +6,29 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use catena_types::heartbeat::{Holding, Lineage};
+use catena_types::heartbeat::{ChainInventory, Lineage};
 use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, RangeDigest, TargetId, Version,
 };
 
 use crate::cache::{Cache, Place};
-use crate::carried;
-use crate::data::WriteMode;
-use crate::directory::{CHAINS_FILE, Directory, LABEL_FILE, Label};
+use crate::disk::data::WriteMode;
+use crate::disk::directory::{CHAINS_FILE, Directory, LABEL_FILE, Label};
+use crate::disk::faults::FaultyDisk;
 use crate::disk::{Disk, HostDisk};
-use crate::engine::{Claim, Engine};
-use crate::faults::FaultyDisk;
-use crate::patch::{Draft, most_bytes};
+use crate::engine::{ChunkLock, Engine};
+use crate::log::inline;
+use crate::log::watermark::Watermark;
+use crate::maintenance::Maintenance;
+use crate::patch::{Draft, max_bytes};
 use crate::queue::{Class, Permit, Queue};
 use crate::record::{Change, Entry, Key, Record, encode};
-use crate::tally::Tally;
-use crate::upkeep::Upkeep;
 use crate::{Error, Pinned, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
 /// Bounds the lazy changes that wait for the log.
-const MOST_QUEUED: usize = 4096;
+const MAX_QUEUED: usize = 4096;
 /// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
 const NO_CHAIN: ChainId = ChainId(u32::MAX);
 const ON_SYSTEM_DISK: &str = "is on the system disk, so its drive is probably not mounted; mount the drive, or pass \
@@ -38,8 +38,8 @@ const ON_SYSTEM_DISK: &str = "is on the system disk, so its drive is probably no
 pub struct Options {
     /// The most that chunks and their index may take. By default, all that the host file system has.
     pub capacity_bytes: Option<u64>,
-    /// Where the drive's mark is noted, off the drive. Without it, [`Drive::stamp`] changes at every opening.
-    pub tally_directory: Option<PathBuf>,
+    /// Where the drive's mark is noted, off the drive. Without it, [`Drive::continuity_token`] changes at every opening.
+    pub watermark_directory: Option<PathBuf>,
     /// Obey the files [`FAULT_FILE`](crate::FAULT_FILE) and [`THROTTLE_FILE`](crate::THROTTLE_FILE). For tests only.
     pub inject_faults: bool,
     /// Allocate the log and room for the index in advance, so that the drive survives a full file system.
@@ -67,11 +67,11 @@ pub(crate) struct Sizes {
 /// One target's chunks. Dropping it makes its lazy changes durable; the directory is unlocked once its
 /// pins and reservations are gone too.
 pub struct Drive {
-    _upkeep: Upkeep,
+    _maintenance: Maintenance,
     pub(crate) engine: Arc<Engine>,
     id: TargetId,
-    mark_at_open: u64,
-    stamp: u64,
+    commit_sequence_at_open: u64,
+    continuity_token: u64,
 }
 
 /// Space for one patch. Dropping it frees the space.
@@ -151,14 +151,14 @@ impl Drive {
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
         let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes)?;
-        engine.tally = options.tally_directory.as_ref().and_then(|directory| {
+        engine.watermark = options.watermark_directory.as_ref().and_then(|directory| {
             let complain = |error: &std::io::Error| {
                 let directory = directory.display();
-                tracing::warn!(%directory, %error, "cannot keep a tally, so after a restart this drive will not serve alone");
+                tracing::warn!(%directory, %error, "cannot save the commit watermark, so after a restart this drive will not serve alone");
             };
-            Tally::open(directory, id, engine.mark()).inspect_err(complain).ok()
+            Watermark::open(directory, id, engine.commit_sequence()).inspect_err(complain).ok()
         });
-        let token = engine.tally.as_ref().map_or_else(rand::random, |tally| tally.token);
+        let token = engine.watermark.as_ref().map_or_else(rand::random, |watermark| watermark.token);
         if options.preallocate {
             engine.reserve_log()?;
             engine.reserve_index()?;
@@ -166,9 +166,9 @@ impl Drive {
         engine.measure()?;
         let engine = Arc::new(engine);
         Ok(Self {
-            mark_at_open: engine.mark(),
-            stamp: engine.directory.stamp()? ^ token,
-            _upkeep: Upkeep::start(engine.clone())?,
+            commit_sequence_at_open: engine.commit_sequence(),
+            continuity_token: engine.directory.continuity_token()? ^ token,
+            _maintenance: Maintenance::start(engine.clone())?,
             engine,
             id,
         })
@@ -214,22 +214,22 @@ impl Drive {
     }
 
     /// Whether something else has filled the drive's file system, so that it refuses new data.
-    pub fn is_host_full(&self) -> bool {
-        self.engine.space.lock().usage().is_host_full()
+    pub fn is_file_system_full(&self) -> bool {
+        self.engine.space.lock().usage().is_file_system_full()
     }
 
     /// Counts durable commits. Only an old copy of the drive opens below a mark that it once had.
-    pub fn mark(&self) -> u64 {
-        self.engine.mark()
+    pub fn commit_sequence(&self) -> u64 {
+        self.engine.commit_sequence()
     }
 
-    pub fn mark_at_open(&self) -> u64 {
-        self.mark_at_open
+    pub fn commit_sequence_at_open(&self) -> u64 {
+        self.commit_sequence_at_open
     }
 
     /// The same as at the last opening only if the drive is provably as that one left it.
-    pub fn stamp(&self) -> u64 {
-        self.stamp
+    pub fn continuity_token(&self) -> u64 {
+        self.continuity_token
     }
 
     /// The capacity, and how much of it is free, in bytes.
@@ -254,13 +254,13 @@ impl Drive {
     }
 
     /// Every chain that has been written and not discarded. Tombstones are not counted as chunks.
-    pub fn holdings(&self) -> Vec<Holding> {
-        self.engine.catalog.lock().holdings.to_vec()
+    pub fn inventory(&self) -> Vec<ChainInventory> {
+        self.engine.catalog.lock().inventory.to_vec()
     }
 
     /// For each chain, the newest version that was committed here, or an older one if that has been removed.
     pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
-        self.engine.catalog.lock().holdings.newest_committed()
+        self.engine.catalog.lock().inventory.newest_committed()
     }
 
     /// Reads and writes of data that are in progress or waiting.
@@ -298,7 +298,12 @@ impl Drive {
     /// The committed state. It never waits for a write.
     pub fn state(&self, chain: ChainId, chunk: ChunkId) -> Result<Option<ChunkState>> {
         self.engine.health()?;
-        let recent = self.engine.catalog.lock().slot((chain, chunk)).map(|slot| slot.entry.committed.clone());
+        let recent = self
+            .engine
+            .catalog
+            .lock()
+            .catalog_entry((chain, chunk))
+            .map(|catalog_entry| catalog_entry.entry.committed.clone());
         match recent {
             Some(committed) => Ok(committed.map(|record| record.state.clone())),
             None => self.engine.vital(self.engine.index.committed((chain, chunk))),
@@ -363,7 +368,7 @@ impl Drive {
             return Err(Error::Invalid("the patch reaches past the end of a chunk"));
         }
         self.engine.admit_to_index((chain, chunk), patch)?;
-        let bytes = most_bytes(patch);
+        let bytes = max_bytes(patch);
         self.engine.promise(bytes)?;
         Ok(Reservation {
             engine: self.engine.clone(),
@@ -381,9 +386,9 @@ impl Drive {
         // A delete or a fence only adds a record to the log's next batch.
         let _permit =
             (reservation.bytes > 0).then(|| self.queue().enter(reservation.class, reservation.bytes));
-        let claim = self.claim(reservation.key)?;
-        let base = claim.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
-        claim.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
+        let chunk_lock = self.lock_chunk(reservation.key)?;
+        let base = chunk_lock.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
+        chunk_lock.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
     }
 
     /// Commits `version` if it is staged, without waiting for I/O. After a crash it may be staged again.
@@ -391,7 +396,10 @@ impl Drive {
     pub fn commit(&self, chain: ChainId, chunk: ChunkId, version: Version) {
         let key = (chain, chunk);
         let mut catalog = self.engine.catalog.lock();
-        let entry = catalog.slot(key).filter(|slot| !slot.claimed).map(|slot| slot.entry.clone());
+        let entry = catalog
+            .catalog_entry(key)
+            .filter(|catalog_entry| !catalog_entry.is_locked)
+            .map(|catalog_entry| catalog_entry.entry.clone());
         if let Some(entry) = entry.filter(|entry| has_version(&entry.staged, version)) {
             catalog.change_lazily(key, entry, Change::Commit);
             self.engine.log_alarm.ring();
@@ -400,8 +408,9 @@ impl Drive {
 
     /// Durably drops `version` if it is staged.
     pub fn abort(&self, chain: ChainId, chunk: ChunkId, version: Version) -> Result<()> {
-        let claim = self.engine.claim((chain, chunk), |entry| has_version(&entry.staged, version))?;
-        claim.map_or(Ok(()), |claim| claim.change_durably(Change::Abort))
+        let chunk_lock =
+            self.engine.lock_chunk((chain, chunk), |entry| has_version(&entry.staged, version))?;
+        chunk_lock.map_or(Ok(()), |chunk_lock| chunk_lock.change_durably(Change::Abort))
     }
 
     /// Atomically and durably replaces all that is held of a chunk with a whole copy, or with nothing.
@@ -412,9 +421,9 @@ impl Drive {
         copy: Option<(ChunkState, &Payload)>,
     ) -> Result<()> {
         let _permit = self.enter_to_repair(copy.iter().map(|(_, payload)| *payload));
-        let claim = self.claim((chain, chunk))?;
+        let chunk_lock = self.lock_chunk((chain, chunk))?;
         let record = copy.map(|(state, payload)| self.write_whole((chain, chunk), state, payload, &[]));
-        claim.change_durably(Change::Replace(record.transpose()?))
+        chunk_lock.change_durably(Change::Replace(record.transpose()?))
     }
 
     /// Like [`Self::install`], but the blocks with these numbers read as corrupt, whatever the payload holds.
@@ -426,8 +435,8 @@ impl Drive {
         lost_blocks: &[u32],
     ) -> Result<()> {
         let _permit = self.enter_to_repair([payload]);
-        let claim = self.claim((chain, chunk))?;
-        claim.change_durably(Change::Replace(Some(self.write_whole(
+        let chunk_lock = self.lock_chunk((chain, chunk))?;
+        chunk_lock.change_durably(Change::Replace(Some(self.write_whole(
             (chain, chunk),
             state,
             payload,
@@ -437,10 +446,16 @@ impl Drive {
 
     /// Like [`Self::install`], for a copy that is the committed version with `parts` laid over it. They are in
     /// order, and no two touch the same block.
-    pub fn amend(&self, chain: ChainId, chunk: ChunkId, state: ChunkState, parts: &[Payload]) -> Result<()> {
+    pub fn install_delta(
+        &self,
+        chain: ChainId,
+        chunk: ChunkId,
+        state: ChunkState,
+        parts: &[Payload],
+    ) -> Result<()> {
         let _permit = self.enter_to_repair(parts);
-        let claim = self.claim((chain, chunk))?;
-        let mut record = claim.entry.committed.clone().unwrap_or_default();
+        let chunk_lock = self.lock_chunk((chain, chunk))?;
+        let mut record = chunk_lock.entry.committed.clone().unwrap_or_default();
         let patches = parts.iter().map(|part| Patch::overwrite(part.offset(), part.bytes().len() as u32));
         let reservations: Vec<_> =
             patches.map(|patch| self.reserve(chain, chunk, patch)).collect::<Result<_>>()?;
@@ -453,7 +468,8 @@ impl Drive {
             let length = reservation.patch.length_after(record.state.length);
             record = self.write(reservation, &record, ChunkState { length, ..state.clone() }, part)?;
         }
-        claim.change_durably(Change::Replace(Some(Record { state, ..Arc::unwrap_or_clone(record) }.into())))
+        chunk_lock
+            .change_durably(Change::Replace(Some(Record { state, ..Arc::unwrap_or_clone(record) }.into())))
     }
 
     /// Rewrites the pinned version from a good, whole copy. It does nothing unless that version is the
@@ -462,8 +478,8 @@ impl Drive {
         let _permit = self.enter_to_repair([payload]);
         let state = &pinned.record.state;
         let current = |entry: &Entry| entry.staged.is_none() && has_version(&entry.committed, state.version);
-        let Some(claim) = self.engine.claim(pinned.key, current)? else { return Ok(()) };
-        claim.change_durably(Change::Replace(Some(self.write_whole(
+        let Some(chunk_lock) = self.engine.lock_chunk(pinned.key, current)? else { return Ok(()) };
+        chunk_lock.change_durably(Change::Replace(Some(self.write_whole(
             pinned.key,
             state.clone(),
             payload,
@@ -476,40 +492,41 @@ impl Drive {
         let key = (chain, chunk);
         // An error here has failed the drive, which is how it is reported.
         let Ok((mut catalog, entry)) = self.engine.entry(key) else { return };
-        let idle = entry.staged.is_none() && catalog.slot(key).is_none_or(|slot| !slot.claimed);
+        let idle = entry.staged.is_none()
+            && catalog.catalog_entry(key).is_none_or(|catalog_entry| !catalog_entry.is_locked);
         let state = entry.committed.as_ref().map(|record| &record.state);
         if idle && state.is_some_and(|state| state.deleted && state.version == version) {
             catalog.change_lazily(key, entry, Change::Replace(None));
             self.engine.log_alarm.ring();
         }
-        if catalog.queue.len() >= MOST_QUEUED {
+        if catalog.queue.len() >= MAX_QUEUED {
             drop(catalog);
             let _ = self.engine.flush();
         }
     }
 
     /// Durably removes a chain that is no longer written. A crash may leave a part of it, still listed
-    /// in [`Self::holdings`].
+    /// in [`Self::inventory`].
     pub fn discard(&self, chain: ChainId) -> Result<()> {
         let staged = self.staged().into_iter().filter(|staged| staged.0 == chain);
         self.remove_all(chain, staged.map(|staged| staged.1))?;
         let mut after = None;
         loop {
-            let page = self.list(chain, after, MOST_QUEUED)?;
+            let page = self.list(chain, after, MAX_QUEUED)?;
             let Some(&(last, _)) = page.last() else { break };
             after = Some(last);
             self.remove_all(chain, page.into_iter().map(|(chunk, _)| chunk))?;
         }
         let mut catalog = self.engine.catalog.lock();
         catalog.submit((chain, ChunkId::default()), Change::ForgetChain);
-        catalog.holdings.forget(chain);
+        catalog.inventory.forget(chain);
         drop(catalog);
         self.engine.flush()
     }
 
     fn remove_all(&self, chain: ChainId, chunks: impl Iterator<Item = ChunkId>) -> Result<()> {
         for chunk in chunks {
-            self.claim((chain, chunk))?.change_lazily(Change::Replace(None));
+            self.lock_chunk((chain, chunk))?.change_lazily(Change::Replace(None));
         }
         self.engine.flush()
     }
@@ -519,8 +536,8 @@ impl Drive {
         self.queue().enter(Class::Repair, payloads.into_iter().map(|it| it.bytes().len() as u64).sum())
     }
 
-    fn claim(&self, key: Key) -> Result<Claim<'_>> {
-        Ok(self.engine.claim(key, |_| true)?.expect("any entry is wanted"))
+    fn lock_chunk(&self, key: Key) -> Result<ChunkLock<'_>> {
+        Ok(self.engine.lock_chunk(key, |_| true)?.expect("any entry is wanted"))
     }
 
     fn write_whole(
@@ -558,7 +575,7 @@ impl Drive {
         reservation.bytes -= draft.bytes.len() as u64;
         let runs = engine.space.lock().take(draft.bytes.len() as u64);
         let is_small_and_new =
-            base.state.length == 0 && reservation.patch.length as usize <= carried::MOST_BYTES / 2;
+            base.state.length == 0 && reservation.patch.length as usize <= inline::MAX_BYTES / 2;
         let mode = if is_small_and_new { WriteMode::Buffered } else { WriteMode::Direct };
         engine.write(&runs, &draft.bytes, mode)?;
 

@@ -12,17 +12,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
-use crate::carried::{Cargo, Loading};
 use crate::catalog::{Catalog, Ticket};
-use crate::data::{Data, FILE_STRIDE, WriteMode};
-use crate::directory::{Directory, INDEX_FILE, LOG_FILE};
+use crate::disk::data::{Data, FILE_STRIDE, WriteMode};
+use crate::disk::directory::{Directory, INDEX_FILE, LOG_FILE};
+use crate::disk::runs::Run;
+use crate::disk::space::Space;
 use crate::index::Index;
+use crate::log::inline::{BatchData, PendingInline};
+use crate::log::watermark::Watermark;
 use crate::log::{Log, Position, Replay};
+use crate::maintenance::Alarm;
 use crate::record::{Change, Entry, Key};
-use crate::runs::Run;
-use crate::space::Space;
-use crate::tally::Tally;
-use crate::upkeep::Alarm;
 use crate::{Error, Options, Result};
 
 /// The part of the log that the index lacks.
@@ -39,7 +39,7 @@ pub struct Engine {
     pub data: Data,
     pub index: Index,
     pub log: Log,
-    loading: Mutex<Loading>,
+    pending_inline: Mutex<PendingInline>,
     /// Held while space is allocated in the host.
     pub growing: Mutex<()>,
     pub log_alarm: Alarm,
@@ -47,12 +47,12 @@ pub struct Engine {
     /// Asks the background for a checkpoint, however little of the log is unfiled.
     pub is_checkpoint_wanted: AtomicBool,
     batch_written: Condvar,
-    claim_ended: Condvar,
+    chunk_unlocked: Condvar,
     unfiled: Mutex<Unfiled>,
     /// Held during a checkpoint. It counts the changes that have been filed.
     filing: Mutex<Ticket>,
-    mark: AtomicU64,
-    pub tally: Option<Tally>,
+    commit_sequence: AtomicU64,
+    pub watermark: Option<Watermark>,
     pub preallocates: bool,
     failure: OnceLock<Error>,
     /// Last, so that the lock outlasts the index's final writes.
@@ -79,30 +79,30 @@ impl Engine {
         }
         let capacity = options.capacity_bytes.unwrap_or(directory.host_space()?.0);
         Ok(Self {
-            catalog: Catalog::new(index.summary()?.holdings, index.staged()?).into(),
+            catalog: Catalog::new(index.summary()?.inventory, index.staged()?).into(),
             space: load_space(&index, &data, capacity)?.into(),
             data,
             index,
-            loading: Loading::new(log.change_limit_bytes() / 2).into(),
+            pending_inline: PendingInline::new(log.change_limit_bytes() / 2).into(),
             log,
             growing: Mutex::default(),
             log_alarm: Alarm::default(),
             space_alarm: Alarm::default(),
             is_checkpoint_wanted: AtomicBool::new(false),
             batch_written: Condvar::new(),
-            claim_ended: Condvar::new(),
+            chunk_unlocked: Condvar::new(),
             unfiled: Unfiled { start: end, end, changes: Vec::new() }.into(),
             filing: Mutex::default(),
-            mark: end.batches.into(),
-            tally: None,
+            commit_sequence: end.batches.into(),
+            watermark: None,
             preallocates: options.preallocate,
             failure: OnceLock::new(),
             directory,
         })
     }
 
-    pub fn mark(&self) -> u64 {
-        self.mark.load(Ordering::Acquire)
+    pub fn commit_sequence(&self) -> u64 {
+        self.commit_sequence.load(Ordering::Acquire)
     }
 
     pub fn health(&self) -> Result<()> {
@@ -126,30 +126,30 @@ impl Engine {
         self.health()?;
         let mut catalog = self.catalog.lock();
         loop {
-            if let Some(entry) = catalog.slot(key).map(|slot| slot.entry.clone()) {
+            if let Some(entry) = catalog.catalog_entry(key).map(|catalog_entry| catalog_entry.entry.clone()) {
                 return Ok((catalog, entry));
             }
             let filed = catalog.filed;
-            let look_up = || self.index.committed(key)?.map(|record| self.data.vouch_for(record)).transpose();
+            let look_up = || self.index.committed(key)?.map(|record| self.data.validate(record)).transpose();
             let committed = MutexGuard::unlocked(&mut catalog, || self.vital(look_up()))?;
             // A change made meanwhile has a slot, unless a checkpoint has taken it away again.
-            if catalog.filed == filed && catalog.slot(key).is_none() {
+            if catalog.filed == filed && catalog.catalog_entry(key).is_none() {
                 return Ok((catalog, Entry { committed, staged: None }));
             }
         }
     }
 
     /// Waits for the chunk's other changes to end, then claims it if its entry is `wanted`.
-    pub fn claim(&self, key: Key, wanted: impl FnOnce(&Entry) -> bool) -> Result<Option<Claim<'_>>> {
+    pub fn lock_chunk(&self, key: Key, wanted: impl FnOnce(&Entry) -> bool) -> Result<Option<ChunkLock<'_>>> {
         loop {
             let (mut catalog, entry) = self.entry(key)?;
-            if catalog.slot(key).is_some_and(|slot| slot.claimed) {
-                self.claim_ended.wait(&mut catalog);
+            if catalog.catalog_entry(key).is_some_and(|catalog_entry| catalog_entry.is_locked) {
+                self.chunk_unlocked.wait(&mut catalog);
                 continue;
             }
             return Ok(wanted(&entry).then(|| {
-                catalog.claim(key, entry.clone());
-                Claim { engine: self, key, entry, done: None }
+                catalog.lock_chunk(key, entry.clone());
+                ChunkLock { engine: self, key, entry, done: None }
             }));
         }
     }
@@ -157,7 +157,7 @@ impl Engine {
     /// Spreads `bytes` over `runs`. They are durable once any change that is submitted later is.
     pub fn write(&self, runs: &[Run], bytes: &[u8], mode: WriteMode) -> Result<()> {
         self.vital(self.data.write(runs, bytes, mode))?;
-        self.loading.lock().add(runs, bytes);
+        self.pending_inline.lock().add(runs, bytes);
         Ok(())
     }
 
@@ -200,20 +200,21 @@ impl Engine {
     }
 
     fn write_batches(&self, mut changes: Vec<(Key, Change)>) -> Result<()> {
-        let mut cargo = self.loading.lock().take();
-        if matches!(cargo, Cargo::Synced) {
+        let mut batch_data = self.pending_inline.lock().take();
+        if matches!(batch_data, BatchData::Synced) {
             self.data.sync()?;
         }
         while !changes.is_empty() {
             self.checkpoint_beyond(self.log.pages() / 2)?;
             let end = self.unfiled.lock().end;
-            let (count, end) = self.log.append(end, &mem::replace(&mut cargo, Cargo::EMPTY), &changes)?;
+            let (count, end) =
+                self.log.append(end, &mem::replace(&mut batch_data, BatchData::EMPTY), &changes)?;
             let mut unfiled = self.unfiled.lock();
             unfiled.changes.extend(changes.drain(..count));
             unfiled.end = end;
-            self.mark.store(end.batches, Ordering::Release);
+            self.commit_sequence.store(end.batches, Ordering::Release);
         }
-        self.tally.iter().try_for_each(|tally| tally.note(self.mark()))?;
+        self.watermark.iter().try_for_each(|watermark| watermark.note(self.commit_sequence()))?;
         if self.unfiled_pages() > self.checkpoint_pages() {
             self.log_alarm.ring();
         }
@@ -272,14 +273,14 @@ fn load_space(index: &Index, data: &Data, capacity: u64) -> Result<Space> {
 }
 
 /// The sole right to change one chunk. Dropping it publishes the change, if one was made.
-pub struct Claim<'a> {
+pub struct ChunkLock<'a> {
     engine: &'a Engine,
     key: Key,
     pub entry: Entry,
     done: Option<(Change, Ticket)>,
 }
 
-impl Claim<'_> {
+impl ChunkLock<'_> {
     pub fn change_durably(mut self, change: Change) -> Result<()> {
         let ticket = self.engine.catalog.lock().submit(self.key, change.clone());
         self.engine.flush()?;
@@ -294,14 +295,14 @@ impl Claim<'_> {
     }
 }
 
-impl Drop for Claim<'_> {
+impl Drop for ChunkLock<'_> {
     fn drop(&mut self) {
         let mut catalog = self.engine.catalog.lock();
         match &self.done {
             Some((change, ticket)) => catalog.publish(self.key, change, *ticket),
             None => catalog.release(self.key),
         }
-        self.engine.claim_ended.notify_all();
+        self.engine.chunk_unlocked.notify_all();
     }
 }
 

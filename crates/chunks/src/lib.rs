@@ -22,50 +22,42 @@
 //!   sector wholly or not at all, which is what tells a torn write from damage.
 
 mod cache;
-mod carried;
 mod catalog;
-mod data;
-mod directory;
 mod disk;
 mod drive;
 mod engine;
 mod error;
-mod faults;
 mod index;
 mod log;
+mod maintenance;
 mod patch;
 mod pinned;
 mod queue;
 mod reader;
 mod record;
-mod reserve;
-mod runs;
 mod scrub;
-mod sector;
-mod slack;
-mod space;
-mod tally;
-mod throttle;
-mod upkeep;
 
 pub use cache::{Cache, CacheStatistics};
-pub use directory::{FORMAT, Label};
+pub use disk::directory::{FORMAT, Label};
+pub use disk::faults::FAULT_FILE;
+pub use disk::throttle::THROTTLE_FILE;
 pub use drive::{Drive, Options, Reservation};
 pub use error::{Error, Result};
-pub use faults::FAULT_FILE;
 pub use pinned::Pinned;
 pub use queue::{Busy, Class, Permit, Queue};
 pub use reader::{Loan, Part, READ_BUFFER_BYTES, Reader};
 pub use scrub::{ScrubPlace, Scrubbed};
-pub use throttle::THROTTLE_FILE;
 
 /// What `testing/fuzz` needs to tamper with a drive.
 #[cfg(fuzzing)]
 pub mod fuzzing {
+    pub use crate::disk::HostDisk;
+    pub use crate::disk::directory::Directory;
+    pub use crate::engine::Engine;
+    pub use crate::index::Index;
+    pub use crate::log::Log;
+    pub use crate::log::inline::BatchData;
     pub use crate::record::{Change, Key, Record};
-    pub use crate::{
-        carried::Cargo, directory::Directory, disk::HostDisk, engine::Engine, index::Index, log::Log,
-    };
 }
 
 #[cfg(test)]

@@ -11,14 +11,14 @@ use std::time::{Duration, Instant};
 use catena_types::Patch;
 use parking_lot::{Condvar, Mutex};
 
+use crate::disk::reserve::index_reserve_bytes;
+use crate::disk::runs::{Run, length};
+use crate::disk::slack::{Priority, Usage, slack_bytes};
+use crate::disk::space::{GRAIN_BYTES, Shortage};
 use crate::disk::unless_full;
 use crate::engine::Engine;
 use crate::log::MIRROR_LAG;
 use crate::record::Key;
-use crate::reserve::index_reserve_bytes;
-use crate::runs::{Run, length};
-use crate::slack::{Priority, Usage, slack_bytes};
-use crate::space::{GRAIN_BYTES, Shortage};
 use crate::{Error, Result};
 
 /// How long a lazy change waits for a batch that would carry it for nothing.
@@ -73,17 +73,17 @@ impl Alarm {
 }
 
 /// Stops the threads when it is dropped.
-pub struct Upkeep {
+pub struct Maintenance {
     engine: Arc<Engine>,
     threads: Vec<JoinHandle<Result<()>>>,
 }
 
-impl Upkeep {
+impl Maintenance {
     pub fn start(engine: Arc<Engine>) -> Result<Self> {
-        let mut upkeep = Self { engine, threads: Vec::new() };
-        upkeep.spawn("drive-log", keep_log)?;
-        upkeep.spawn("drive-space", keep_space)?;
-        Ok(upkeep)
+        let mut maintenance = Self { engine, threads: Vec::new() };
+        maintenance.spawn("drive-log", keep_log)?;
+        maintenance.spawn("drive-space", keep_space)?;
+        Ok(maintenance)
     }
 
     fn spawn(&mut self, name: &str, work: fn(&Engine) -> Result<()>) -> Result<()> {
@@ -94,7 +94,7 @@ impl Upkeep {
     }
 }
 
-impl Drop for Upkeep {
+impl Drop for Maintenance {
     fn drop(&mut self) {
         self.engine.log_alarm.stop();
         self.engine.space_alarm.stop();

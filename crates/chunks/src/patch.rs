@@ -9,15 +9,15 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, ChunkState, Patch, Payload, checksum};
 
+use crate::disk::runs::{Run, UNIT_BYTES, length, whole_units};
 use crate::record::{Checksum, Extent, Record};
-use crate::runs::{Run, UNIT_BYTES, length, whole_units};
 use crate::{Error, Result};
 
 static ZEROS: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
 static ZERO_BLOCK_CHECKSUM: LazyLock<u32> = LazyLock::new(|| checksum(&ZEROS));
 
 /// The most space that a patch can need, whatever it is applied to.
-pub fn most_bytes(patch: Patch) -> u64 {
+pub fn max_bytes(patch: Patch) -> u64 {
     let written = written_range(patch, patch.length_after(CHUNK_BYTES));
     whole_units(written.end - written.start)
 }

@@ -17,10 +17,10 @@ use catena_types::{BLOCK_BYTES, Buffer, block_pieces};
 
 use crate::Pinned;
 use crate::cache::{Block, Lookup, Place};
-use crate::data::{Data, stored_bytes};
+use crate::disk::data::{Data, stored_bytes};
+use crate::disk::runs::whole_units;
 use crate::queue::{Busy, Class};
 use crate::record::Record;
-use crate::runs::whole_units;
 
 /// For each drive.
 pub const READ_BUFFER_BYTES: usize = 96 << 20;

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::heartbeat::Holding;
+use catena_types::heartbeat::ChainInventory;
 use catena_types::{BLOCK_BYTES, CHUNK_BYTES, ChainId, ChunkId, ChunkState, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
-use crate::runs::{Run, UNIT_BYTES, subtract, whole_units};
+use crate::disk::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
+use crate::disk::runs::{Run, UNIT_BYTES, subtract, whole_units};
 
 pub type Key = (ChainId, ChunkId);
 
@@ -145,28 +145,29 @@ impl Entry {
 
 /// Totals for each chain. They count committed chunks, without tombstones.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Holdings {
-    totals: BTreeMap<ChainId, Holding>,
+pub struct Inventory {
+    totals: BTreeMap<ChainId, ChainInventory>,
     /// A version that is committed here: the newest, unless that one has been removed. Last, since older
     /// indexes end before it.
     committed: BTreeMap<ChainId, Version>,
 }
 
-impl Holdings {
+impl Inventory {
     pub fn account(&mut self, chain: ChainId, before: &Entry, after: &Entry) {
         let highest = after.records().map(|record| record.state.version).max();
         if highest.is_none() && !self.totals.contains_key(&chain) {
             return;
         }
-        let holding = self.totals.entry(chain).or_insert(Holding { chain, ..Holding::default() });
-        holding.highest = holding.highest.max(highest.unwrap_or_default());
+        let chain_inventory =
+            self.totals.entry(chain).or_insert(ChainInventory { chain, ..ChainInventory::default() });
+        chain_inventory.highest = chain_inventory.highest.max(highest.unwrap_or_default());
         if let Some(bytes) = after.live_bytes() {
-            holding.chunks += 1;
-            holding.bytes += bytes;
+            chain_inventory.chunks += 1;
+            chain_inventory.bytes += bytes;
         }
         if let Some(bytes) = before.live_bytes() {
-            holding.chunks -= 1;
-            holding.bytes -= bytes;
+            chain_inventory.chunks -= 1;
+            chain_inventory.bytes -= bytes;
         }
         let version = |entry: &Entry| entry.committed.as_ref().map(|record| record.state.version);
         let newest = self.committed.entry(chain).or_default();
@@ -177,7 +178,7 @@ impl Holdings {
 
     /// A chain that was written while it was being emptied stays.
     pub fn forget(&mut self, chain: ChainId) {
-        self.totals.retain(|_, holding| holding.chain != chain || holding.chunks > 0);
+        self.totals.retain(|_, chain_inventory| chain_inventory.chain != chain || chain_inventory.chunks > 0);
         self.committed.retain(|chain, _| self.totals.contains_key(chain));
     }
 
@@ -185,7 +186,7 @@ impl Holdings {
         self.committed.iter().map(|(&chain, &version)| (chain, version)).collect()
     }
 
-    pub fn to_vec(&self) -> Vec<Holding> {
+    pub fn to_vec(&self) -> Vec<ChainInventory> {
         self.totals.values().copied().collect()
     }
 }

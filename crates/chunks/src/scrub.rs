@@ -9,10 +9,10 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE, SCRUB_FILE};
+use crate::disk::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE, SCRUB_FILE};
+use crate::disk::sector::{self, SECTOR_BYTES};
 use crate::disk::{DiskFile, PAGE_BYTES};
 use crate::engine::Engine;
-use crate::sector::{self, SECTOR_BYTES};
 use crate::{Drive, Error, Result};
 
 const STEP_BYTES: usize = 1 << 20;
@@ -37,7 +37,7 @@ pub struct Scrubbed {
     pub bytes: u32,
     /// How much of the index is done.
     pub index_offset: u64,
-    pub mended_sectors: u32,
+    pub repaired_sectors: u32,
     /// Sectors of the index that are beyond repair. The drive carries on until it needs one, if it ever does.
     pub lost_sectors: u32,
 }
@@ -62,7 +62,7 @@ impl Drive {
     ) -> Result<()> {
         let engine = &*self.engine;
         engine.health()?;
-        // Mending the log takes a checkpoint, which needs a sound index.
+        // Repairing the log takes a checkpoint, which needs a sound index.
         for name in
             [INDEX_FILE, LOG_FILE].into_iter().chain(engine.log.has_mirror().then_some(LOG_MIRROR_FILE))
         {
@@ -81,7 +81,7 @@ impl Drive {
     }
 
     /// Stops the drive as damaged, so that it starts over.
-    pub fn condemn(&self) {
+    pub fn mark_damaged(&self) {
         let _ =
             self.engine.vital::<()>(Err(Error::Damaged("the scrubber found sectors beyond repair".into())));
     }
@@ -106,17 +106,17 @@ impl Records<'_> {
     fn scrub(&self, offset: u64) -> Result<Scrubbed> {
         let (bytes, bad) = self.bad_sectors(offset)?;
         let mut scrubbed = Scrubbed { bytes, ..Scrubbed::default() };
-        let mend_all = || {
+        let repair_all = || {
             for number in self.bad_sectors(offset)?.1 {
-                let is_mended = self.mend(number)?;
-                *(if is_mended { &mut scrubbed.mended_sectors } else { &mut scrubbed.lost_sectors }) += 1;
+                let is_repaired = self.repair(number)?;
+                *(if is_repaired { &mut scrubbed.repaired_sectors } else { &mut scrubbed.lost_sectors }) += 1;
             }
             Ok(self.cached.sync()?)
         };
         match self.name {
             _ if bad.is_empty() => {}
-            INDEX_FILE => self.engine.between_checkpoints(mend_all)?,
-            _ => self.engine.with_log_filed(mend_all)?,
+            INDEX_FILE => self.engine.between_checkpoints(repair_all)?,
+            _ => self.engine.with_log_filed(repair_all)?,
         }
         Ok(scrubbed)
     }
@@ -131,7 +131,7 @@ impl Records<'_> {
     }
 
     /// Writes the sector's whole page, since the kernel would first try to read a page that is only partly written.
-    fn mend(&self, number: u64) -> Result<bool> {
+    fn repair(&self, number: u64) -> Result<bool> {
         let offset = number * SECTOR_BYTES as u64;
         let (start, mut page) = (offset / ALIGNMENT * ALIGNMENT, vec![0; PAGE_BYTES]);
         if self.name == INDEX_FILE {

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use catena_types::InodeId;
-use catena_wire::meta::{self, Kind, Operation, Reply, SetTime, Tenure, Timestamp, Want, XattrMode};
+use catena_wire::meta::{self, AfterCommit, Kind, Operation, Reply, SetTime, Timestamp, Want, XattrMode};
 
 use crate::client::Core;
 use crate::inode::{Inode, State};
@@ -235,12 +235,12 @@ impl Core {
                 return Ok(state.attributes);
             }
             let retired = state.retired;
-            let node = self.acquire(inode, &mut state, Want::Status, None)?;
+            let info = self.acquire(inode, &mut state, Want::Status, None)?;
             // Meta leaves it to an owner to know its own size, so we must still know it.
             if state.retired != retired || state.is_in_flux() {
                 continue;
             }
-            return Ok(if state.owner.is_some() { state.merged(node.attributes) } else { node.attributes });
+            return Ok(if state.owner.is_some() { state.merged(info.attributes) } else { info.attributes });
         }
     }
 
@@ -255,22 +255,22 @@ impl Core {
             return self.status(inode);
         }
         let ends_mode =
-            (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::Mode::None;
+            (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;
         let mut releases = Vec::from_iter(
-            ends_mode.then(|| self.surrender(inode, &mut state, Tenure::Release)).transpose()?,
+            ends_mode.then(|| self.surrender(inode, &mut state, AfterCommit::Release)).transpose()?,
         );
         let faults = state.faults.clone();
         drop(state);
         releases.extend(self.offer(inode, true, false));
         let (reply, ticket) =
             inode.session.call_releasing(releases, Operation::SetAttributes { inode: inode.id, changes })?;
-        let Reply::Node(node) = reply else { return Err(Error::unexpected_reply()) };
+        let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         let mut state = inode.state.lock();
-        self.adopt(inode, &mut state, &node, ticket.sent);
+        self.adopt(inode, &mut state, &info, ticket.sent);
         if changes.size == Some(0) && !changes.only_grow {
             state.faults.note_emptied(&faults);
         }
-        Ok(state.merged(node.attributes))
+        Ok(state.merged(info.attributes))
     }
 }
 

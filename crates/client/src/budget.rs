@@ -69,21 +69,21 @@ impl Budget {
         if let Some(credit) = self.try_take(bytes) {
             return Ok(credit);
         }
-        let turn = Arc::new(Condvar::new());
-        let is_first = |ledger: &Ledger| Arc::ptr_eq(&ledger.queue[0], &turn);
+        let wake = Arc::new(Condvar::new());
+        let is_first = |ledger: &Ledger| Arc::ptr_eq(&ledger.queue[0], &wake);
         let fits = |ledger: &Ledger| is_first(ledger) && self.has_room(ledger, bytes);
         let mut ledger = self.ledger.lock();
-        ledger.queue.push_back(turn.clone());
+        ledger.queue.push_back(wake.clone());
         let mut outcome = Ok(());
         while outcome.is_ok() && !fits(&ledger) {
             if is_first(&ledger) {
                 parking_lot::MutexGuard::unlocked(&mut ledger, &make_room);
             }
             if !fits(&ledger) {
-                outcome = interrupt::wait(&turn, &mut ledger);
+                outcome = interrupt::wait(&wake, &mut ledger);
             }
         }
-        ledger.queue.retain(|other| !Arc::ptr_eq(other, &turn));
+        ledger.queue.retain(|other| !Arc::ptr_eq(other, &wake));
         ledger.wake_first();
         outcome?;
         ledger.used_bytes += bytes;

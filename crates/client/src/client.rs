@@ -7,27 +7,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Counters, Patience};
+use catena_chunk_client::{ChunkClient, Counters, Deadline};
 use catena_types::{InodeId, Moment, Stripe, default_host_cache_mib};
-use catena_wire::meta::{self, Reply, Request, Tenure, VolumeId};
+use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
-use crate::cache::Cache;
 use crate::data_cache::{DataCache, PREFETCH_THREADS};
 use crate::file::Handles;
 use crate::inode::Inode;
+use crate::inode_cache::InodeCache;
+use crate::maintenance::{RECALL_THREADS, TASK_THREADS};
+use crate::names::filter::NameFilters;
 use crate::pool::Pool;
-use crate::roster::Rosters;
+use crate::session::connect;
 use crate::session::{Keeper, Session};
-use crate::upkeep::{CHORE_THREADS, RECALL_THREADS};
 use crate::write::{
-    APPEND_THREADS, DIRECT_KEPT_BYTES_MAX, Hedging, KEPT_BYTES_MAX, LEAST_BUDGET_BYTES, Overwrites,
-    RELAYED_CHUNKS_MAX, SENDERS,
+    APPEND_THREADS, Hedging, MAX_PENDING_APPEND_BYTES, MAX_PENDING_DIRECT_BYTES, MAX_RELAYED_CHUNKS,
+    MIN_BUDGET_BYTES, Overwrites, SENDERS,
 };
-use crate::{Error, ROOT, Result, arrival, interrupt};
+use crate::{Error, ROOT, Result, interrupt};
 
 const WRITE_BEHIND_MIB: usize = 192;
 /// A write first takes enough for the chunks that it touches, and gives back what it does not use.
@@ -103,7 +104,7 @@ pub struct Usage {
 
 /// How a client is doing at this moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Condition {
+pub struct ClientHealth {
     /// While a session's lease has run out, calls on its volume stall.
     pub has_leases: bool,
     pub write_behind_bytes: usize,
@@ -137,11 +138,11 @@ pub(crate) struct Core {
     pub is_mount: bool,
     pub chunks: ChunkClient,
     sessions: Mutex<HashMap<VolumeId, Arc<Session>>>,
-    pub cache: Cache,
-    /// Every inode for which a chore may fall due. Locked after an inode's state, never before.
+    pub cache: InodeCache,
+    /// Every inode for which a task may fall due. Locked after an inode's state, never before.
     pub watched: Mutex<HashMap<InodeId, Arc<Inode>>>,
     /// Locked after an inode's state, never before.
-    pub rosters: Mutex<Rosters>,
+    pub name_filters: Mutex<NameFilters>,
     pub handles: Handles,
     pub write_budget: Arc<Budget>,
     /// For small writes that find the write budget taken by a checkpoint.
@@ -163,9 +164,9 @@ pub(crate) struct Core {
     pub appenders: Arc<Pool>,
     /// The chains that large appends offer to meta, and when they were chosen.
     pub append_stripe: Mutex<Option<(Moment, Stripe)>>,
-    pub chores: Arc<Pool>,
+    pub tasks: Arc<Pool>,
     /// For chunks that go by way of meta.
-    pub relay_turns: Semaphore,
+    pub relay_permits: Semaphore,
     stopped: AtomicBool,
 }
 
@@ -176,10 +177,10 @@ impl Client {
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
         let core = Arc::new(Core::new(credentials, &config));
         let client = Self { core: core.clone(), _stopper: Arc::new(Stopper(core.clone())) };
-        arrival::await_service(core.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
-        core.patiently(|patience| core.chunks.wait_for_table(patience))?;
+        connect::await_service(core.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
+        core.interruptibly(|deadline| core.chunks.wait_for_table(deadline))?;
         client.getattr(ROOT)?;
-        spawn("upkeep", move || core.keep_up())?;
+        spawn("maintenance", move || core.run_maintenance())?;
         Ok(client)
     }
 
@@ -213,12 +214,12 @@ impl Client {
         self.core.chunks.counters()
     }
 
-    pub fn condition(&self) -> Condition {
+    pub fn health(&self) -> ClientHealth {
         let has_leases = self.core.sessions().iter().all(|session| session.is_valid());
         let write_behind_bytes =
             self.core.write_budget.used_bytes() + self.core.small_write_budget.used_bytes();
         let (cached_bytes, read_ahead_bytes) = self.core.data.used_bytes();
-        Condition { has_leases, write_behind_bytes, cached_bytes, read_ahead_bytes }
+        ClientHealth { has_leases, write_behind_bytes, cached_bytes, read_ahead_bytes }
     }
 
     pub fn credentials(&self) -> Credentials {
@@ -232,7 +233,7 @@ impl Client {
             let mut state = inode.state.lock();
             let faults = state.faults.clone();
             self.core.await_appends(&inode, &mut state)?;
-            self.core.surrender(&inode, &mut state, Tenure::Release)?;
+            self.core.surrender(&inode, &mut state, AfterCommit::Release)?;
             outcome = outcome.and(state.faults.check_writes_since(&faults));
         }
         for session in self.core.sessions() {
@@ -254,17 +255,15 @@ impl Core {
             endpoint,
             is_mount: config.is_mount,
             sessions: Mutex::default(),
-            cache: Cache::default(),
+            cache: InodeCache::default(),
             watched: Mutex::default(),
-            rosters: Mutex::default(),
+            name_filters: Mutex::default(),
             handles: Handles::default(),
-            write_budget: Budget::new(
-                config.write_behind_mib.saturating_mul(1 << 20).max(LEAST_BUDGET_BYTES),
-            ),
+            write_budget: Budget::new(config.write_behind_mib.saturating_mul(1 << 20).max(MIN_BUDGET_BYTES)),
             small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
-            append_budget: Budget::new(KEPT_BYTES_MAX),
-            direct_append_budget: Budget::new(DIRECT_KEPT_BYTES_MAX),
+            append_budget: Budget::new(MAX_PENDING_APPEND_BYTES),
+            direct_append_budget: Budget::new(MAX_PENDING_DIRECT_BYTES),
             data: DataCache::new(
                 config.read_ahead_mib.saturating_mul(1 << 20),
                 config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize).saturating_mul(1 << 20),
@@ -277,8 +276,8 @@ impl Core {
             recalls: Pool::new("recall", RECALL_THREADS),
             appenders: Pool::new("append", APPEND_THREADS),
             append_stripe: Mutex::default(),
-            relay_turns: Semaphore::new(RELAYED_CHUNKS_MAX),
-            chores: Pool::new("chore", CHORE_THREADS),
+            relay_permits: Semaphore::new(MAX_RELAYED_CHUNKS),
+            tasks: Pool::new("task", TASK_THREADS),
             stopped: AtomicBool::new(false),
         }
     }
@@ -316,20 +315,20 @@ impl Core {
     }
 
     /// Runs a call to the chains for as long as it takes, or until the caller is interrupted.
-    pub fn patiently<T>(
+    pub fn interruptibly<T>(
         &self,
-        call: impl FnOnce(Patience<'_>) -> Result<T, catena_chunk_client::Error>,
+        call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
     ) -> Result<T> {
-        self.patiently_unless(&|| false, call)
+        self.interruptibly_unless(&|| false, call)
     }
 
-    pub fn patiently_unless<T>(
+    pub fn interruptibly_unless<T>(
         &self,
         cancelled: &dyn Fn() -> bool,
-        call: impl FnOnce(Patience<'_>) -> Result<T, catena_chunk_client::Error>,
+        call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
     ) -> Result<T> {
         let cancelled = || self.is_stopped() || interrupt::check().is_err() || cancelled();
-        let outcome = call(Patience::within(FOR_EVER).unless(&cancelled).relaying_through(self));
+        let outcome = call(Deadline::within(FOR_EVER).unless(&cancelled).relaying_through(self));
         outcome.map_err(|error| if self.is_stopped() { Error::stopped() } else { error.into() })
     }
 

@@ -7,16 +7,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, Kind, NewInode, Tenure, Want};
+use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Want};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use crate::client::Core;
-use crate::directory::Page;
 use crate::faults::Faults;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::Departure;
+use crate::names::directory::Page;
 use crate::{Attributes, Client, Creator, Error, Result, interrupt};
 
 /// An open file or directory.
@@ -299,7 +299,7 @@ impl Core {
     pub fn step_down(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         inode.wait_while(state, |state| state.surrendering)?;
         if state.owner.is_some() {
-            self.surrender(inode, state, Tenure::Cache)?;
+            self.surrender(inode, state, AfterCommit::Cache)?;
         }
         Ok(())
     }

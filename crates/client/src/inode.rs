@@ -3,7 +3,7 @@
 //! Nothing here does I/O. The invariants:
 //!
 //! - A right is used only while the session is valid, and is dropped here *before* meta hears of it.
-//! - `tenure` changes whenever a mode ends. Bytes fetched between two looks at the same tenure, the second
+//! - `lease_generation` changes whenever a mode ends. Bytes fetched between two looks at the same lease generation, the second
 //!   in a valid session, were covered by the lease throughout.
 //! - A node that is not newer than everything seen for the inode grants nothing.
 //! - Unsynced writes are dropped only together with an entry in the inode's [`Faults`].
@@ -14,21 +14,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::{Epoch, InodeId, Layout, Moment};
-use catena_wire::meta::{self, Claim, Kind, Mode, Name, Node, Release, Serial, Timestamp, Want};
+use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, Serial, Timestamp, Want};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::data_cache::FileData;
 use crate::faults::Faults;
 use crate::locks::HeldLocks;
-use crate::pages::Invalidator;
+use crate::names::prefetch::Prefetcher;
+use crate::read::pages::Invalidator;
 use crate::session::Session;
-use crate::walk::Walk;
-use crate::write::{Kept, Owner, RangeLeases, Streams};
+use crate::write::{Owner, PendingAppends, RangeLeases, Streams};
 use crate::{Result, interrupt};
 
 /// Allows for a clock that runs slower than the leader's.
 const DIRECTORY_LEASE: Duration = meta::DIRECTORY_LEASE.saturating_sub(Duration::from_millis(50));
-const ABSENT_NAMES_MAX: usize = 256;
+const MAX_ABSENT_NAMES: usize = 256;
 
 pub(crate) type Guard<'a> = MutexGuard<'a, State>;
 
@@ -71,15 +71,15 @@ pub(crate) struct State {
     /// Spares the inode one round of eviction.
     pub recently_used: bool,
     /// A background job is queued or running.
-    pub has_chore: bool,
+    pub has_task: bool,
 
     pub names: bool,
     /// The parents and names that are known to lead here. Empty without `names`.
     pub entries: Vec<(InodeId, Name)>,
 
-    pub mode: Mode,
-    pub tenure: u64,
-    /// A cache above this client may have [pages](crate::pages) of the file, whether it is open or not.
+    pub mode: LeaseMode,
+    pub lease_generation: u64,
+    /// A cache above this client may have [pages](crate::read::pages) of the file, whether it is open or not.
     pub has_pages: bool,
     /// Includes an owner's uncommitted chunks.
     pub layout: Layout,
@@ -87,7 +87,7 @@ pub(crate) struct State {
     /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
     expires: Moment,
     absent: HashSet<Name>,
-    pub walk: Walk,
+    pub prefetcher: Prefetcher,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
     /// The ownership whose last commit is in flight.
@@ -100,7 +100,7 @@ pub(crate) struct State {
     pub surrendering: bool,
     pub shared: SharedUse,
     /// Appends that have returned and may not be durable. They outlast any mode.
-    pub kept: Kept,
+    pub pending_appends: PendingAppends,
 
     /// Calls in progress.
     pub readers: u32,
@@ -159,24 +159,24 @@ impl State {
             target: None,
             unlinked: false,
             recently_used: true,
-            has_chore: false,
+            has_task: false,
             names: false,
             entries: Vec::new(),
-            mode: Mode::None,
-            tenure: 0,
+            mode: LeaseMode::None,
+            lease_generation: 0,
             has_pages: false,
             layout: Layout::default(),
             data: FileData::default(),
             expires: Moment::ZERO,
             absent: HashSet::new(),
-            walk: Walk::default(),
+            prefetcher: Prefetcher::default(),
             owner: None,
             leaving: None,
             retired: Epoch(0),
             yielded: Moment::ZERO,
             surrendering: false,
             shared: SharedUse::default(),
-            kept: Kept::default(),
+            pending_appends: PendingAppends::default(),
             readers: 0,
             shared_writers: 0,
             acquirers: 0,
@@ -193,7 +193,7 @@ impl State {
     }
 
     pub fn is_shared(&self) -> bool {
-        matches!(self.mode, Mode::SharedRead | Mode::SharedWrite(_))
+        matches!(self.mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_))
     }
 
     /// The mode is about to end, and must not be used.
@@ -207,7 +207,7 @@ impl State {
         match want {
             Want::Name => self.held,
             Want::Status => self.names && self.knows_contents(),
-            Want::Read => self.mode != Mode::None,
+            Want::Read => self.mode != LeaseMode::None,
             Want::Write | Want::WriteSlice => self.mode.epoch().is_some(),
             Want::Own => self.owner.is_some(),
         }
@@ -216,14 +216,14 @@ impl State {
     /// Whether the size and the modification time are exact.
     pub fn knows_contents(&self) -> bool {
         match self.mode {
-            Mode::Cached => !self.is_directory() || Moment::now() < self.expires,
-            Mode::Owned(_) => true,
-            Mode::None | Mode::SharedRead | Mode::SharedWrite(_) => false,
+            LeaseMode::Cached => !self.is_directory() || Moment::now() < self.expires,
+            LeaseMode::Owned(_) => true,
+            LeaseMode::None | LeaseMode::SharedRead | LeaseMode::SharedWrite(_) => false,
         }
     }
 
     pub fn is_in_use(&self) -> bool {
-        self.opens > 0 || self.mode.epoch().is_some() || self.surrendering || !self.kept.is_empty()
+        self.opens > 0 || self.mode.epoch().is_some() || self.surrendering || !self.pending_appends.is_empty()
     }
 
     /// Whether the inode must stay in the cache, even without a hold, for a later sync to report dropped writes.
@@ -231,12 +231,12 @@ impl State {
         self.faults.has_unreported() && !self.unlinked
     }
 
-    /// Whether a background chore may fall due.
+    /// Whether a background task may fall due.
     pub fn needs_watching(&self) -> bool {
         self.is_shared()
             || self.owner.is_some()
             || self.surrendering
-            || !self.kept.is_empty()
+            || !self.pending_appends.is_empty()
             || (self.unlinked && self.held)
     }
 
@@ -244,27 +244,30 @@ impl State {
         self.absent.contains(name) && self.knows_contents()
     }
 
-    /// Notes the outcome of a lookup in this directory that began during `tenure`.
-    pub fn note_absent(&mut self, name: &[u8], tenure: u64) {
-        if self.tenure == tenure && self.knows_contents() && self.absent.len() < ABSENT_NAMES_MAX {
+    /// Notes the outcome of a lookup in this directory that began during `lease_generation`.
+    pub fn note_absent(&mut self, name: &[u8], lease_generation: u64) {
+        if self.lease_generation == lease_generation
+            && self.knows_contents()
+            && self.absent.len() < MAX_ABSENT_NAMES
+        {
             self.absent.insert(name.to_vec());
         }
     }
 
     /// Takes in the answer to a call that was `sent` at that moment. Returns false if it came too late.
-    pub fn adopt(&mut self, node: &Node, sent: Moment, floor: Serial) -> bool {
-        if node.serial <= self.serial || node.serial < floor {
+    pub fn adopt(&mut self, info: &InodeInfo, sent: Moment, floor: Serial) -> bool {
+        if info.serial <= self.serial || info.serial < floor {
             return false;
         }
-        self.serial = node.serial;
+        self.serial = info.serial;
         self.held = true;
         self.recently_used = true;
-        self.names |= node.names;
-        self.unlinked |= node.attributes.links == 0;
-        self.target.clone_from(&node.target);
-        self.attributes = self.merged(node.attributes);
-        if let Some((mode, layout)) = &node.grant {
-            self.adopt_mode(*mode, layout, node, sent);
+        self.names |= info.names;
+        self.unlinked |= info.attributes.links == 0;
+        self.target.clone_from(&info.target);
+        self.attributes = self.merged(info.attributes);
+        if let Some((mode, layout)) = &info.grant {
+            self.adopt_mode(*mode, layout, info, sent);
         }
         true
     }
@@ -286,12 +289,13 @@ impl State {
         }
     }
 
-    fn adopt_mode(&mut self, mode: Mode, layout: &Layout, node: &Node, sent: Moment) {
-        let stays_shared = self.is_shared() && matches!(mode, Mode::SharedRead | Mode::SharedWrite(_));
+    fn adopt_mode(&mut self, mode: LeaseMode, layout: &Layout, info: &InodeInfo, sent: Moment) {
+        let stays_shared =
+            self.is_shared() && matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_));
         // Ignoring a grant is always safe. An owner's state is newer than any node.
         if self.surrendering
             || self.owner.is_some()
-            || mode == Mode::Owned(self.retired)
+            || mode == LeaseMode::Owned(self.retired)
             || ((self.shared_writers > 0 || self.shared.ranges.is_some()) && mode != self.mode)
         {
             return;
@@ -307,11 +311,11 @@ impl State {
             self.shared.pages_dropped = self.shared.last_used;
         }
         self.mode = mode;
-        self.attributes = node.attributes;
+        self.attributes = info.attributes;
         self.expires = sent + DIRECTORY_LEASE;
-        if let Mode::Owned(epoch) = mode {
-            self.owner = Some(Box::new(Owner::new(epoch, node.allowance)));
-            self.note_ending();
+        if let LeaseMode::Owned(epoch) = mode {
+            self.owner = Some(Box::new(Owner::new(epoch, info.quota_grant)));
+            self.note_durable_eof();
         }
     }
 
@@ -321,16 +325,16 @@ impl State {
         }
     }
 
-    /// Also drops the [pages](crate::pages) that were read under the mode. Returns the layout that it covered.
+    /// Also drops the [pages](crate::read::pages) that were read under the mode. Returns the layout that it covered.
     pub fn end_mode(&mut self) -> Layout {
-        if self.mode != Mode::None {
+        if self.mode != LeaseMode::None {
             self.drop_pages();
         }
         if let Some(owner) = self.owner.take() {
             self.retired = owner.epoch;
         }
-        self.mode = Mode::None;
-        self.tenure += 1;
+        self.mode = LeaseMode::None;
+        self.lease_generation += 1;
         self.data.clear();
         self.absent = HashSet::new();
         self.shared = SharedUse::default();
@@ -354,10 +358,10 @@ impl State {
         }
         if self.leaving.is_some() {
             // The new leader will not know of a `Cached` lease that the commit may have left.
-            self.tenure += 1;
+            self.lease_generation += 1;
         }
-        let mode = self.leaving.map_or(self.mode, Mode::Owned);
-        let is_wanted = self.opens > 0 || self.names || mode != Mode::None;
+        let mode = self.leaving.map_or(self.mode, LeaseMode::Owned);
+        let is_wanted = self.opens > 0 || self.names || mode != LeaseMode::None;
         self.held &= is_wanted;
         is_wanted.then(|| Claim {
             inode,
@@ -377,60 +381,60 @@ mod tests {
         State::new(InodeId(7), Arc::default())
     }
 
-    fn node(serial: u64, size: u64, mode: Option<Mode>) -> Node {
-        Node {
+    fn info(serial: u64, size: u64, mode: Option<LeaseMode>) -> InodeInfo {
+        InodeInfo {
             inode: InodeId(7),
             serial: Serial(serial),
             attributes: meta::Attributes { size, links: 1, ..new_state().attributes },
             target: None,
             names: true,
             grant: mode.map(|mode| (mode, Layout::default())),
-            allowance: meta::UNLIMITED,
+            quota_grant: meta::UNLIMITED,
         }
     }
 
-    fn adopt(state: &mut State, node: Node) -> bool {
-        state.adopt(&node, Moment::now(), Serial(0))
+    fn adopt(state: &mut State, info: InodeInfo) -> bool {
+        state.adopt(&info, Moment::now(), Serial(0))
     }
 
     #[test]
     fn a_grant_that_its_recall_overtook_grants_nothing() {
         let mut state = new_state();
         state.serial = Serial(6);
-        assert!(!adopt(&mut state, node(5, 0, Some(Mode::Cached))));
+        assert!(!adopt(&mut state, info(5, 0, Some(LeaseMode::Cached))));
         assert!(!state.allows(Want::Read) && !state.names && !state.held);
     }
 
     #[test]
     fn a_grant_from_before_the_last_join_grants_nothing() {
-        assert!(!new_state().adopt(&node(5, 0, Some(Mode::Cached)), Moment::now(), Serial(6)));
+        assert!(!new_state().adopt(&info(5, 0, Some(LeaseMode::Cached)), Moment::now(), Serial(6)));
     }
 
     #[test]
     fn an_owner_keeps_its_own_size_and_never_returns_to_an_ended_epoch() {
         let mut state = new_state();
-        let owned = Some(Mode::Owned(Epoch(3)));
-        adopt(&mut state, node(1, 0, owned));
+        let owned = Some(LeaseMode::Owned(Epoch(3)));
+        adopt(&mut state, info(1, 0, owned));
         state.attributes.size = 100;
-        adopt(&mut state, node(2, 0, owned));
-        adopt(&mut state, node(3, 0, None));
+        adopt(&mut state, info(2, 0, owned));
+        adopt(&mut state, info(3, 0, None));
         assert_eq!(state.attributes.size, 100);
         state.end_mode();
-        adopt(&mut state, node(4, 0, owned));
+        adopt(&mut state, info(4, 0, owned));
         assert!(!state.allows(Want::Write));
     }
 
     #[test]
     fn a_name_is_absent_only_under_the_lease_that_covered_its_lookup() {
         let mut state = new_state();
-        let mut directory = node(1, 0, Some(Mode::Cached));
+        let mut directory = info(1, 0, Some(LeaseMode::Cached));
         directory.attributes.kind = Kind::Directory;
         adopt(&mut state, directory.clone());
-        let tenure = state.tenure;
-        state.note_absent(b"a", tenure);
+        let lease_generation = state.lease_generation;
+        state.note_absent(b"a", lease_generation);
         assert!(state.lacks(b"a"));
-        adopt(&mut state, Node { serial: Serial(2), ..directory });
-        state.note_absent(b"b", tenure);
+        adopt(&mut state, InodeInfo { serial: Serial(2), ..directory });
+        state.note_absent(b"b", lease_generation);
         assert!(!state.lacks(b"a") && !state.lacks(b"b"));
     }
 }

@@ -11,16 +11,16 @@ use catena_wire::meta::{Name, Release, VolumeId};
 use parking_lot::RwLock;
 
 use crate::inode::{Inode, State};
-use crate::pages::Invalidator;
+use crate::read::pages::Invalidator;
 use crate::session::Session;
 
 const SHARDS: usize = 16;
 /// Beyond this many, idle inodes are given back. Each costs meta a hold and this client about 1 KiB.
-const INODES_MAX: usize = 65_536;
-const ENTRIES_OF_ONE_INODE_MAX: usize = 16;
+const MAX_INODES: usize = 65_536;
+const MAX_ENTRIES_OF_ONE_INODE: usize = 16;
 
 #[derive(Default)]
-pub(crate) struct Cache {
+pub(crate) struct InodeCache {
     inodes: [RwLock<HashMap<InodeId, Arc<Inode>>>; SHARDS],
     entries: RwLock<HashMap<InodeId, HashMap<Name, InodeId>>>,
     /// Only a restore changes them, so they need no lease.
@@ -28,7 +28,7 @@ pub(crate) struct Cache {
     pub invalidator: Arc<Invalidator>,
 }
 
-impl Cache {
+impl InodeCache {
     fn shard(&self, id: InodeId) -> &RwLock<HashMap<InodeId, Arc<Inode>>> {
         // Files that were made in a row have every second number.
         &self.inodes[(id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % SHARDS]
@@ -71,7 +71,7 @@ impl Cache {
 
     pub fn add_entry(&self, id: InodeId, state: &mut State, parent: InodeId, name: &[u8]) {
         let entry = (parent, name.to_vec());
-        if state.entries.len() < ENTRIES_OF_ONE_INODE_MAX && !state.entries.contains(&entry) {
+        if state.entries.len() < MAX_ENTRIES_OF_ONE_INODE && !state.entries.contains(&entry) {
             self.entries.write().entry(parent).or_default().insert(entry.1.clone(), id);
             state.entries.push(entry);
         }
@@ -113,7 +113,7 @@ impl Cache {
                     state.held || state.owes_report() || inode.session.settled() <= state.remember_until
                 }
             });
-            let mut excess = shard.len().saturating_sub(INODES_MAX / SHARDS);
+            let mut excess = shard.len().saturating_sub(MAX_INODES / SHARDS);
             let mut by_volume = excess_by_volume(shard.values());
             // The first round spares what was used since the last sweep.
             for inode in shard.values().chain(shard.values()).filter(|inode| is_idle(inode)) {
@@ -145,7 +145,7 @@ fn excess_by_volume<'a>(inodes: impl Iterator<Item = &'a Arc<Inode>>) -> Vec<(Vo
         }
     }
     let excess = |(session, count): (&Session, usize)| {
-        (session.volume, count.saturating_sub(session.holds_max().div_ceil(SHARDS)))
+        (session.volume, count.saturating_sub(session.max_holds().div_ceil(SHARDS)))
     };
     counts.into_iter().map(excess).filter(|(_, excess)| *excess > 0).collect()
 }

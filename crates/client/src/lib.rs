@@ -13,51 +13,44 @@
 //! here: a mount has the kernel do that, and the Python package does it itself. Meta adds the checks that a race could
 //! defeat, for calls that name a [`Requester`].
 
-mod arrival;
 mod attributes;
 mod budget;
-mod cache;
 mod client;
 mod data_cache;
-mod directory;
 mod error;
 mod faults;
 mod file;
-mod growing;
 mod inode;
+mod inode_cache;
 mod interrupt;
-mod lease;
 mod locks;
-mod namespace;
-mod pages;
+mod maintenance;
+mod names;
 mod piece;
 mod pool;
 mod proxy;
 mod read;
-mod roster;
 mod session;
-mod upkeep;
-mod walk;
 mod write;
 
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
-pub use client::{Client, Condition, Config, Usage};
-pub use data_cache::Consumer;
-pub use directory::DirectoryEntry;
+pub use client::{Client, ClientHealth, Config, Usage};
+pub use data_cache::ReadKind;
 pub use error::{Error, Result};
 pub use file::{Handle, OpenOptions};
 pub use interrupt::Interrupt;
 pub use locks::{Lock, LockFamily};
+pub use names::directory::DirectoryEntry;
 pub use proxy::{ProxyClient, Reader, serve_proxy};
-pub use write::{Aim, Gift, Meaning, Shortcuts};
+pub use write::{KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
 
 /// How an owner binds new chunks to chains. These decide without I/O, and the simulator runs them too.
 pub mod binding {
-    pub use crate::write::outbox::{Outbox, Slot, may_move};
-    pub use crate::write::race::{COPIES_AT_ONCE_MAX, Placed, Race};
-    pub use crate::write::{Excuse, Hedging};
+    pub use crate::write::outbox::{ChunkBuffer, Outbox, may_move};
+    pub use crate::write::race::{MAX_COPIES_AT_ONCE, Placed, Race};
+    pub use crate::write::{Exemption, Hedging};
 }
 
 /// The root directory of the file system.

@@ -75,10 +75,10 @@ impl Holding {
     }
 }
 
-fn without(ranges: Ranges, cut: &RangeInclusive<u64>) -> Ranges {
+fn without(ranges: Ranges, removed: &RangeInclusive<u64>) -> Ranges {
     let pieces = ranges.into_iter().flat_map(|range| {
-        let before = cut.start().checked_sub(1).map(|last| *range.start()..=last.min(*range.end()));
-        let after = cut.end().checked_add(1).map(|first| first.max(*range.start())..=*range.end());
+        let before = removed.start().checked_sub(1).map(|last| *range.start()..=last.min(*range.end()));
+        let after = removed.end().checked_add(1).map(|first| first.max(*range.start())..=*range.end());
         before.into_iter().chain(after).filter(|piece| !piece.is_empty())
     });
     pieces.collect()
@@ -138,7 +138,7 @@ impl Client {
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
                 Ok(_) => {
-                    // If the session lapsed before this answer was read, another host may have the lock
+                    // If the session expired before this answer was read, another host may have the lock
                     // by now, and the join that followed claimed nothing. Asking again settles it.
                     interrupt::shielded(|| inode.session.wait_until_valid())?;
                     let mut state = inode.state.lock();

@@ -1,23 +1,23 @@
-//! Background chores: nothing stays dirty, leased or cached for longer than it should.
+//! Background tasks: nothing stays dirty, leased or cached for longer than it should.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
-use catena_wire::meta::{self, Release, Tenure, VolumeId};
+use catena_wire::meta::{self, AfterCommit, Release, VolumeId};
 
 use crate::client::Core;
 use crate::data_cache::PREFETCH_THREADS;
 use crate::inode::{Inode, State};
 
-pub(crate) const CHORE_THREADS: usize = 32;
+pub(crate) const TASK_THREADS: usize = 32;
 pub(crate) const RECALL_THREADS: usize = 256;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Writes that nobody syncs are made durable after this long.
 const UNSYNCED_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
-enum Chore {
+enum Task {
     Sync,
     AwaitAppends,
     StepDown,
@@ -26,12 +26,12 @@ enum Chore {
 }
 
 impl Core {
-    pub fn keep_up(self: Arc<Self>) {
+    pub fn run_maintenance(self: Arc<Self>) {
         while !self.is_stopped() {
             std::thread::sleep(INTERVAL);
             let now = Moment::now();
             self.tend_stalls(now);
-            self.chores.make_up_for_stuck_jobs(CHORE_THREADS);
+            self.tasks.make_up_for_stuck_jobs(TASK_THREADS);
             self.recalls.make_up_for_stuck_jobs(RECALL_THREADS);
             self.prefetchers.make_up_for_stuck_jobs(PREFETCH_THREADS);
             self.cache.invalidator.make_up_for_stuck_jobs();
@@ -54,26 +54,26 @@ impl Core {
         state.drop_lagging_pages(now);
         if !state.needs_watching() {
             self.watched.lock().remove(&inode.id);
-        } else if !state.has_chore && due_chore(&state, now).is_some() {
-            state.has_chore = true;
+        } else if !state.has_task && due_task(&state, now).is_some() {
+            state.has_task = true;
             drop(state);
             let core = self.clone();
-            self.chores.run(move || core.do_chore(&inode));
+            self.tasks.run(move || core.do_task(&inode));
         }
     }
 
     /// Errors go to the handles, or mean that the client has stopped.
-    fn do_chore(self: &Arc<Self>, inode: &Arc<Inode>) {
+    fn do_task(self: &Arc<Self>, inode: &Arc<Inode>) {
         let mut state = inode.state.lock();
-        let release = match due_chore(&state, Moment::now()) {
-            Some(Chore::Sync) => self.sync(inode, &mut state).ok().and(None),
-            Some(Chore::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
-            Some(Chore::StepDown) => self.step_down(inode, &mut state).ok().and(None),
-            Some(Chore::LeaveSharing) => self.surrender(inode, &mut state, Tenure::Release).ok(),
-            Some(Chore::Forget) => Some(self.cache.forget(inode, &mut state)),
+        let release = match due_task(&state, Moment::now()) {
+            Some(Task::Sync) => self.sync(inode, &mut state).ok().and(None),
+            Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
+            Some(Task::StepDown) => self.step_down(inode, &mut state).ok().and(None),
+            Some(Task::LeaveSharing) => self.surrender(inode, &mut state, AfterCommit::Release).ok(),
+            Some(Task::Forget) => Some(self.cache.forget(inode, &mut state)),
             None => None,
         };
-        state.has_chore = false;
+        state.has_task = false;
         drop(state);
         inode.session.release(release.as_slice());
     }
@@ -84,31 +84,29 @@ impl Core {
         for releases in releases.chunk_by(|one, other| volume(one) == volume(other)) {
             if let Ok(session) = self.session(volume(&releases[0])) {
                 let releases = releases.to_vec();
-                self.chores.run(move || session.release(&releases));
+                self.tasks.run(move || session.release(&releases));
             }
         }
     }
 }
 
-fn due_chore(state: &State, now: Moment) -> Option<Chore> {
+fn due_task(state: &State, now: Moment) -> Option<Task> {
     if state.surrendering {
         return None;
     }
     // A writer that goes on appending hears of its earlier records as it goes.
-    if state.kept.since().is_some_and(|since| now - since > INTERVAL) {
-        return Some(Chore::AwaitAppends);
+    if state.pending_appends.since().is_some_and(|since| now - since > INTERVAL) {
+        return Some(Task::AwaitAppends);
     }
     match &state.owner {
-        Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Chore::StepDown),
-        Some(owner) => {
-            owner.unsynced_since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Chore::Sync)
-        }
+        Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Task::StepDown),
+        Some(owner) => owner.unsynced_since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Task::Sync),
         None if state.is_shared() => {
             let is_idle = state.shared_writers == 0 && now - state.shared.last_used > meta::SHARED_IDLE;
             let since = state.shared.ranges.as_ref().and_then(|ranges| ranges.held_since);
-            let sync = since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Chore::Sync);
-            (is_idle || state.shared.in_doubt).then_some(Chore::LeaveSharing).or(sync)
+            let sync = since.filter(|&since| now - since > UNSYNCED_LIMIT).map(|_| Task::Sync);
+            (is_idle || state.shared.in_doubt).then_some(Task::LeaveSharing).or(sync)
         }
-        None => (state.unlinked && state.held && !state.is_in_use()).then_some(Chore::Forget),
+        None => (state.unlinked && state.held && !state.is_in_use()).then_some(Task::Forget),
     }
 }

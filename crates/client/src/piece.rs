@@ -54,9 +54,9 @@ mod tests {
 
     #[test]
     fn pieces_end_at_chunk_boundaries() {
-        let cut: Vec<_> =
+        let split: Vec<_> =
             pieces(CHUNK - 1..2 * CHUNK + 5).map(|piece| (piece.index, piece.in_chunk())).collect();
-        assert_eq!(cut, [(0, CHUNK_BYTES - 1..CHUNK_BYTES), (1, 0..CHUNK_BYTES), (2, 0..5)]);
+        assert_eq!(split, [(0, CHUNK_BYTES - 1..CHUNK_BYTES), (1, 0..CHUNK_BYTES), (2, 0..5)]);
         assert_eq!(pieces(5..5).count(), 0);
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(1);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
-const SPARE_THREADS_MAX: usize = 1024;
+const MAX_SPARE_THREADS: usize = 1024;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -25,33 +25,29 @@ pub(crate) struct Pool {
 struct State {
     queue: VecDeque<Job>,
     threads: usize,
-    most_threads: usize,
+    max_threads: usize,
     /// When each running job began, earliest first.
     began: Vec<Instant>,
 }
 
 impl Pool {
-    pub fn new(name: &'static str, most_threads: usize) -> Arc<Self> {
-        Arc::new(Self {
-            name,
-            state: State { most_threads, ..State::default() }.into(),
-            work: Condvar::new(),
-        })
+    pub fn new(name: &'static str, max_threads: usize) -> Arc<Self> {
+        Arc::new(Self { name, state: State { max_threads, ..State::default() }.into(), work: Condvar::new() })
     }
 
     pub fn run(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
         state.queue.push_back(Box::new(job));
-        if !self.work.notify_one() && state.threads < state.most_threads {
+        if !self.work.notify_one() && state.threads < state.max_threads {
             self.add_thread(&mut state);
         }
     }
 
     /// Threads that are too many end as they run out of work.
-    pub fn resize(self: &Arc<Self>, most_threads: usize) {
+    pub fn resize(self: &Arc<Self>, max_threads: usize) {
         let mut state = self.state.lock();
-        state.most_threads = most_threads;
-        for _ in 0..most_threads.saturating_sub(state.threads).min(state.queue.len()) {
+        state.max_threads = max_threads;
+        for _ in 0..max_threads.saturating_sub(state.threads).min(state.queue.len()) {
             self.add_thread(&mut state);
         }
     }
@@ -60,7 +56,7 @@ impl Pool {
     /// two threads for each that is stuck gets past a long run of such jobs in a few calls.
     pub fn make_up_for_stuck_jobs(self: &Arc<Self>, usual_threads: usize) {
         let stuck = self.state.lock().began.partition_point(|began| began.elapsed() >= STUCK_AFTER);
-        self.resize(usual_threads + SPARE_THREADS_MAX.min(2 * stuck));
+        self.resize(usual_threads + MAX_SPARE_THREADS.min(2 * stuck));
     }
 
     fn add_thread(self: &Arc<Self>, state: &mut State) {
@@ -80,7 +76,7 @@ impl Pool {
                 MutexGuard::unlocked(&mut state, job);
                 let position = state.began.partition_point(|&earlier| earlier < began);
                 state.began.remove(position);
-            } else if state.threads > state.most_threads
+            } else if state.threads > state.max_threads
                 || self.work.wait_for(&mut state, IDLE_LIMIT).timed_out() && state.queue.is_empty()
             {
                 state.threads -= 1;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use catena_wire::manager::Manager;
-use catena_wire::{Authority, Credentials, Endpoint, Leader, Role};
+use catena_wire::{Authority, Credentials, Endpoint, LeaderClient, Role};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
@@ -23,7 +23,7 @@ pub struct Lab {
     pub(crate) directory: Directory,
     pub(crate) binary: PathBuf,
     plan: Mutex<Plan>,
-    pub(crate) manager: OnceLock<Leader<Manager>>,
+    pub(crate) manager: OnceLock<LeaderClient<Manager>>,
 }
 
 impl Lab {
@@ -36,7 +36,7 @@ impl Lab {
         let plan = earlier.as_ref().map_or_else(|| Plan::new(options), |plan| plan.amended(options))?;
         check_machine(&plan)?;
         if earlier.is_none() && !directory.credentials().exists() {
-            Authority::found(&directory.credentials())?;
+            Authority::create_cluster(&directory.credentials())?;
         }
         let lab = Self::new(directory, binary, plan.clone());
         let mounts = earlier.map_or(0, |earlier| earlier.mounts);
@@ -146,7 +146,7 @@ impl Lab {
     pub fn roll(&self, limit: Duration, mut begin: impl FnMut(Node, usize, usize)) -> Result<()> {
         let mut servers = self.plan().all_nodes();
         servers.retain(|node| node.kind != Kind::Mount);
-        let recovered = || self.await_etcd().and_then(|()| self.wait(Goal::Whole, limit));
+        let recovered = || self.await_etcd().and_then(|()| self.wait(Goal::FullyReplicated, limit));
         recovered()?;
         for (done, node) in servers.iter().enumerate() {
             begin(*node, done, servers.len());

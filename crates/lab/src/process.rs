@@ -147,7 +147,7 @@ fn stat(directory: impl AsRef<Path>) -> Option<Stat> {
 mod tests {
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(30);
+    const TIMEOUT: Duration = Duration::from_secs(30);
 
     fn sleeper() -> Process {
         let mut command = Command::new("sleep");
@@ -165,10 +165,10 @@ mod tests {
             stale.signal(Signal::KILL).unwrap();
         }
         stranger.signal(Signal::STOP).unwrap();
-        assert!(poll(PATIENCE, || Ok(stranger.is_stopped())).unwrap());
+        assert!(poll(TIMEOUT, || Ok(stranger.is_stopped())).unwrap());
         assert!(stranger.is_alive() && !stranger.is_dying());
         stranger.signal(Signal::KILL).unwrap();
         assert!(stranger.is_dying());
-        assert!(await_exit(&[stranger], PATIENCE));
+        assert!(await_exit(&[stranger], TIMEOUT));
     }
 }

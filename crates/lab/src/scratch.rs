@@ -14,7 +14,7 @@ use crate::{Lab, Options};
 /// Labs that starve each other miss heartbeats, and a test then meets faults that it never asked for.
 const CORES_FOR_EACH_LAB: usize = 8;
 /// But a lab mostly waits, for leases to end, so even a small machine takes this many.
-const LEAST_LABS: usize = 2;
+const MIN_LABS: usize = 2;
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
@@ -24,18 +24,18 @@ static ENDED: Condvar = Condvar::new();
 pub struct ScratchLab {
     lab: Lab,
     watchdog: Process,
-    _turn: Turn,
+    _permit: Permit,
 }
 
 impl ScratchLab {
     /// Waits while the machine runs as many of this process's labs as it has cores for.
     pub fn up(binary: impl AsRef<Path>, options: &Options) -> Result<Self> {
-        let turn = Turn::take();
+        let permit = Permit::take();
         let root = tempfile::Builder::new().prefix("catena-lab-").tempdir();
         let root = root.context("cannot create a temporary directory; set TMPDIR")?;
         let lab = Lab::create(root.path(), binary.as_ref(), options)?;
         let watchdog = watchdog(binary.as_ref(), &root.keep())?;
-        let scratch = Self { lab, watchdog, _turn: turn };
+        let scratch = Self { lab, watchdog, _permit: permit };
         scratch.up()?;
         Ok(scratch)
     }
@@ -77,19 +77,19 @@ fn watchdog(binary: &Path, root: &Path) -> Result<Process> {
     Process::spawn(command, Path::new("/dev/null"))
 }
 
-struct Turn;
+struct Permit;
 
-impl Turn {
+impl Permit {
     fn take() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut running = RUNNING.lock();
-        ENDED.wait_while(&mut running, |running| *running >= (cores / CORES_FOR_EACH_LAB).max(LEAST_LABS));
+        ENDED.wait_while(&mut running, |running| *running >= (cores / CORES_FOR_EACH_LAB).max(MIN_LABS));
         *running += 1;
         Self
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
         *RUNNING.lock() -= 1;
         ENDED.notify_one();

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use catena_wire::manager::{Request, Response, ServerStatus, Status};
-use catena_wire::{Leader, Role};
+use catena_wire::{LeaderClient, Role};
 
 use crate::{Kind, Lab, Node, etcd, fuse, poll, sockets};
 
@@ -18,7 +18,7 @@ const REACTION: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
     /// Every chain has all its copies.
-    Whole,
+    FullyReplicated,
     /// Nothing is being drained or rebalanced either.
     Settled,
 }
@@ -30,7 +30,7 @@ impl Lab {
             Some(manager) => manager,
             None => {
                 let endpoint = self.endpoint(Role::Admin)?;
-                self.manager.get_or_init(|| Leader::new(&endpoint, &self.plan().managers()))
+                self.manager.get_or_init(|| LeaderClient::new(&endpoint, &self.plan().managers()))
             }
         };
         let deadline = Instant::now() + Duration::from_secs(3);
@@ -124,7 +124,7 @@ impl Lab {
     pub(crate) fn await_service(&self) -> Result<()> {
         let plan = self.plan();
         self.await_registration(&[plan.nodes(Kind::Storage), plan.nodes(Kind::Meta)].concat())?;
-        let outcome = self.wait(Goal::Whole, RECOVERING);
+        let outcome = self.wait(Goal::FullyReplicated, RECOVERING);
         plan.nodes(Kind::Storage).into_iter().try_for_each(|server| self.check_alive(server))?;
         if self.status().is_ok_and(|status| status.chains.total > 0) { Ok(()) } else { outcome }
     }
@@ -188,8 +188,9 @@ struct Evidence {
 
 impl Evidence {
     fn weigh(&mut self, goal: Goal, status: Option<Status>) -> bool {
-        let holds =
-            |status: &Status| status.is_whole() && (goal == Goal::Whole || status.activities.is_empty());
+        let holds = |status: &Status| {
+            status.is_fully_replicated() && (goal == Goal::FullyReplicated || status.activities.is_empty())
+        };
         let status = status.filter(holds);
         match (&status, self.held) {
             (Some(status), Some((term, since))) if status.term == term => {

@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep};
 
 const REST_FACTOR: u32 = 4;
 /// A process that was paused while it made an answer must not rest in proportion.
-const LONGEST_REST: Duration = Duration::from_millis(400);
+const MAX_REST: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
-pub struct Pooled<T>(Mutex<Option<Made<T>>>);
+pub struct Cached<T>(Mutex<Option<Made<T>>>);
 
 struct Made<T> {
     began: Instant,
@@ -25,7 +25,7 @@ struct Made<T> {
     answer: T,
 }
 
-impl<T: Clone> Pooled<T> {
+impl<T: Clone> Cached<T> {
     pub async fn get(&self, make: impl Future<Output = T>) -> T {
         let asked = Instant::now();
         let mut latest = self.0.lock().await;
@@ -33,7 +33,7 @@ impl<T: Clone> Pooled<T> {
             if *began > asked {
                 return answer.clone();
             }
-            sleep(((*ended - *began) * REST_FACTOR).min(LONGEST_REST).saturating_sub(ended.elapsed())).await;
+            sleep(((*ended - *began) * REST_FACTOR).min(MAX_REST).saturating_sub(ended.elapsed())).await;
         }
         let (began, answer) = (Instant::now(), make.await);
         latest.insert(Made { began, ended: Instant::now(), answer }).answer.clone()
@@ -49,15 +49,15 @@ mod tests {
     #[tokio::test]
     async fn a_crowd_shares_fresh_answers_with_a_rest_between_them() {
         const MAKING: Duration = Duration::from_millis(20);
-        let (pooled, mut crowd) = (Arc::new(Pooled(Mutex::default())), tokio::task::JoinSet::new());
-        for pooled in vec![pooled; 50] {
+        let (cached, mut crowd) = (Arc::new(Cached(Mutex::default())), tokio::task::JoinSet::new());
+        for cached in vec![cached; 50] {
             crowd.spawn(async move {
                 let make = async {
                     let began = Instant::now();
                     sleep(MAKING).await;
                     began
                 };
-                let (asked, began) = (Instant::now(), pooled.get(make).await);
+                let (asked, began) = (Instant::now(), cached.get(make).await);
                 assert!(began >= asked);
                 began
             });

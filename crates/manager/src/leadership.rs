@@ -15,10 +15,10 @@ use catena_wire::manager::Response;
 use parking_lot::Mutex;
 use tracing::{debug, info, warn};
 
-use crate::planner::{Change, Key, Planner, Record, Settings, Vigil, first_misfit};
+use crate::planner::{Change, Key, Planner, Record, Settings, StandbyLiveness, first_misfit};
 
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
-const VIGIL_INTERVAL: Duration = Duration::from_millis(50);
+const STANDBY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Raised by any change to the records that another release would misread.
 pub const FORMAT: u8 = 1;
@@ -26,11 +26,11 @@ const FORMAT_KEY: &str = "format";
 const RECORDS: &str = "record/";
 pub const CHAINS: &str = "record/chain/";
 
-pub struct Office {
+pub struct Leadership {
     pub address: SocketAddr,
     pub commits: Histogram,
     term: Mutex<Option<Term>>,
-    vigil: Mutex<Vigil>,
+    standby: Mutex<StandbyLiveness>,
 }
 
 struct Term {
@@ -38,9 +38,9 @@ struct Term {
     planner: Planner,
 }
 
-impl Office {
+impl Leadership {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, commits: Histogram::default(), term: Mutex::new(None), vigil: Mutex::default() }
+        Self { address, commits: Histogram::default(), term: Mutex::new(None), standby: Mutex::default() }
     }
 
     /// Runs `act` if this process provably leads now.
@@ -55,7 +55,7 @@ impl Office {
         let mut term = self.term.lock();
         let now = Moment::now();
         let Some(Term { leader, planner }) = &mut *term else {
-            self.vigil.lock().hear(&heartbeat.server, now);
+            self.standby.lock().hear(&heartbeat.server, now);
             return None;
         };
         Some(planner.heartbeat(heartbeat, now, leader.anchor(now)?))
@@ -64,12 +64,12 @@ impl Office {
     pub async fn hold_one_term(&self, role: &Role, settings: &Settings) -> anyhow::Result<()> {
         let elected = tokio::select! {
             elected = self.campaign(role) => elected?,
-            never = self.keep_vigil() => match never {},
+            never = self.track_as_standby() => match never {},
         };
         let Some((leader, records)) = elected else { return Ok(()) };
         info!(term = leader.term(), records = records.len(), "this manager leads");
         let planner = Planner::new(settings.clone(), leader.term(), records, Moment::now());
-        let planner = planner.inherit(leader.inherited_anchor(), &std::mem::take(&mut self.vigil.lock()));
+        let planner = planner.inherit(leader.inherited_anchor(), &std::mem::take(&mut self.standby.lock()));
         *self.term.lock() = Some(Term { leader: leader.clone(), planner });
 
         let outcome = self.govern(&leader).await;
@@ -87,19 +87,19 @@ impl Office {
         check_format(role).await?;
         let leader = role.campaign(&self.address.to_string()).await;
         let mut records = load(role).await?;
-        if !records.iter().any(|record| record.key() == Key::Founding) {
-            let founding = Record::Founding(rand::random());
-            let change = Change { key: founding.key(), record: Some(founding.clone()) };
+        if !records.iter().any(|record| record.key() == Key::LineageId) {
+            let lineage_id = Record::LineageId(rand::random());
+            let change = Change { key: lineage_id.key(), record: Some(lineage_id.clone()) };
             let Ok(()) = leader.commit(encode(&[change])).await else { return Ok(None) };
-            records.push(founding);
+            records.push(lineage_id);
         }
         Ok(Some((leader, records)))
     }
 
-    async fn keep_vigil(&self) -> Infallible {
+    async fn track_as_standby(&self) -> Infallible {
         loop {
-            self.vigil.lock().listen(Moment::now());
-            tokio::time::sleep(VIGIL_INTERVAL).await;
+            self.standby.lock().listen(Moment::now());
+            tokio::time::sleep(STANDBY_INTERVAL).await;
         }
     }
 
@@ -111,7 +111,7 @@ impl Office {
                 return Ok(reason.into());
             }
             if leader.is_outbid() {
-                self.while_leading(Planner::doubt_silence);
+                self.while_leading(Planner::postpone_evictions);
             }
             let Some(changes) = self.while_leading(Planner::plan).flatten() else {
                 tokio::time::sleep(PLAN_INTERVAL).await;
@@ -170,14 +170,14 @@ pub fn decode(stored: &[Vec<u8>]) -> anyhow::Result<Vec<Record>> {
 pub fn encode(changes: &[Change]) -> Batch {
     let mut batch = Batch::default();
     for change in changes {
-        if change.key == Key::Founding {
+        if change.key == Key::LineageId {
             batch.put(FORMAT_KEY, [FORMAT]);
         }
         let key = match change.key {
             Key::Server(id) => format!("{RECORDS}server/{}", id.0),
             Key::Target(id) => format!("{RECORDS}target/{:x}", id.0),
             Key::Chain(id) => format!("{CHAINS}{}", id.0),
-            Key::Founding => format!("{RECORDS}founding"),
+            Key::LineageId => format!("{RECORDS}founding"),
             Key::Volume(volume) => format!("{RECORDS}volume/{volume}"),
         };
         match &change.record {

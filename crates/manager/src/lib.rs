@@ -1,20 +1,20 @@
 //! The configuration service: it owns the chains, grants storage servers their leases, and plans repair.
 //!
 //! Every decision is made in [`planner`], which does no I/O. The rest of the crate is the process around it:
-//! `office` wins elections and commits the planner's batches, and `service` answers the network. `restore`
+//! `leadership` wins elections and commits the planner's batches, and `service` answers the network. `restore`
 //! fills a new store when the old one is lost. `metrics` and `page` show what `lookout` sees.
 
-mod cut_off_hosts;
+mod cached;
 mod expiries;
 mod hot_files;
-mod lookout;
+mod leadership;
 mod metrics;
-mod office;
 mod page;
+mod partitioned_hosts;
 pub mod planner;
-mod pooled;
 pub mod restore;
 mod service;
+mod status_poller;
 #[cfg(test)]
 mod tests;
 mod unreachable;
@@ -28,10 +28,10 @@ use anyhow::ensure;
 use catena_monitor::Identity;
 use catena_store::{Location, Store};
 use catena_wire::manager::Manager;
-use catena_wire::{Credentials, Endpoint, Leader, Listener, check_in_with_metas};
+use catena_wire::{Credentials, Endpoint, LeaderClient, Listener, check_in_with_metas};
 
-use crate::office::Office;
-pub use crate::office::{FORMAT, decode};
+use crate::leadership::Leadership;
+pub use crate::leadership::{FORMAT, decode};
 use crate::planner::Settings;
 use crate::service::Service;
 
@@ -98,15 +98,15 @@ impl Config {
 /// Stands by or leads until the process is stopped.
 pub fn run(config: Config) -> anyhow::Result<()> {
     // Heartbeats share one lock with all else that the manager does, so none of that may be left waiting with it.
-    catena_wire::make_connections_urgent();
-    catena_wire::be_urgent();
+    catena_wire::prioritise_connections();
+    catena_wire::raise_priority();
     let settings = config.settings()?;
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?);
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, config.source_ip.or(Some(config.listen.ip())))?;
         let listener = Listener::bind(&endpoint, config.listen)?;
         let as_user = endpoint.clone().with_source_ip(config.source_ip.or(Some(config.listen.ip())));
-        let itself = Leader::new(&as_user, &[listener.address()]);
+        let itself = LeaderClient::new(&as_user, &[listener.address()]);
         tokio::select! {
             outcome = serve(listener, store, settings, |service| show(&config, &endpoint, service)) => outcome,
             never = check_in_with_metas(&as_user, &itself) => match never {},
@@ -116,12 +116,12 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 /// Starts what is served over HTTP.
 fn show(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> std::io::Result<()> {
-    let (office, latest) = (service.office.clone(), lookout::start(service));
+    let (leadership, latest) = (service.leadership.clone(), status_poller::start(service));
     page::serve(config.status_listen, endpoint, latest.clone())?;
     let (credentials, etcd_certificate) = (endpoint.credentials.clone(), config.store.certificate());
-    config.monitor.serve(Identity { role: "manager", credentials, etcd_certificate }, move |sheet| {
+    config.monitor.serve(Identity { role: "manager", credentials, etcd_certificate }, move |encoder| {
         let status = latest.borrow().clone();
-        metrics::measure(&office, status.as_deref(), sheet);
+        metrics::measure(&leadership, status.as_deref(), encoder);
     })
 }
 
@@ -132,12 +132,12 @@ async fn serve(
     settings: Settings,
     show: impl FnOnce(Arc<Service>) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
-    let office = Arc::new(Office::new(listener.address()));
+    let leadership = Arc::new(Leadership::new(listener.address()));
     let role = store.role("manager");
-    let service = Arc::new(Service::new(office.clone(), role.clone()));
+    let service = Arc::new(Service::new(leadership.clone(), role.clone()));
     show(service.clone())?;
     let _server = listener.serve::<Manager>(service)?;
     loop {
-        office.hold_one_term(&role, &settings).await?;
+        leadership.hold_one_term(&role, &settings).await?;
     }
 }

@@ -2,75 +2,75 @@
 
 use std::time::Duration;
 
-use catena_monitor::{Labels, Sheet};
+use catena_monitor::{Encoder, Labels};
 use catena_wire::manager::{ActivityKind, Status, TargetState};
 
-use crate::office::Office;
+use crate::leadership::Leadership;
 
 #[rustfmt::skip]
-pub fn measure(office: &Office, status: Option<&Status>, sheet: &mut Sheet) {
-    sheet.gauge("catena_manager_leads", &[], status.is_some(), "It leads, and does not stand by.");
-    sheet.histogram("catena_manager_commit_seconds", &[], &office.commits, "Changes to chains, until the store has them.");
+pub fn measure(leadership: &Leadership, status: Option<&Status>, encoder: &mut Encoder) {
+    encoder.gauge("catena_manager_leads", &[], status.is_some(), "It leads, and does not stand by.");
+    encoder.histogram("catena_manager_commit_seconds", &[], &leadership.commits, "Changes to chains, until the store has them.");
     let Some(status) = status else { return };
-    sheet.gauge("catena_manager_term", &[], status.term, "Rises at each election.");
-    sheet.counter("catena_manager_sent_bytes_total", &[], status.sent_bytes, "Leases, chain tables and the rest.");
-    sheet.counter("catena_cluster_chain_changes_total", &[], status.revision, "Changes to the chain table.");
-    sheet.gauge("catena_cluster_capacity_bytes", &[], status.space.capacity_bytes, "Room for files, after replication.");
-    sheet.gauge("catena_cluster_free_bytes", &[], status.space.free_bytes, "The part of it that is free.");
-    sheet.gauge("catena_cluster_warnings", &[], status.warnings.len(), "Warnings in the status.");
-    let diverged = status.rolled_back.iter().filter(|chain| !chain.kept_on.is_empty()).count();
+    encoder.gauge("catena_manager_term", &[], status.term, "Rises at each election.");
+    encoder.counter("catena_manager_sent_bytes_total", &[], status.sent_bytes, "Leases, chain tables and the rest.");
+    encoder.counter("catena_cluster_chain_changes_total", &[], status.revision, "Changes to the chain table.");
+    encoder.gauge("catena_cluster_capacity_bytes", &[], status.space.capacity_bytes, "Room for files, after replication.");
+    encoder.gauge("catena_cluster_free_bytes", &[], status.space.free_bytes, "The part of it that is free.");
+    encoder.gauge("catena_cluster_warnings", &[], status.warnings.len(), "Warnings in the status.");
+    let diverged = status.rolled_back.iter().filter(|chain| !chain.preserved_on.is_empty()).count();
     for (state, count) in [("diverged", diverged), ("restored", status.rolled_back.len() - diverged)] {
-        sheet.gauge("catena_cluster_rolled_back_chains", &[("state", &state)], count, "Chains that served without writes they had committed.");
+        encoder.gauge("catena_cluster_rolled_back_chains", &[("state", &state)], count, "Chains that served without writes they had committed.");
     }
-    sheet.gauge("catena_cluster_possibly_rolled_back_chains", &[], status.possibly_rolled_back.len(), "Chains that dropped writes which may have been acknowledged.");
+    encoder.gauge("catena_cluster_possibly_rolled_back_chains", &[], status.possibly_rolled_back.len(), "Chains that dropped writes which may have been acknowledged.");
     let chains = status.chains;
     for (state, count) in [
-        ("whole", chains.whole),
+        ("healthy", chains.healthy),
         ("degraded", chains.degraded),
         ("read_only", chains.read_only),
         ("unavailable", chains.unavailable),
         ("abandoned", status.abandoned.len() as u32),
     ] {
-        sheet.gauge("catena_cluster_chains", &[("state", &state)], count, "Chains, by how many members answer.");
+        encoder.gauge("catena_cluster_chains", &[("state", &state)], count, "Chains, by how many members answer.");
     }
     for server in &status.unreachable {
-        let labels: Labels = &[("office", &server.office), ("address", &server.address)];
-        sheet.gauge("catena_cluster_unreachable_from", labels, server.machines, "Machines that cannot reach a manager or a meta server.");
+        let labels: Labels = &[("service", &server.service), ("address", &server.address)];
+        encoder.gauge("catena_cluster_unreachable_from", labels, server.machines, "Machines that cannot reach a manager or a meta server.");
     }
-    sheet.gauge("catena_cluster_cut_off_hosts", &[], status.cut_off_hosts.len(), "Hosts that cannot reach a storage server which is up.");
-    measure_work(status, sheet);
-    measure_fleet(status, sheet);
+    encoder.gauge("catena_cluster_partitioned_hosts", &[], status.partitioned_hosts.len(), "Hosts that cannot reach a storage server which is up.");
+    measure_work(status, encoder);
+    measure_fleet(status, encoder);
 }
 
 #[rustfmt::skip]
-fn measure_work(status: &Status, sheet: &mut Sheet) {
+fn measure_work(status: &Status, encoder: &mut Encoder) {
     for kind in ActivityKind::ALL {
         let activity = status.activities.iter().find(|activity| activity.kind == kind);
         let (chains, bytes) = activity.map_or((0, 0), |activity| (activity.chains_left, activity.bytes_left));
         let labels: Labels = &[("kind", &kind)];
-        sheet.gauge("catena_cluster_work_chains", labels, chains, "Chains still to repair or move.");
-        sheet.gauge("catena_cluster_work_bytes", labels, bytes, "At most this much remains to copy.");
+        encoder.gauge("catena_cluster_work_chains", labels, chains, "Chains still to repair or move.");
+        encoder.gauge("catena_cluster_work_bytes", labels, bytes, "At most this much remains to copy.");
         if let Some(seconds) = activity.and_then(|activity| activity.seconds_left) {
-            sheet.gauge("catena_cluster_work_left_seconds", labels, Duration::from_secs(seconds), "At the present pace.");
+            encoder.gauge("catena_cluster_work_left_seconds", labels, Duration::from_secs(seconds), "At the present pace.");
         }
     }
 }
 
 #[rustfmt::skip]
-fn measure_fleet(status: &Status, sheet: &mut Sheet) {
+fn measure_fleet(status: &Status, encoder: &mut Encoder) {
     for state in TargetState::ALL {
         let count = status.targets().filter(|target| target.state == state).count();
-        sheet.gauge("catena_cluster_drives", &[("state", &state)], count, "Drives, as the manager sees them.");
+        encoder.gauge("catena_cluster_drives", &[("state", &state)], count, "Drives, as the manager sees them.");
     }
     for part in &status.faulty_parts {
-        sheet.gauge("catena_cluster_faulty_part", &[("part", &part.name)], true, "Drives and links that are up, but hold calls up.");
+        encoder.gauge("catena_cluster_faulty_part", &[("part", &part.name)], true, "Drives and links that are up, but hold calls up.");
     }
     for server in &status.servers {
         let labels: Labels = &[("server", &server.name), ("domain", &server.domain)];
-        sheet.gauge("catena_cluster_server_up", labels, server.up, "It sends its heartbeats.");
+        encoder.gauge("catena_cluster_server_up", labels, server.up, "It sends its heartbeats.");
         for target in server.targets.iter().filter(|target| server.up && target.state != TargetState::Up) {
-            let labels: Labels = &[labels[0], ("drive", &target.slot), ("state", &target.state)];
-            sheet.gauge("catena_cluster_drive_state", labels, true, "Only for drives that are not simply up, on servers that are.");
+            let labels: Labels = &[labels[0], ("drive", &target.drive_number), ("state", &target.state)];
+            encoder.gauge("catena_cluster_drive_state", labels, true, "Only for drives that are not simply up, on servers that are.");
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use catena_wire::REPORT_INTERVAL;
-use catena_wire::manager::CutOffHost;
+use catena_wire::manager::PartitionedHost;
 use parking_lot::Mutex;
 
 const REPORT_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(4);
@@ -16,27 +16,27 @@ const MAX_HOSTS: usize = 100_000;
 
 /// Each host's latest report.
 #[derive(Default)]
-pub struct CutOffHosts(Mutex<BTreeMap<IpAddr, Report>>);
+pub struct PartitionedHosts(Mutex<BTreeMap<IpAddr, Report>>);
 
 struct Report {
     first_heard: Moment,
     last_heard: Moment,
-    host: CutOffHost,
+    host: PartitionedHost,
 }
 
-impl CutOffHosts {
+impl PartitionedHosts {
     /// Takes those of the servers in a report that are up.
     pub fn heard(&self, address: IpAddr, servers: &[SocketAddr], now: Moment) {
         let mut reports = self.0.lock();
         let Some(&example) = servers.first().filter(|_| reports.len() < MAX_HOSTS) else { return };
         let earlier = reports.get(&address).filter(|report| now - report.last_heard < REPORT_LIFETIME);
         let first_heard = earlier.map_or(now, |report| report.first_heard);
-        let host = CutOffHost { address, servers: servers.len() as u32, example };
+        let host = PartitionedHost { address, servers: servers.len() as u32, example };
         reports.insert(address, Report { first_heard, last_heard: now, host });
     }
 
     /// Also forgets the reports that have not been repeated.
-    pub fn current(&self, now: Moment) -> Vec<CutOffHost> {
+    pub fn current(&self, now: Moment) -> Vec<PartitionedHost> {
         let mut reports = self.0.lock();
         reports.retain(|_, report| now - report.last_heard < REPORT_LIFETIME);
         let believed = reports.values().filter(|it| it.last_heard - it.first_heard >= BELIEVED_AFTER);

@@ -11,12 +11,12 @@ use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Endpoint, Handler, Listener, Peer, Role};
 use parking_lot::Mutex;
 
-use crate::office::{CHAINS, FORMAT, decode, encode};
-use crate::planner::{Change, Record, Recount};
+use crate::leadership::{CHAINS, FORMAT, decode, encode};
+use crate::planner::{Change, Record, TableRebuild};
 
 /// Every server that is running is heard within this long, even one that the backup does not know.
 const QUIET: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const RECORDS_PER_BATCH: usize = 2048;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -46,14 +46,14 @@ pub async fn run(
         format == FORMAT,
         "the backup is in manager format {format}: restore it with the release that wrote it"
     );
-    let recount = Recount::new(decode(backup)?);
+    let rebuild = TableRebuild::new(decode(backup)?);
     let role = Store::open(&config.store, Some(config.listen.ip()))?.role("manager");
     ensure!(
         config.replace || role.load(CHAINS.as_bytes()).await.is_empty(),
         "the store holds a chain table. If the managers refuse it as an old copy, add --replace"
     );
     let (era, records) =
-        hear_servers(config, endpoint, recount).await?.into_records().map_err(|why| anyhow!(why))?;
+        hear_servers(config, endpoint, rebuild).await?.into_records().map_err(|why| anyhow!(why))?;
     let leader = role.take_and_clear(era.first_term()).await.context("stop every manager first")?;
     for records in records.chunks(RECORDS_PER_BATCH) {
         let change = |record: &Record| Change { key: record.key(), record: Some(record.clone()) };
@@ -67,21 +67,21 @@ pub async fn run(
     ))
 }
 
-async fn hear_servers(config: &Config, endpoint: &Endpoint, recount: Recount) -> Result<Recount> {
-    let teller = Arc::new(Teller(Mutex::new((recount, Instant::now()))));
+async fn hear_servers(config: &Config, endpoint: &Endpoint, rebuild: TableRebuild) -> Result<TableRebuild> {
+    let service = Arc::new(RebuildService(Mutex::new((rebuild, Instant::now()))));
     let listener = Listener::bind(endpoint, config.listen)
         .with_context(|| format!("cannot listen on {}; stop the manager that is there", config.listen))?;
-    let _server = listener.serve::<Manager>(teller.clone())?;
+    let _server = listener.serve::<Manager>(service.clone())?;
     let excused = BTreeSet::from_iter(config.without.iter().cloned());
     loop {
         tokio::time::sleep(QUIET / 10).await;
-        let (recount, last_news) = &mut *teller.0.lock();
-        let missing = Vec::from_iter(recount.missing().difference(&excused).cloned()).join(",");
+        let (rebuild, last_news) = &mut *service.0.lock();
+        let missing = Vec::from_iter(rebuild.missing().difference(&excused).cloned()).join(",");
         if missing.is_empty() && last_news.elapsed() >= QUIET {
-            return Ok(std::mem::take(recount));
+            return Ok(std::mem::take(rebuild));
         }
         ensure!(
-            last_news.elapsed() < PATIENCE,
+            last_news.elapsed() < TIMEOUT,
             "nothing was changed, since these storage servers were not heard: {missing}. Start them, and stop every \
              manager. For any that is gone for good, add --without"
         );
@@ -89,17 +89,17 @@ async fn hear_servers(config: &Config, endpoint: &Endpoint, recount: Recount) ->
 }
 
 /// The count so far, and when it last gained a server.
-struct Teller(Mutex<(Recount, Instant)>);
+struct RebuildService(Mutex<(TableRebuild, Instant)>);
 
-impl Handler<Manager> for Teller {
+impl Handler<Manager> for RebuildService {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         let (Request::Heartbeat(heartbeat), Role::Server) = (request, peer.role) else {
             return Response::NotLeader;
         };
-        let (recount, last_news) = &mut *self.0.lock();
-        if recount.hear(&heartbeat) {
+        let (rebuild, last_news) = &mut *self.0.lock();
+        if rebuild.hear(&heartbeat) {
             *last_news = Instant::now();
         }
-        Response::Recount
+        Response::RebuildingTable
     }
 }

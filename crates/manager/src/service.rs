@@ -11,12 +11,12 @@ use catena_wire::meta::VolumeId;
 use catena_wire::{Handler, Peer, Role, Scope};
 use parking_lot::Mutex;
 
-use crate::cut_off_hosts::CutOffHosts;
+use crate::cached::Cached;
 use crate::expiries::Expiries;
 use crate::hot_files::HotFiles;
-use crate::office::{FORMAT, Office, PLAN_INTERVAL, stored_records};
+use crate::leadership::{FORMAT, Leadership, PLAN_INTERVAL, stored_records};
+use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
-use crate::pooled::Pooled;
 use crate::unreachable::Reports;
 
 /// A meta server that has not announced itself for this long is no longer listed.
@@ -31,17 +31,17 @@ const ORDER_CHECKS: usize = 50;
 const PAGE_BYTES_PER_SECOND: f64 = 400e6;
 const PAGE_BURST: Duration = Duration::from_millis(10);
 /// A whole rack may be cut off, and its hosts must not crowd out the other warnings.
-const HOSTS_NAMED_MAX: usize = 8;
+const MAX_HOSTS_NAMED: usize = 8;
 
 pub struct Service {
-    pub office: Arc<Office>,
+    pub leadership: Arc<Leadership>,
     store: catena_store::Role,
     metas: Mutex<BTreeMap<(u32, SocketAddr), (MetaServer, Moment)>>,
     expiries: Expiries,
     hot_files: HotFiles,
     unreachable: Reports,
-    cut_off_hosts: CutOffHosts,
-    statuses: Pooled<Option<Status>>,
+    partitioned_hosts: PartitionedHosts,
+    statuses: Cached<Option<Status>>,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
     turnstile: tokio::sync::Mutex<()>,
     /// When the pages that have been handed out will all have left, at their rate.
@@ -54,18 +54,20 @@ impl Handler<Manager> for Service {
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.hot_files.heard(&heartbeat, Moment::now());
-                self.office.answer(&heartbeat)
+                self.leadership.answer(&heartbeat)
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
-            (Request::CheckIn(check_in), _) => Some(Response::Receipt(self.store.check_in(&peer, check_in))),
-            (Request::Condemn(target), Role::Server) => {
-                self.in_turn(|planner, now| planner.allow_condemning(target, now)).await
+            (Request::CheckIn(check_in), _) => {
+                Some(Response::CheckInAck(self.store.check_in(&peer, check_in)))
+            }
+            (Request::AskToReformat(target), Role::Server) => {
+                self.in_turn(|planner, now| planner.allow_reformat(target, now)).await
             }
             (Request::Admin(order), Role::Admin) => {
                 self.durably(|planner, now| planner.admin(&order, now)).await
             }
-            (Request::NoteVolume(volume, lineage), Role::Server | Role::Admin) => {
-                self.durably(|planner, _| planner.note_volume(volume, lineage)).await
+            (Request::RecordVolume(volume, lineage), Role::Server | Role::Admin) => {
+                self.durably(|planner, _| planner.record_volume(volume, lineage)).await
             }
             (
                 Request::Status
@@ -74,15 +76,15 @@ impl Handler<Manager> for Service {
                 | Request::UnreachableStorage(_),
                 _,
             ) if peer.scope.is_limited() => Some(needs("unlimited")),
-            (Request::Unreachable(office, server), _) => {
+            (Request::Unreachable(leadership, server), _) => {
                 let now = self.in_turn(|_, now| now).await;
-                now.map(|now| self.unreachable.heard(office, server, peer.address.ip(), now))
+                now.map(|now| self.unreachable.heard(leadership, server, peer.address.ip(), now))
                     .map(|()| Response::Done)
             }
             (Request::UnreachableStorage(servers), _) => {
                 let servers = HashSet::from_iter(servers);
                 let up = self.in_turn(|planner, now| (planner.up_among(&servers), now)).await;
-                up.map(|(up, now)| self.cut_off_hosts.heard(peer.address.ip(), &up, now))
+                up.map(|(up, now)| self.partitioned_hosts.heard(peer.address.ip(), &up, now))
                     .map(|()| Response::Done)
             }
             (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
@@ -99,8 +101,8 @@ impl Handler<Manager> for Service {
             (
                 Request::Heartbeat(_)
                 | Request::AnnounceMeta(_)
-                | Request::NoteVolume(..)
-                | Request::Condemn(_),
+                | Request::RecordVolume(..)
+                | Request::AskToReformat(_),
                 _,
             ) => Some(needs("server")),
             (Request::Admin(_) | Request::Backup, _) => Some(needs("admin")),
@@ -121,16 +123,16 @@ fn within(scope: &Scope, mut metas: Vec<MetaServer>) -> Vec<MetaServer> {
 }
 
 impl Service {
-    pub fn new(office: Arc<Office>, store: catena_store::Role) -> Self {
+    pub fn new(leadership: Arc<Leadership>, store: catena_store::Role) -> Self {
         Self {
-            office,
+            leadership,
             store,
             metas: Mutex::default(),
             expiries: Expiries::default(),
             hot_files: HotFiles::default(),
             unreachable: Reports::default(),
-            cut_off_hosts: CutOffHosts::default(),
-            statuses: Pooled::default(),
+            partitioned_hosts: PartitionedHosts::default(),
+            statuses: Cached::default(),
             turnstile: tokio::sync::Mutex::default(),
             pages_sent_at: Instant::now().into(),
         }
@@ -150,8 +152,8 @@ impl Service {
     }
 
     async fn in_turn<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
-        let _turn = self.turnstile.lock().await;
-        self.office.while_leading(act)
+        let _guard = self.turnstile.lock().await;
+        self.leadership.while_leading(act)
     }
 
     async fn durably(&self, order: impl Fn(&mut Planner, Moment) -> Response) -> Option<Response> {
@@ -172,18 +174,20 @@ impl Service {
     async fn take_status(&self) -> Option<Status> {
         let (status, founded, now) =
             self.in_turn(|planner, now| (planner.status(now), planner.volumes(), now)).await?;
-        let (leader, sent_bytes) = (self.office.address.to_string(), catena_wire::control_bytes_sent());
+        let (leader, sent_bytes) = (self.leadership.address.to_string(), catena_wire::control_bytes_sent());
         let mut status = Status {
             leader,
             sent_bytes,
             metas: self.metas(now),
             unreachable: self.unreachable.current(now),
-            cut_off_hosts: self.cut_off_hosts.current(now),
+            partitioned_hosts: self.partitioned_hosts.current(now),
             file_traffic: self.hot_files.busiest(now),
             ..status
         };
         status.warnings.extend(status.unreachable.iter().map(ToString::to_string));
-        status.warnings.extend(status.cut_off_hosts.iter().take(HOSTS_NAMED_MAX).map(ToString::to_string));
+        status
+            .warnings
+            .extend(status.partitioned_hosts.iter().take(MAX_HOSTS_NAMED).map(ToString::to_string));
         let volumes = status.volumes();
         status.warnings.extend(founded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
             format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")
@@ -195,12 +199,12 @@ impl Service {
 
     /// Only a leader answers, since only its store has been vouched for.
     async fn back_up(&self) -> Option<Response> {
-        let volumes = self.office.while_leading(|planner, _| planner.volumes())?;
+        let volumes = self.leadership.while_leading(|planner, _| planner.volumes())?;
         Some(Response::Backup { format: FORMAT, records: stored_records(&self.store).await, volumes })
     }
 
     fn announce(&self, meta: MetaServer) -> Option<Response> {
-        let now = self.office.while_leading(|_, now| now)?;
+        let now = self.leadership.while_leading(|_, now| now)?;
         let mut metas = self.metas.lock();
         metas.retain(|_, &mut (_, heard_at)| now - heard_at < META_EXPIRY);
         let key = (meta.volume, meta.address);

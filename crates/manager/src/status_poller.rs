@@ -13,7 +13,7 @@ use crate::service::Service;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// However large the cluster is, looking takes no more than one part in so many of the manager's time.
 const REST_FACTOR: u32 = 100;
-const LONGEST_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Nothing while this manager stands by.
 pub type Latest = watch::Receiver<Option<Arc<Status>>>;
@@ -24,7 +24,7 @@ pub fn start(service: Arc<Service>) -> Latest {
         while !publish.is_closed() {
             let began = Instant::now();
             publish.send_replace(service.status().await.map(Arc::new));
-            tokio::time::sleep((began.elapsed() * REST_FACTOR).clamp(INTERVAL, LONGEST_INTERVAL)).await;
+            tokio::time::sleep((began.elapsed() * REST_FACTOR).clamp(INTERVAL, MAX_INTERVAL)).await;
         }
     });
     latest

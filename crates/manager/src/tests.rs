@@ -8,12 +8,12 @@ use catena_store::{Location, Store};
 use catena_types::TargetId;
 use catena_types::heartbeat::{Heartbeat, TargetReport};
 use catena_wire::manager::{Admin, Drives, Manager, MetaServer, Request, Response};
-use catena_wire::{Credentials, Endpoint, Leader, Listener};
+use catena_wire::{Credentials, Endpoint, LeaderClient, Listener};
 use tokio::task::JoinHandle;
 
 use crate::planner::Settings;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Running {
     address: SocketAddr,
@@ -32,8 +32,8 @@ impl Running {
     }
 
     async fn ask(&self, credentials: &Credentials, request: Request) -> Response {
-        let leader = Leader::<Manager>::new(&Endpoint::new(credentials.clone()), &[self.address]);
-        leader.call(&request, PATIENCE, Instant::now() + PATIENCE).await.unwrap()
+        let leader = LeaderClient::<Manager>::new(&Endpoint::new(credentials.clone()), &[self.address]);
+        leader.call(&request, TIMEOUT, Instant::now() + TIMEOUT).await.unwrap()
     }
 }
 
@@ -64,7 +64,7 @@ fn heartbeat(index: u8) -> Heartbeat {
 }
 
 fn drain() -> Request {
-    Request::Admin(Admin::Drain(Drives { server: "storage-0".into(), slot: None }))
+    Request::Admin(Admin::Drain(Drives { server: "storage-0".into(), drive_number: None }))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -73,7 +73,7 @@ async fn a_cluster_forms_and_the_next_leader_finds_it() {
     let store = open(directory.path());
     let first = Running::start(&server, &store);
     let mut heartbeats: Vec<Heartbeat> = (0..4).map(heartbeat).collect();
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let chain_count = loop {
         for heartbeat in &mut heartbeats {
             if let Response::Grant(grant) = first.ask(&server, Request::Heartbeat(heartbeat.clone())).await {

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use catena_types::Moment;
-use catena_wire::manager::{Office, Unreachable};
+use catena_wire::manager::{ServiceKind, Unreachable};
 use parking_lot::Mutex;
 
 /// Nodes repeat a report every [`catena_wire::REPORT_INTERVAL`].
@@ -14,13 +14,13 @@ const MAX_REPORTS: usize = 100_000;
 
 /// When each machine last said that it cannot reach a server.
 #[derive(Default)]
-pub struct Reports(Mutex<BTreeMap<(Office, SocketAddr, IpAddr), Moment>>);
+pub struct Reports(Mutex<BTreeMap<(ServiceKind, SocketAddr, IpAddr), Moment>>);
 
 impl Reports {
-    pub fn heard(&self, office: Office, server: SocketAddr, from: IpAddr, now: Moment) {
+    pub fn heard(&self, service: ServiceKind, server: SocketAddr, from: IpAddr, now: Moment) {
         let mut reports = self.0.lock();
         if reports.len() < MAX_REPORTS {
-            reports.insert((office, server, from), now);
+            reports.insert((service, server, from), now);
         }
     }
 
@@ -29,10 +29,10 @@ impl Reports {
         let mut reports = self.0.lock();
         reports.retain(|_, &mut heard_at| now - heard_at < REPORT_LIFETIME);
         let mut servers: Vec<Unreachable> = Vec::new();
-        for &(office, address, example) in reports.keys() {
-            match servers.last_mut().filter(|last| (last.office, last.address) == (office, address)) {
+        for &(service, address, example) in reports.keys() {
+            match servers.last_mut().filter(|last| (last.service, last.address) == (service, address)) {
                 Some(last) => last.machines += 1,
-                None => servers.push(Unreachable { office, address, machines: 1, example }),
+                None => servers.push(Unreachable { service, address, machines: 1, example }),
             }
         }
         servers

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::{Error, Patience};
+use catena_chunk_client::{Deadline, Error};
 use catena_types::{ChainId, ChunkId, Epoch, InodeId};
 use catena_wire::meta::VolumeId;
 
@@ -22,7 +22,7 @@ use crate::worker::in_parallel;
 const THREADS: usize = 32;
 const PAGE_CHUNKS: usize = 2048;
 const IDLE_PAUSE: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// Soon, because a leader that dies takes its knowledge of litter with it.
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(20);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
@@ -36,7 +36,7 @@ pub fn start(term: &Arc<Term>, volume: VolumeId) -> io::Result<()> {
         Builder::new().name(name.into()).spawn(move || job(&collector)).map(drop)
     };
     spawn("collect", Collector::delete_listed)?;
-    spawn("sweep-files", Collector::sweep_littered)?;
+    spawn("sweep-files", Collector::sweep_files)?;
     spawn("sweep-volume", Collector::sweep_volume)
 }
 
@@ -66,9 +66,9 @@ impl Collector {
         }
     }
 
-    fn sweep_littered(&self) {
+    fn sweep_files(&self) {
         while self.pause(5 * IDLE_PAUSE) {
-            for inode in self.term.with_volume(|volume| volume.take_littered()) {
+            for inode in self.term.with_volume(|volume| volume.take_files_to_sweep()) {
                 in_parallel(&self.chains(), THREADS, |&chain| self.sweep(chain, inode..=inode));
             }
         }
@@ -89,7 +89,7 @@ impl Collector {
         let mut after = Some(ChunkId { inode: *inodes.start(), generation: 0, index: 0 });
         while after.is_some_and(|chunk| inodes.contains(&chunk.inode)) && !self.term.has_ended() {
             let Ok(mut found) =
-                self.term.chunks.list(chain, after, PAGE_CHUNKS as u32, Patience::within(PATIENCE))
+                self.term.chunks.list(chain, after, PAGE_CHUNKS as u32, Deadline::within(TIMEOUT))
             else {
                 return;
             };
@@ -110,9 +110,9 @@ impl Collector {
         {
             return false;
         }
-        let patience = Patience::within(PATIENCE).without_waiting_for_copies();
+        let deadline = Deadline::within(TIMEOUT).without_waiting_for_copies();
         let failed = |error: &Error| tracing::debug!(%chain, %chunk, %error, "cannot delete a chunk yet");
-        chunks.delete(chain, chunk, Epoch(u64::MAX), patience).inspect_err(failed).is_ok()
+        chunks.delete(chain, chunk, Epoch(u64::MAX), deadline).inspect_err(failed).is_ok()
     }
 
     fn chains(&self) -> Vec<ChainId> {

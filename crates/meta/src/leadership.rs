@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
-use catena_monitor::Sheet;
+use catena_monitor::Encoder;
 use catena_store::{Leader, Role};
 use catena_types::Era;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
@@ -14,7 +14,7 @@ use catena_wire::{Handler, Peer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::lineage::Witness;
+use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::Metrics;
 use crate::relay::Relay;
@@ -30,7 +30,7 @@ const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const ANNOUNCE_ATTEMPT: Duration = Duration::from_millis(300);
 
-pub struct Office {
+pub struct Leadership {
     address: SocketAddr,
     role: Role,
     chunks: ChunkClient,
@@ -40,21 +40,21 @@ pub struct Office {
     metrics: Metrics,
 }
 
-impl Office {
+impl Leadership {
     pub fn new(address: SocketAddr, role: Role, chunks: ChunkClient, settings: Settings) -> Self {
         let (term, relay) = (watch::Sender::new(None), Relay::new(settings.volume));
         Self { address, role, chunks, settings, term, relay, metrics: Metrics::default() }
     }
 
-    pub fn measure(&self, sheet: &mut Sheet) {
+    pub fn measure(&self, encoder: &mut Encoder) {
         let term = self.term.borrow().clone();
         let led = term.map(|term| term.with_volume(|volume| (volume.usage(), volume.load())));
-        self.metrics.measure(self.settings.volume, led, sheet);
+        self.metrics.measure(self.settings.volume, led, encoder);
     }
 
     pub async fn hold_one_term(&self) -> anyhow::Result<()> {
-        let witness = self.witness();
-        let Some((leader, reader, founding)) = self.stand_by(&witness).await? else { return Ok(()) };
+        let lineage_guard = self.lineage_guard();
+        let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let (tree, log) = reader.into_writer(SLACK_BYTES);
         let volume = self.settings.volume.0;
         tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
@@ -69,7 +69,7 @@ impl Office {
         tokio::select! {
             () = term.run() => {}
             () = self.watch_usage(&term) => {}
-            error = witness.follow(founding, || term.durable_revision()) => return Err(error),
+            error = lineage_guard.follow(lineage_id, || term.durable_revision()) => return Err(error),
         }
         tracing::warn!(volume, "another server leads the volume now");
         Ok(())
@@ -77,12 +77,15 @@ impl Office {
 
     /// Loads the volume before it campaigns, so that a standby that is ready wins over one that is not.
     /// Nothing, if it was deposed as soon as it was elected.
-    async fn stand_by(&self, witness: &Witness<'_>) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
+    async fn stand_by(
+        &self,
+        lineage_guard: &LineageGuard<'_>,
+    ) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
         let (mut reader, began) = (Reader::default(), Instant::now());
-        let founding = witness.check(&mut reader).await?;
+        let lineage_id = lineage_guard.check(&mut reader).await?;
         tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
         // A volume of this number may have been lost along with the manager's knowledge of it.
-        let era = if reader.revision() == 0 { witness.era().await? } else { Era::default() };
+        let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
         let follow = async {
             loop {
                 sleep(FOLLOW_INTERVAL).await;
@@ -97,14 +100,17 @@ impl Office {
             error = follow => return Err(error),
         };
         reader.catch_up(&self.role).await?;
-        if let Err(error) = witness.check_again(&reader).await {
+        if let Err(error) = lineage_guard.check_again(&reader).await {
             // A successor may have trimmed the log.
             return if leader.valid().await.is_ok() { Err(error) } else { Ok(None) };
         }
-        let founding =
-            if founding.is_some() { founding } else { witness.found(&leader, reader.revision()).await? };
+        let lineage_id = if lineage_id.is_some() {
+            lineage_id
+        } else {
+            lineage_guard.found(&leader, reader.revision()).await?
+        };
         reader.begin_in(era);
-        Ok(founding.map(|founding| (leader, reader, founding)))
+        Ok(lineage_id.map(|lineage_id| (leader, reader, lineage_id)))
     }
 
     /// Tells the volume how full its store is, and the log when a limit is near.
@@ -129,14 +135,14 @@ impl Office {
     async fn back_up(&self, term: &Arc<Term>, from: u64) -> Response {
         let epoch = term.with_volume(|volume| volume.latest_epoch());
         term.barrier().await?;
-        let founding = self.witness().founding().await.ok().flatten().ok_or(Error::NotLeader)?;
+        let lineage_id = self.lineage_guard().lineage_id().await.ok().flatten().ok_or(Error::NotLeader)?;
         let Page { segments, next } = read_page(&self.role, from).await;
         let segments = segments.into_iter().map(Into::into).collect();
-        Ok(Reply::Backup(BackupPage { founding, epoch, segments, next }))
+        Ok(Reply::Backup(BackupPage { lineage_id, epoch, segments, next }))
     }
 
-    fn witness(&self) -> Witness<'_> {
-        Witness { volume: self.settings.volume, role: &self.role, manager: self.chunks.manager() }
+    fn lineage_guard(&self) -> LineageGuard<'_> {
+        LineageGuard { volume: self.settings.volume, role: &self.role, manager: self.chunks.manager() }
     }
 
     /// Tells the manager where this server is, and whether it leads.
@@ -158,10 +164,10 @@ impl Office {
 }
 
 /// Every member of the cluster may use the file system, as far as its scope allows.
-impl Handler<Meta> for Office {
+impl Handler<Meta> for Leadership {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         if let Request::CheckIn(check_in) = request {
-            return Ok(Reply::Receipt(self.role.check_in(&peer, check_in)));
+            return Ok(Reply::CheckInAck(self.role.check_in(&peer, check_in)));
         }
         let is_for_admins = matches!(
             request,

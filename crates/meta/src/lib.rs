@@ -4,7 +4,7 @@
 //!
 //! - `tree` is the durable state, and `log` its form in the store.
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
-//! - `office` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
+//! - `leadership` stands by and gets elected; `term` drives a volume with the store, the clock and the network.
 //! - `lineage` makes sure that the store is the volume's own, and `restore` fills a new one from a backup.
 //! - `check` compares a running cluster with itself, for `catena fsck`.
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
@@ -12,10 +12,10 @@
 
 pub mod check;
 mod collector;
+mod leadership;
 mod lineage;
 mod log;
 mod metrics;
-mod office;
 mod relay;
 pub mod restore;
 mod term;
@@ -34,8 +34,8 @@ use catena_store::{Location, Role, Store};
 use catena_wire::meta::{Meta, VolumeId};
 use catena_wire::{Credentials, Endpoint, Listener};
 
+use crate::leadership::Leadership;
 pub use crate::log::FORMAT;
-use crate::office::Office;
 pub use crate::volume::Settings;
 
 /// A volume without the process around it, for the simulator and the fuzzer.
@@ -74,7 +74,7 @@ pub struct Config {
     pub volume: u16,
 
     /// Creates are refused once the volume has this many files. Each takes about 360 bytes of memory
-    #[arg(long, value_name = "N", default_value_t = Settings::default().inodes_max)]
+    #[arg(long, value_name = "N", default_value_t = Settings::default().max_inodes)]
     pub max_files: u64,
 
     /// etcd's --quota-backend-bytes, in MiB. Names and attributes may fill a fifth of it, so that it is never reached
@@ -93,27 +93,27 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let chunks = ChunkClient::new(&endpoint, &config.managers);
     let settings = Settings {
         volume: VolumeId(config.volume),
-        inodes_max: config.max_files,
+        max_inodes: config.max_files,
         store_bytes: u64::from(config.store_mib) << 20,
     };
     catena_wire::runtime().block_on(async {
         let store = Store::open(&config.store, source_ip)?;
         let listener = Listener::bind(&endpoint, config.listen)?;
-        let office =
-            Arc::new(Office::new(listener.address(), role(&store, settings.volume), chunks, settings));
-        let (measured, credentials) = (office.clone(), endpoint.credentials.clone());
+        let leadership =
+            Arc::new(Leadership::new(listener.address(), role(&store, settings.volume), chunks, settings));
+        let (measured, credentials) = (leadership.clone(), endpoint.credentials.clone());
         let identity = Identity { role: "meta", credentials, etcd_certificate: config.store.certificate() };
-        config.monitor.serve(identity, move |sheet| measured.measure(sheet))?;
-        serve(listener, office).await
+        config.monitor.serve(identity, move |encoder| measured.measure(encoder))?;
+        serve(listener, leadership).await
     })
 }
 
-async fn serve(listener: Listener, office: Arc<Office>) -> anyhow::Result<()> {
-    let _server = listener.serve::<Meta>(office.clone())?;
-    let announcer = tokio::spawn(office.clone().announce());
+async fn serve(listener: Listener, leadership: Arc<Leadership>) -> anyhow::Result<()> {
+    let _server = listener.serve::<Meta>(leadership.clone())?;
+    let announcer = tokio::spawn(leadership.clone().announce());
     let _stop = OnDrop(|| announcer.abort());
     loop {
-        office.hold_one_term().await?;
+        leadership.hold_one_term().await?;
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use crate::log::Reader;
 
-const FOUNDING_KEY: &[u8] = b"founding";
+const LINEAGE_ID_KEY: &[u8] = b"founding";
 const UNKNOWN_ANSWER: &str =
     "the manager gave an answer that this server does not know; run the same version on both";
 const ATTEMPT: Duration = Duration::from_secs(1);
@@ -27,13 +27,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A copy of the store that is no older than this may pass for the real one.
 const NOTE_INTERVAL: Duration = Duration::from_secs(1);
 
-pub struct Witness<'a> {
+pub struct LineageGuard<'a> {
     pub volume: VolumeId,
     pub role: &'a Role,
-    pub manager: &'a catena_wire::Leader<Manager>,
+    pub manager: &'a catena_wire::LeaderClient<Manager>,
 }
 
-impl Witness<'_> {
+impl LineageGuard<'_> {
     /// Brings the reader up to date, and returns the founding if the manager has it. It waits for a manager.
     ///
     /// A leader may be at work meanwhile, so each side is read after the one that it must not be behind.
@@ -50,11 +50,11 @@ impl Witness<'_> {
             return Ok(None);
         };
         reader.catch_up(self.role).await?;
-        match self.founding().await? {
+        match self.lineage_id().await? {
             None => Err(self.refusal("is empty")),
-            Some(founding) if founding != known.founding => Err(self.refusal("is another cluster's")),
+            Some(lineage_id) if lineage_id != known.lineage_id => Err(self.refusal("is another cluster's")),
             Some(_) if reader.revision() < known.revision => Err(self.refusal("is an old copy")),
-            founding => Ok(founding),
+            lineage_id => Ok(lineage_id),
         }
     }
 
@@ -82,15 +82,15 @@ impl Witness<'_> {
 
     /// For the leader of a volume that the manager may not know yet. Nothing, if it was deposed.
     pub async fn found(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
-        let founding = self.founding().await?.unwrap_or_else(rand::random);
-        let Ok(()) = write_founding(leader, founding).await else { return Ok(None) };
-        self.note(Lineage { founding, revision }).await.map(|()| Some(founding))
+        let lineage_id = self.lineage_id().await?.unwrap_or_else(rand::random);
+        let Ok(()) = write_lineage_id(leader, lineage_id).await else { return Ok(None) };
+        self.note(Lineage { lineage_id, revision }).await.map(|()| Some(lineage_id))
     }
 
     /// Keeps the manager up to date. It returns only if the manager disowns the store.
-    pub async fn follow(&self, founding: u64, durable_revision: impl Fn() -> u64) -> anyhow::Error {
+    pub async fn follow(&self, lineage_id: u64, durable_revision: impl Fn() -> u64) -> anyhow::Error {
         loop {
-            if let Err(error) = self.note(Lineage { founding, revision: durable_revision() }).await {
+            if let Err(error) = self.note(Lineage { lineage_id, revision: durable_revision() }).await {
                 return error;
             }
             sleep(NOTE_INTERVAL).await;
@@ -98,15 +98,15 @@ impl Witness<'_> {
     }
 
     pub async fn note(&self, lineage: Lineage) -> anyhow::Result<()> {
-        match self.ask(&Request::NoteVolume(self.volume.0.into(), lineage)).await? {
+        match self.ask(&Request::RecordVolume(self.volume.0.into(), lineage)).await? {
             Response::Refused(reason) => bail!("the manager refuses this server: {reason}"),
             _ => Ok(()),
         }
     }
 
-    pub async fn founding(&self) -> anyhow::Result<Option<u64>> {
-        let stored = self.role.get(FOUNDING_KEY).await.map(|bytes| <[u8; 8]>::try_from(&bytes[..]));
-        Ok(stored.transpose().context("the volume's founding is damaged")?.map(u64::from_be_bytes))
+    pub async fn lineage_id(&self) -> anyhow::Result<Option<u64>> {
+        let stored = self.role.get(LINEAGE_ID_KEY).await.map(|bytes| <[u8; 8]>::try_from(&bytes[..]));
+        Ok(stored.transpose().context("the volume's lineage ID is damaged")?.map(u64::from_be_bytes))
     }
 
     pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
@@ -130,8 +130,8 @@ impl Witness<'_> {
     }
 }
 
-pub async fn write_founding(leader: &Leader, founding: u64) -> Result<(), Deposed> {
+pub async fn write_lineage_id(leader: &Leader, lineage_id: u64) -> Result<(), Deposed> {
     let mut batch = Batch::default();
-    batch.put(FOUNDING_KEY, founding.to_be_bytes());
+    batch.put(LINEAGE_ID_KEY, lineage_id.to_be_bytes());
     leader.commit(batch).await
 }

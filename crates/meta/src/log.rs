@@ -74,7 +74,7 @@ struct Extent {
 
 /// How far the cleaning has come. A group's closing segment carries it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Chores {
+struct Compaction {
     pass: Option<Pass>,
     /// Where the last whole rewrite began. What lies before is no longer needed.
     needed_from: Extent,
@@ -91,15 +91,15 @@ impl Extent {
 #[derive(Serialize, Deserialize)]
 struct Header {
     opens: bool,
-    closes: Option<Chores>,
+    closes: Option<Compaction>,
     extent: Extent,
 }
 
 impl Header {
     /// A leader could count on from here.
     fn is_possible(&self) -> bool {
-        let chores = self.closes.iter();
-        let counted = chores
+        let compaction = self.closes.iter();
+        let counted = compaction
             .flat_map(|it| [it.uncounted_bytes, it.pass.as_ref().map_or(0, |pass| pass.restated_bytes)]);
         let Extent { first, next, written_bytes } = self.extent;
         first < next && counted.chain([next, written_bytes]).all(|count| count < 1 << 62)
@@ -141,7 +141,7 @@ pub async fn read_page(role: &Role, mut from: u64) -> Page {
 pub struct Reader {
     tree: Tree,
     extent: Extent,
-    chores: Chores,
+    compaction: Compaction,
     open: Option<Group>,
 }
 
@@ -200,8 +200,8 @@ impl Reader {
         if let Some(group) = self.open.take_if(|_| header.closes.is_some()) {
             group.replay(&mut self.tree).context("the volume's log holds a damaged or unknown change")?;
         }
-        if let Some(chores) = header.closes {
-            self.chores = chores;
+        if let Some(compaction) = header.closes {
+            self.compaction = compaction;
         }
         Ok(())
     }
@@ -223,7 +223,7 @@ impl Reader {
     }
 
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
-        (self.tree, Writer { extent: self.extent, chores: self.chores, slack_bytes })
+        (self.tree, Writer { extent: self.extent, compaction: self.compaction, slack_bytes })
     }
 }
 
@@ -231,7 +231,7 @@ impl Reader {
 #[derive(Debug)]
 pub struct Writer {
     extent: Extent,
-    chores: Chores,
+    compaction: Compaction,
     slack_bytes: u64,
 }
 
@@ -247,7 +247,7 @@ impl Writer {
     pub fn restating(era: Era) -> Self {
         let extent = Extent::start_of(era);
         let pass = Some(Pass { rewrite: Rewrite::default(), began: extent, restated_bytes: 0 });
-        Self { extent, chores: Chores { pass, ..Chores::default() }, slack_bytes: SLACK_BYTES }
+        Self { extent, compaction: Compaction { pass, ..Compaction::default() }, slack_bytes: SLACK_BYTES }
     }
 
     /// As [`Reader::revision`], once every batch so far has been committed.
@@ -256,18 +256,18 @@ impl Writer {
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.extent.written_bytes.saturating_sub(self.chores.needed_from.written_bytes)
+        self.extent.written_bytes.saturating_sub(self.compaction.needed_from.written_bytes)
     }
 
     /// What a rewrite has yet to add before anything can be trimmed: the one under way, or else the next.
     pub fn owed_bytes(&self, tree: &Tree) -> u64 {
-        let restated_bytes = self.chores.pass.as_ref().map_or(0, |pass| pass.restated_bytes);
-        (tree.totals.record_bytes + self.chores.uncounted_bytes).saturating_sub(restated_bytes)
+        let restated_bytes = self.compaction.pass.as_ref().map_or(0, |pass| pass.restated_bytes);
+        (tree.totals.record_bytes + self.compaction.uncounted_bytes).saturating_sub(restated_bytes)
     }
 
     /// Whether a commit would be useful even with no changes.
-    pub fn has_chores(&self) -> bool {
-        self.chores.pass.is_some() || self.extent.first < self.chores.needed_from.next
+    pub fn needs_compaction(&self) -> bool {
+        self.compaction.pass.is_some() || self.extent.first < self.compaction.needed_from.next
     }
 
     /// `tree` has had `group` applied, and nothing later.
@@ -275,7 +275,7 @@ impl Writer {
         let mut batch = Batch::default();
         // Before the rewrite goes on: a rewrite that ends in this group is not durable yet.
         let trimmed = self.extent.first
-            ..self.chores.needed_from.next.clamp(self.extent.first, self.extent.first + TRIM_SEGMENTS);
+            ..self.compaction.needed_from.next.clamp(self.extent.first, self.extent.first + TRIM_SEGMENTS);
         self.extent.first = trimmed.end;
         trimmed.for_each(|number| batch.delete(key(number)));
         self.rewrite(&mut group, tree);
@@ -296,19 +296,19 @@ impl Writer {
     fn segment(&mut self, body: &[u8], opens: bool, closes: bool) -> Vec<u8> {
         self.extent.next += 1;
         self.extent.written_bytes += body.len() as u64 + KEY_COST_BYTES;
-        let header = Header { opens, closes: closes.then(|| self.chores.clone()), extent: self.extent };
+        let header = Header { opens, closes: closes.then(|| self.compaction.clone()), extent: self.extent };
         let mut segment = postcard::to_extend(&header, vec![FORMAT]).expect("a vector never fills up");
         segment.extend_from_slice(body);
         segment
     }
 
     fn rewrite(&mut self, group: &mut Group, tree: &Tree) {
-        let live_bytes = tree.totals.record_bytes + self.chores.uncounted_bytes;
-        if self.chores.pass.is_none() && self.stored_bytes() > live_bytes / 2 * 3 + self.slack_bytes {
-            self.chores.pass =
+        let live_bytes = tree.totals.record_bytes + self.compaction.uncounted_bytes;
+        if self.compaction.pass.is_none() && self.stored_bytes() > live_bytes / 2 * 3 + self.slack_bytes {
+            self.compaction.pass =
                 Some(Pass { rewrite: Rewrite::default(), began: self.extent, restated_bytes: 0 });
         }
-        let Some(pass) = &mut self.chores.pass else { return };
+        let Some(pass) = &mut self.compaction.pass else { return };
         let before = group.bytes();
         // Twice as much as the group itself, so that under any load the log stays within three times the tree.
         let page_bytes = PAGE_BYTES.min(self.slack_bytes as usize).max(2 * before);
@@ -321,7 +321,7 @@ impl Writer {
         pass.restated_bytes += (group.bytes() - before) as u64;
         if over {
             let uncounted_bytes = pass.restated_bytes.saturating_sub(tree.totals.record_bytes);
-            self.chores = Chores { pass: None, needed_from: pass.began, uncounted_bytes };
+            self.compaction = Compaction { pass: None, needed_from: pass.began, uncounted_bytes };
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use catena_monitor::{Histogram, Labels, Sheet, Timer};
+use catena_monitor::{Encoder, Histogram, Labels, Timer};
 use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};
 
 use crate::volume::Load;
@@ -27,13 +27,13 @@ impl Metrics {
         let kind = match call.operation {
             Lock { .. } | TestLock { .. } | Release | Report { .. } | Leave => return None,
             Lookup { .. }
-            | Walk { .. }
+            | LookupWithPrefetch { .. }
             | Acquire { .. }
             | List { .. }
             | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
-            Commit(_) | Propose { .. } | Allow { .. } | Reserve { .. } | Wrote { .. } => 2,
+            Commit(_) | Propose { .. } | RequestQuota { .. } | Reserve { .. } | Wrote { .. } => 2,
             Append { .. } | Order { .. } | OrderDirect { .. } | PlaceDirect { .. } | AwaitAppends { .. } => 3,
             _ => 1,
         };
@@ -47,52 +47,52 @@ impl Metrics {
             Err(Error::ByteQuota | Error::FileQuota) => 1,
             Err(Error::VolumeFull | Error::NoSpace) => 2,
             Err(Error::Damaged) => 3,
-            Err(Error::Revoked | Error::Expired) => 4,
+            Err(Error::Revoked | Error::SessionEnded) => 4,
             _ => return,
         };
         self.refusals[reason].fetch_add(1, Relaxed);
     }
 
     #[rustfmt::skip]
-    pub fn measure(&self, VolumeId(volume): VolumeId, led: Option<(Usage, Load)>, sheet: &mut Sheet) {
+    pub fn measure(&self, VolumeId(volume): VolumeId, led: Option<(Usage, Load)>, encoder: &mut Encoder) {
         let labels: Labels = &[("volume", &volume)];
-        sheet.gauge("catena_meta_leads", labels, led.is_some(), "It leads its volume, and does not stand by.");
-        sheet.histogram("catena_meta_commit_seconds", labels, &self.commits, "Groups of changes, until the store has them.");
+        encoder.gauge("catena_meta_leads", labels, led.is_some(), "It leads its volume, and does not stand by.");
+        encoder.histogram("catena_meta_commit_seconds", labels, &self.commits, "Groups of changes, until the store has them.");
         for (kind, calls) in KINDS.iter().zip(&self.calls) {
-            sheet.histogram("catena_meta_call_seconds", &[labels[0], ("kind", kind)], calls, "Clients' calls, recalls included.");
+            encoder.histogram("catena_meta_call_seconds", &[labels[0], ("kind", kind)], calls, "Clients' calls, recalls included.");
         }
         for (reason, count) in REASONS.iter().zip(&self.refusals) {
-            sheet.counter("catena_meta_refusals_total", &[labels[0], ("reason", reason)], count.load(Relaxed), "Calls refused.");
+            encoder.counter("catena_meta_refusals_total", &[labels[0], ("reason", reason)], count.load(Relaxed), "Calls refused.");
         }
         if let Some((usage, load)) = led {
-            measure_volume(usage, load, labels, sheet);
+            measure_volume(usage, load, labels, encoder);
         }
     }
 }
 
 #[rustfmt::skip]
-fn measure_volume(usage: Usage, load: Load, labels: Labels, sheet: &mut Sheet) {
+fn measure_volume(usage: Usage, load: Load, labels: Labels, encoder: &mut Encoder) {
     for (name, figure, help) in [
         ("catena_volume_bytes", usage.bytes, "In its files, as du counts them."),
         ("catena_volume_files", usage.files, "Inodes of every kind."),
         ("catena_volume_garbage_chunks", usage.garbage_chunks, "Chunks that wait to be deleted."),
         ("catena_volume_sessions", usage.sessions, "Its clients."),
-        ("catena_volume_lapsed_sessions", load.lapsed_sessions, "Clients that are silent past their leases."),
+        ("catena_volume_expired_sessions", load.expired_sessions, "Clients that are silent past their leases."),
         ("catena_volume_leases", usage.holds, "Inodes that clients have cached or open, once for each client."),
         ("catena_volume_write_leases", load.write_leases, "Those of them that may be written."),
         ("catena_volume_waiting_calls", load.waiting_calls, "Calls that wait for a lease, a lock or room."),
     ] {
-        sheet.gauge(name, labels, figure, help);
+        encoder.gauge(name, labels, figure, help);
     }
     for (limit, used, most) in [
         ("byte_quota", usage.bytes, usage.quota.bytes),
         ("file_quota", usage.files, usage.quota.files),
-        ("max_files", usage.files, Some(usage.files_max)),
-        ("records", usage.record_bytes, Some(usage.record_bytes_max)),
-        ("store", usage.store_bytes, Some(usage.store_bytes_max)),
+        ("max_files", usage.files, Some(usage.max_files)),
+        ("records", usage.record_bytes, Some(usage.max_record_bytes)),
+        ("store", usage.store_bytes, Some(usage.max_store_bytes)),
     ] {
         let (Some(most), labels): (_, Labels) = (most, &[labels[0], ("limit", &limit)]) else { continue };
-        sheet.gauge("catena_volume_limit", labels, most, "A quota or a capacity, in bytes or files.");
-        sheet.gauge("catena_volume_limit_used", labels, used, "How much of that limit is taken.");
+        encoder.gauge("catena_volume_limit", labels, most, "A quota or a capacity, in bytes or files.");
+        encoder.gauge("catena_volume_limit_used", labels, used, "How much of that limit is taken.");
     }
 }

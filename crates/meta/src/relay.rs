@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_chunk_client::{Error as ChunkError, Outcome, Patience, Piece};
+use catena_chunk_client::{Deadline, Error as ChunkError, Outcome, Piece};
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId};
 use catena_wire::meta::{Error, RelayedWrite, Reply, Response, VolumeId};
 use catena_wire::storage::Route;
@@ -15,8 +15,8 @@ use tokio::sync::Semaphore;
 use crate::term::Term;
 
 /// Each holds a thread, and a chunk's worth of the memory for large requests. This many take under half of that memory.
-const RELAYS_MAX: usize = 24;
-const PATIENCE: Duration = Duration::from_secs(60);
+const MAX_RELAYS: usize = 24;
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The relay of one volume.
 pub struct Relay {
@@ -26,7 +26,7 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(volume: VolumeId) -> Self {
-        Self { volume, slots: Semaphore::new(RELAYS_MAX).into() }
+        Self { volume, slots: Semaphore::new(MAX_RELAYS).into() }
     }
 
     /// Makes one attempt at a write, or at a ping if there is none.
@@ -40,8 +40,8 @@ impl Relay {
         self.check(scope, write.as_ref().map(|relayed| relayed.write.chunk))?;
         self.run(move || {
             let has_ended = || term.has_ended();
-            let patience = Patience::within(PATIENCE).unless(&has_ended);
-            Ok(Reply::Relayed(term.chunks.deliver(route, write.as_ref(), patience)))
+            let deadline = Deadline::within(TIMEOUT).unless(&has_ended);
+            Ok(Reply::Relayed(term.chunks.deliver(route, write.as_ref(), deadline)))
         })
         .await
     }
@@ -62,7 +62,7 @@ impl Relay {
             let mut buffer = vec![0; range.len()];
             let gives_up = || term.has_ended() || term.chunks.is_out_of_reach(chain);
             let pieces = &mut [Piece::new(chain, chunk, range.start, &mut buffer)];
-            match term.chunks.read(pieces, Patience::within(PATIENCE).unless(&gives_up)).as_deref() {
+            match term.chunks.read(pieces, Deadline::within(TIMEOUT).unless(&gives_up)).as_deref() {
                 Ok(&[Outcome::Filled { bytes, .. }]) => {
                     Ok(Reply::RelayedBytes(Bytes::from(buffer).slice(..bytes)))
                 }
@@ -81,10 +81,10 @@ impl Relay {
 
     async fn run(&self, work: impl FnOnce() -> Response + Send + 'static) -> Response {
         let slot = self.slots.clone().try_acquire_owned().map_err(|_| Error::Busy)?;
-        let holding_slot = move || {
+        let holding_permit = move || {
             let _slot = slot;
             work()
         };
-        runtime().spawn_blocking(holding_slot).await.unwrap_or(Err(Error::Busy))
+        runtime().spawn_blocking(holding_permit).await.unwrap_or(Err(Error::Busy))
     }
 }

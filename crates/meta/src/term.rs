@@ -27,7 +27,7 @@ use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
-const REQUESTS_PER_TURN: usize = 32;
+const REQUESTS_PER_BATCH: usize = 32;
 
 pub struct Term {
     leader: Leader,
@@ -165,7 +165,7 @@ impl Term {
     /// Takes one turn, and leaves the rest to a new task.
     fn serve_inbox(self: &Arc<Self>) {
         let mut inbox = self.inbox.lock();
-        let count = inbox.questions.len().min(REQUESTS_PER_TURN);
+        let count = inbox.questions.len().min(REQUESTS_PER_BATCH);
         let questions = Vec::from_iter(inbox.questions.drain(..count));
         drop(inbox);
         self.with_state(|state| {
@@ -240,12 +240,12 @@ impl Term {
         (!self.has_ended()).then(|| state.volume.seal())
     }
 
-    /// Time stands still while the store is away, so that no session lapses for want of a leader.
+    /// Time stands still while the store is away, so that no session expires for want of a leader.
     async fn tick_for_ever(self: &Arc<Self>) {
         while self.leader.valid().await.is_ok() {
             self.with_volume(|volume| {
                 if self.leader.is_outbid() {
-                    volume.postpone_lapses(Moment::now());
+                    volume.postpone_expiry(Moment::now());
                 }
                 volume.tick(now());
             });

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use catena_chunk_client::{ChunkClient, Error, Patience};
+use catena_chunk_client::{ChunkClient, Deadline, Error};
 use catena_types::{
     Buffer, CHUNK_BYTES, ChainId, Layout, Operation, Patch, Payload, Place, Refusal, Run, Stripe,
 };
@@ -13,10 +13,10 @@ use catena_types::{
 use crate::volume::{Job, JobError, Work};
 
 /// Longer than a chain's failover. After it, the volume gets a chance to decide differently.
-const JOB_PATIENCE: Duration = Duration::from_secs(5);
+const JOB_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a write to a chain that is only slow, as it is on a full link. Giving up would cost a fence and a trim, during
 /// which no append is accepted, and then the same bytes would join the same queues again.
-const SLOW_CHAIN_PATIENCE: Duration = Duration::from_secs(120);
+const SLOW_CHAIN_TIMEOUT: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_STALL: Duration = Duration::from_millis(100);
 const THREADS_PER_JOB: usize = 32;
 
@@ -66,7 +66,7 @@ fn pieces(offset: u64, records: &[Bytes], holes: &BTreeSet<u64>) -> BTreeMap<u64
         let bytes = rest.split_to(rest.len().min((CHUNK_BYTES - within) as usize));
         let index = position / u64::from(CHUNK_BYTES);
         position += bytes.len() as u64;
-        pieces.insert(index, Payload::seal(within, bytes));
+        pieces.insert(index, Payload::checksummed(within, bytes));
     }
     pieces
 }
@@ -126,7 +126,7 @@ impl Worker<'_> {
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
         let Job { inode, epoch, .. } = *self.job;
-        let fence = |&chain: &ChainId| self.chunks.fence(chain, inode, epoch, self.patience()).map(drop);
+        let fence = |&chain: &ChainId| self.chunks.fence(chain, inode, epoch, self.deadline()).map(drop);
         let fenced = in_parallel(chains, THREADS_PER_JOB, fence).into_iter().collect::<Result<(), _>>();
         fenced.map_err(|error| self.judge(&error))?;
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
@@ -144,10 +144,10 @@ impl Worker<'_> {
         let chunk = place.chunk(self.job.inode, index);
         let (began, may_move) = (Instant::now(), matches!(operation, Operation::Patch { create: true, .. }));
         let gives_up = || {
-            (self.cancelled)() || began.elapsed() >= JOB_PATIENCE && self.is_hopeless(place.chain, may_move)
+            (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.is_hopeless(place.chain, may_move)
         };
-        let patience = Patience::within(SLOW_CHAIN_PATIENCE).unless(&gives_up);
-        self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, patience).map(drop)
+        let deadline = Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up);
+        self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, deadline).map(drop)
     }
 
     /// Whether the chain takes no writes, or a chunk that `may_move` would be better off on another.
@@ -156,8 +156,8 @@ impl Worker<'_> {
             || may_move && (self.chunks.has_gone_silent(chain) || self.chunks.is_avoided(chain))
     }
 
-    fn patience(&self) -> Patience<'_> {
-        Patience::within(JOB_PATIENCE).unless(self.cancelled)
+    fn deadline(&self) -> Deadline<'_> {
+        Deadline::within(JOB_TIMEOUT).unless(self.cancelled)
     }
 
     fn judge(&self, error: &Error) -> JobError {

@@ -10,16 +10,16 @@ pub type Labels<'a> = &'a [(&'static str, &'a dyn Display)];
 
 /// Samples may come in any order. The format wants those of one name together.
 #[derive(Default)]
-pub struct Sheet(BTreeMap<&'static str, String>);
+pub struct Encoder(BTreeMap<&'static str, String>);
 
 /// Durations are given in seconds, and truths as 1 or 0.
-pub trait Figure {
+pub trait MetricValue {
     fn number(self) -> f64;
 }
 
 macro_rules! figures {
     ($($kind:ty),*) => {
-        $(impl Figure for $kind {
+        $(impl MetricValue for $kind {
             fn number(self) -> f64 {
                 self as f64
             }
@@ -29,24 +29,24 @@ macro_rules! figures {
 
 figures!(u8, u32, u64, usize);
 
-impl Figure for bool {
+impl MetricValue for bool {
     fn number(self) -> f64 {
         self.into()
     }
 }
 
-impl Figure for Duration {
+impl MetricValue for Duration {
     fn number(self) -> f64 {
         self.as_secs_f64()
     }
 }
 
-impl Sheet {
-    pub fn gauge(&mut self, name: &'static str, labels: Labels, figure: impl Figure, help: &str) {
+impl Encoder {
+    pub fn gauge(&mut self, name: &'static str, labels: Labels, figure: impl MetricValue, help: &str) {
         sample(self.family(name, "gauge", help), name, labels, figure);
     }
 
-    pub fn counter(&mut self, name: &'static str, labels: Labels, figure: impl Figure, help: &str) {
+    pub fn counter(&mut self, name: &'static str, labels: Labels, figure: impl MetricValue, help: &str) {
         sample(self.family(name, "counter", help), name, labels, figure);
     }
 
@@ -69,7 +69,7 @@ impl Sheet {
     }
 }
 
-fn sample(text: &mut String, name: &str, labels: Labels, figure: impl Figure) {
+fn sample(text: &mut String, name: &str, labels: Labels, figure: impl MetricValue) {
     let escape = |value: String| value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
     let pairs =
         Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}=\"{}\"", escape(value.to_string()))));
@@ -83,21 +83,21 @@ mod tests {
 
     #[test]
     fn samples_of_one_name_stay_together_and_no_label_breaks_out() {
-        let mut sheet = Sheet::default();
-        sheet.gauge("up", &[("server", &"a\"} 1\n\\")], true, "Up.");
-        sheet.counter("busy_seconds_total", &[], Duration::from_millis(1500), "Busy.");
-        sheet.gauge("up", &[("server", &7)], false, "Up.");
+        let mut encoder = Encoder::default();
+        encoder.gauge("up", &[("server", &"a\"} 1\n\\")], true, "Up.");
+        encoder.counter("busy_seconds_total", &[], Duration::from_millis(1500), "Busy.");
+        encoder.gauge("up", &[("server", &7)], false, "Up.");
         let expected = "# HELP busy_seconds_total Busy.\n# TYPE busy_seconds_total counter\nbusy_seconds_total 1.5\n\
                         # HELP up Up.\n# TYPE up gauge\nup{server=\"a\\\"} 1\\n\\\\\"} 1\nup{server=\"7\"} 0\n";
-        assert_eq!(sheet.into_text(), expected);
+        assert_eq!(encoder.into_text(), expected);
     }
 
     #[test]
     fn a_bucket_counts_all_that_took_no_longer_than_its_bound() {
-        let (mut sheet, histogram) = (Sheet::default(), Histogram::default());
+        let (mut encoder, histogram) = (Encoder::default(), Histogram::default());
         [100, 101, 99_999_799].into_iter().for_each(|took| histogram.record(Duration::from_micros(took)));
-        sheet.histogram("t", &[("drive", &0)], &histogram, "Times.");
-        let text = sheet.into_text();
+        encoder.histogram("t", &[("drive", &0)], &histogram, "Times.");
+        let text = encoder.into_text();
         for (bound, count) in [("0.0001", 1), ("0.0003", 2), ("30", 2), ("+Inf", 3)] {
             assert!(text.contains(&format!("t_bucket{{drive=\"0\",le=\"{bound}\"}} {count}\n")), "{text}");
         }

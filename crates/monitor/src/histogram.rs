@@ -23,9 +23,9 @@ pub struct Timer<'a> {
 
 impl Histogram {
     pub fn record(&self, took: Duration) {
-        let took_us = took.as_micros() as u64;
-        self.counts[BOUNDS_US.partition_point(|&bound| bound < took_us)].fetch_add(1, Relaxed);
-        self.total_us.fetch_add(took_us, Relaxed);
+        let elapsed_us = took.as_micros() as u64;
+        self.counts[BOUNDS_US.partition_point(|&bound| bound < elapsed_us)].fetch_add(1, Relaxed);
+        self.total_us.fetch_add(elapsed_us, Relaxed);
     }
 
     pub fn time(&self) -> Timer<'_> {

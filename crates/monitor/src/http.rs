@@ -21,7 +21,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 const MAX_CONNECTIONS: usize = 32;
-const CONNECTION_LIFE: Duration = Duration::from_secs(10);
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A page may load nothing from elsewhere, and runs no script that is written into it.
@@ -57,7 +57,7 @@ pub fn serve(
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let work = move || {
-        catena_wire::be_usual();
+        catena_wire::reset_priority();
         let socket = socket.unwrap_or_else(|| await_port(address));
         let Err(error) = runtime.block_on(accept(socket, Arc::new(find)));
         tracing::error!(%address, %error, "cannot serve HTTP");
@@ -94,7 +94,7 @@ async fn accept(socket: std::net::TcpListener, site: Site) -> io::Result<Infalli
         let mut builder = http1::Builder::new();
         builder.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
         let connection = builder.serve_connection(TokioIo::new(stream), service);
-        by_age.push_back(tokio::spawn(timeout(CONNECTION_LIFE, connection)));
+        by_age.push_back(tokio::spawn(timeout(CONNECTION_LIFETIME, connection)));
         // Those that have asked are answered before the next is let in.
         tokio::task::yield_now().await;
     }
@@ -179,7 +179,7 @@ mod tests {
         let mut idle = Vec::from_iter((0..3 * MAX_CONNECTIONS).map(|_| TcpStream::connect(address).unwrap()));
         assert!(ask(address, "GET / HTTP/1.0\r\n\r\n").ends_with("hello"));
         for stream in &mut idle[..2 * MAX_CONNECTIONS] {
-            stream.set_read_timeout(Some(CONNECTION_LIFE / 2)).unwrap();
+            stream.set_read_timeout(Some(CONNECTION_LIFETIME / 2)).unwrap();
             assert_eq!(stream.read(&mut [0]).unwrap(), 0);
         }
     }

@@ -1,26 +1,26 @@
 //! What a node shows of itself over HTTP.
 //!
-//! There is no registry. A node keeps its figures where it needs them anyway, and copies them onto a [`Sheet`]
+//! There is no registry. A node keeps its figures where it needs them anyway, and copies them onto a [`Encoder`]
 //! when it is scraped. So the data path pays only for its [`Histogram`]s, and a drive that has gone takes its
 //! series with it.
 //!
 //! A label's values are fixed words, or name the scraped node's own drives. Only the manager names servers, and
 //! nobody names a file, a chain or a client.
 
+mod encoder;
 mod histogram;
 pub mod http;
 mod names;
 mod process;
-mod sheet;
 
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use catena_wire::Credentials;
+pub use encoder::{Encoder, Labels};
 pub use histogram::{Histogram, Timer};
 pub use names::{HotFile, Names};
-pub use sheet::{Labels, Sheet};
 
 use crate::http::Document;
 
@@ -44,18 +44,18 @@ impl Config {
     pub fn serve(
         self,
         identity: Identity,
-        measure: impl Fn(&mut Sheet) + Send + Sync + 'static,
+        measure: impl Fn(&mut Encoder) + Send + Sync + 'static,
     ) -> io::Result<()> {
         let Some(address) = self.metrics_listen else { return Ok(()) };
         let process = process::Process::new(identity);
         http::serve("metrics-listen", address, move |path| {
             (path == "/metrics").then(|| {
-                let mut sheet = Sheet::default();
-                process.measure(&mut sheet);
-                measure(&mut sheet);
+                let mut encoder = Encoder::default();
+                process.measure(&mut encoder);
+                measure(&mut encoder);
                 Document {
                     media_type: "text/plain; version=0.0.4; charset=utf-8",
-                    body: sheet.into_text().into(),
+                    body: encoder.into_text().into(),
                 }
             })
         })

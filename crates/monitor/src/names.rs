@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use catena_types::InodeId;
 use catena_wire::manager::Status;
 use catena_wire::meta::{Meta, Reply, Request, VolumeId};
-use catena_wire::{Endpoint, Leader};
+use catena_wire::{Endpoint, LeaderClient};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -73,7 +73,7 @@ impl Names {
         deadline: Instant,
     ) {
         let metas = status.metas_of(volume.0.into());
-        let (leader, mut page) = (Leader::<Meta>::new(&self.endpoint, &metas), Some(None));
+        let (leader, mut page) = (LeaderClient::<Meta>::new(&self.endpoint, &metas), Some(None));
         while let Some(after) = page.filter(|_| !inodes.is_empty()) {
             let request = Request::Paths { inodes: inodes.iter().copied().collect(), after };
             let Ok(Ok(Reply::Paths { paths, next })) = leader.call(&request, ATTEMPT, deadline).await else {

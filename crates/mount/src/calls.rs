@@ -14,7 +14,7 @@ use crate::fuse::caller;
 use crate::metrics::{Metrics, kind_of};
 
 const FIRST_LOOK: Duration = Duration::from_millis(2);
-const SLOWEST_LOOK: Duration = Duration::from_millis(100);
+const MAX_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Calls {
@@ -77,7 +77,7 @@ impl Calls {
                 self.table.lock().entries.entry(unique).and_modify(Entry::cancel);
                 return true;
             }
-            pause = SLOWEST_LOOK.min(pause * 2);
+            pause = MAX_LOOK_INTERVAL.min(pause * 2);
         }
     }
 

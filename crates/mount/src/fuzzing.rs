@@ -10,10 +10,10 @@ use catena_client::Client;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::{Device, Request};
-use crate::memory::{LEAST_MIB, Memory};
+use crate::memory::{MIN_MIB, Memory};
 
 /// A request may rightly wait for ever, for a lock for instance. After this long its caller is killed.
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Kernel {
     adapter: Adapter,
@@ -24,7 +24,7 @@ pub struct Kernel {
 impl Kernel {
     pub fn new(client: Client) -> std::io::Result<Self> {
         let adapter = Adapter::new(client, Arc::new(Device::null()?), None, 1 << 20);
-        Ok(Self { adapter, memory: Memory::new((LEAST_MIB as usize) << 20, 0), calls: Calls::default() })
+        Ok(Self { adapter, memory: Memory::new((MIN_MIB as usize) << 20, 0), calls: Calls::default() })
     }
 
     /// The answer, which is empty after an error.
@@ -33,7 +33,7 @@ impl Kernel {
         let mut call = self.calls.begin(request.header).expect("never closed");
         let (interrupt, (_running, ended)) = (call.interrupt.clone(), channel::<()>());
         std::thread::spawn(move || {
-            (ended.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout)).then(|| interrupt.raise())
+            (ended.recv_timeout(TIMEOUT) == Err(RecvTimeoutError::Timeout)).then(|| interrupt.raise())
         });
         let early = RefCell::new(Vec::new());
         let reply_early = |bytes: &[u8]| drop(early.replace(bytes.into()));

@@ -14,6 +14,7 @@ mod calls;
 mod fuse;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod kernel;
 mod memory;
 mod metrics;
 mod spin;
@@ -46,7 +47,7 @@ pub struct Config {
     #[arg(long)]
     pub read_only: bool,
     /// Memory for the reads and writes that are being served; more callers wait their turn
-    #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::LEAST_MIB)..))]
+    #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
     pub call_memory_mib: u32,
     /// Memory for copies of the pages of writable mappings, which let two hosts store to different bytes of one page
     #[arg(long, value_name = "MIB", default_value_t = 256)]
@@ -62,7 +63,7 @@ pub struct Config {
 }
 
 /// Why serving ends.
-enum Ending {
+enum StopReason {
     Signal,
     Unmounted,
     Failed(std::io::Error),
@@ -70,18 +71,18 @@ enum Ending {
 
 /// Calls `on_ready` once the mount works.
 pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
-    catena_wire::make_connections_urgent();
+    catena_wire::prioritise_connections();
     let mount_point = MountPoint::prepare(&config.mount_point)?;
     let call_bytes = (config.call_memory_mib as usize) << 20;
-    let gift_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
-    Buffer::limit_pool(call_bytes.saturating_add(gift_bytes));
+    let zero_copy_bytes = config.client.write_behind_mib.saturating_mul(1 << 20);
+    Buffer::limit_pool(call_bytes.saturating_add(zero_copy_bytes));
     let client = Client::connect(catena_client::Config { is_mount: true, ..config.client })
         .context("cannot reach the cluster")?;
     let calls = Arc::new(Calls::default());
     let identity = Identity { role: "mount", credentials: client.credentials(), etcd_certificate: None };
     let measured = (calls.clone(), client.clone());
-    config.monitor.serve(identity, move |sheet| metrics::measure(&measured.0, &measured.1, sheet))?;
-    let (end, endings) = mpsc::sync_channel(1);
+    config.monitor.serve(identity, move |encoder| metrics::measure(&measured.0, &measured.1, encoder))?;
+    let (end, reasons) = mpsc::sync_channel(1);
     end_on_signal(end.clone())?;
 
     let request_bytes = config.max_request_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
@@ -90,31 +91,31 @@ pub fn run(config: Config, on_ready: impl FnOnce()) -> anyhow::Result<()> {
     let device = Arc::new(device);
     let copy_bytes = (config.mapping_copies_mib as usize) << 20;
     let adapter = Adapter::new(client.clone(), device.clone(), mounted.read_ahead_setting(), copy_bytes);
-    let workers = Workers::start(device, adapter, Memory::new(call_bytes, gift_bytes), calls, end)?;
+    let workers = Workers::start(device, adapter, Memory::new(call_bytes, zero_copy_bytes), calls, end)?;
     tracing::info!("mounted on {}", config.mount_point.display());
     on_ready();
 
-    let ending = endings.recv()?;
-    match ending {
-        Ending::Unmounted => mounted.forget(),
-        Ending::Signal | Ending::Failed(_) => drop(mounted),
+    let reason = reasons.recv()?;
+    match reason {
+        StopReason::Unmounted => mounted.forget(),
+        StopReason::Signal | StopReason::Failed(_) => drop(mounted),
     }
     workers.stop();
     client.shutdown().context("unmounted, but some writes that were never synced are lost")?;
     tracing::info!("unmounted {}", config.mount_point.display());
-    match ending {
-        Ending::Failed(error) => Err(error).context("cannot read from /dev/fuse"),
-        Ending::Signal | Ending::Unmounted => Ok(()),
+    match reason {
+        StopReason::Failed(error) => Err(error).context("cannot read from /dev/fuse"),
+        StopReason::Signal | StopReason::Unmounted => Ok(()),
     }
 }
 
 /// The first signal ends the mount in good order. That waits for the cluster, so a second does not.
-fn end_on_signal(end: mpsc::SyncSender<Ending>) -> std::io::Result<()> {
+fn end_on_signal(end: mpsc::SyncSender<StopReason>) -> std::io::Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let watch = move || {
         let mut signals = signals.forever();
         signals.next();
-        let _ = end.try_send(Ending::Signal);
+        let _ = end.try_send(StopReason::Signal);
         if let Some(signal) = signals.next() {
             tracing::error!("stopping at once; writes that were never synced may be lost");
             std::process::exit(128 + signal);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use catena_client::Client;
-use catena_monitor::{Histogram, Sheet};
+use catena_monitor::{Encoder, Histogram};
 use rustix::io::Errno;
 
 use crate::calls::Calls;
@@ -47,20 +47,20 @@ impl Metrics {
 }
 
 #[rustfmt::skip]
-pub fn measure(calls: &Calls, client: &Client, sheet: &mut Sheet) {
+pub fn measure(calls: &Calls, client: &Client, encoder: &mut Encoder) {
     for (kind, histogram) in KINDS.iter().zip(&calls.metrics.calls) {
-        sheet.histogram("catena_mount_call_seconds", &[("kind", kind)], histogram, "The kernel's requests, once they end.");
+        encoder.histogram("catena_mount_call_seconds", &[("kind", kind)], histogram, "The kernel's requests, once they end.");
     }
     for ((_, errno), count) in ERRORS.iter().zip(&calls.metrics.errors) {
-        sheet.counter("catena_mount_errors_total", &[("errno", errno)], count.load(Relaxed), "Errors given to applications.");
+        encoder.counter("catena_mount_errors_total", &[("errno", errno)], count.load(Relaxed), "Errors given to applications.");
     }
-    let ((in_progress, longest), condition, counters) = (calls.in_progress(), client.condition(), client.counters());
-    sheet.gauge("catena_mount_calls", &[], in_progress, "Requests in progress.");
-    sheet.gauge("catena_mount_oldest_call_seconds", &[], longest, "How long the oldest of them has taken so far.");
-    sheet.gauge("catena_mount_has_leases", &[], condition.has_leases, "Its session with every volume is valid.");
-    sheet.gauge("catena_mount_write_behind_bytes", &[], condition.write_behind_bytes, "Written, and not yet on the chains.");
-    sheet.gauge("catena_mount_cached_bytes", &[], condition.cached_bytes, "File data that has been read and kept.");
-    sheet.gauge("catena_mount_read_ahead_bytes", &[], condition.read_ahead_bytes, "Fetched ahead, and not yet read.");
+    let ((in_progress, longest), health, counters) = (calls.in_progress(), client.health(), client.counters());
+    encoder.gauge("catena_mount_calls", &[], in_progress, "Requests in progress.");
+    encoder.gauge("catena_mount_oldest_call_seconds", &[], longest, "How long the oldest of them has taken so far.");
+    encoder.gauge("catena_mount_has_leases", &[], health.has_leases, "Its session with every volume is valid.");
+    encoder.gauge("catena_mount_write_behind_bytes", &[], health.write_behind_bytes, "Written, and not yet on the chains.");
+    encoder.gauge("catena_mount_cached_bytes", &[], health.cached_bytes, "File data that has been read and kept.");
+    encoder.gauge("catena_mount_read_ahead_bytes", &[], health.read_ahead_bytes, "Fetched ahead, and not yet read.");
     for (name, count, help) in [
         ("catena_mount_read_bytes_total", counters.read_bytes, "Read from the chains."),
         ("catena_mount_written_bytes_total", counters.written_bytes, "Written to the chains."),
@@ -71,6 +71,6 @@ pub fn measure(calls: &Calls, client: &Client, sheet: &mut Sheet) {
         ("catena_mount_write_retries_total", counters.write_retries, "Writes that were sent again."),
         ("catena_mount_checksum_mismatches_total", counters.checksum_mismatches, "Bad bytes that were caught."),
     ] {
-        sheet.counter(name, &[], count, help);
+        encoder.counter(name, &[], count, help);
     }
 }

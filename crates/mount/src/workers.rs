@@ -2,7 +2,7 @@
 //!
 //! Invariant: while the mount lives, some thread is receiving or about to. The last receiver to get a
 //! request calls another before it serves, so no number of blocked calls holds up a new one, short of
-//! `MOST_THREADS`. Receivers are few, because the kernel takes them in turn and each keeps a large
+//! `MAX_THREADS`. Receivers are few, because the kernel takes them in turn and each keeps a large
 //! buffer warm; other idle threads rest, and exit if they are not called.
 //!
 //! Using a small file by its path is a *run* of small requests, and waking a receiver for each would cost more than serving it. So
@@ -18,7 +18,7 @@ use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
-use crate::Ending;
+use crate::StopReason;
 use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::abi::{InHeader, InterruptIn, READ_LOCKOWNER, TransferIn, opcode};
@@ -26,15 +26,15 @@ use crate::fuse::{Device, Request};
 use crate::memory::{Held, Memory};
 use crate::spin::Spin;
 
-pub const MOST_THREADS: usize = 4096;
-const MOST_RECEIVERS: usize = 6;
+pub const MAX_THREADS: usize = 4096;
+const MAX_RECEIVERS: usize = 6;
 const REST_LIMIT: Duration = Duration::from_secs(10);
 /// Long enough for a caller to wake, and come back with its next request.
 const WATCH_LIMIT: Duration = Duration::from_micros(150);
-const WATCHED_TRANSFERS_MAX: u32 = 3;
-const WATCHED_TRANSFER_BYTES_MAX: u32 = 128 << 10;
+const MAX_WATCHED_TRANSFERS: u32 = 3;
+const MAX_WATCHED_TRANSFER_BYTES: u32 = 128 << 10;
 /// The widest read-ahead window that the mount gives to a file whose faults are scattered.
-const WATCHED_FAULT_BYTES_MAX: u32 = 64 << 10;
+const MAX_WATCHED_FAULT_BYTES: u32 = 64 << 10;
 
 pub struct Workers {
     device: Arc<Device>,
@@ -47,7 +47,7 @@ pub struct Workers {
     readers: AtomicUsize,
     /// Above zero while a run of small requests goes on, and there are cores to spare.
     run_credit: AtomicU32,
-    end: SyncSender<Ending>,
+    end: SyncSender<StopReason>,
 }
 
 struct Crew {
@@ -62,7 +62,7 @@ impl Workers {
         adapter: Adapter,
         memory: Memory,
         calls: Arc<Calls>,
-        end: SyncSender<Ending>,
+        end: SyncSender<StopReason>,
     ) -> std::io::Result<Arc<Self>> {
         let crew = Mutex::new(Crew { threads: 1, receivers: 1 });
         let called = Condvar::new();
@@ -80,19 +80,21 @@ impl Workers {
     fn spawn(self: &Arc<Self>) -> std::io::Result<()> {
         let workers = self.clone();
         let work = move || {
-            if let Some(ending) = workers.work().unwrap_or_else(|error| Some(Ending::Failed(error.into()))) {
-                let _ = workers.end.try_send(ending);
+            if let Some(reason) =
+                workers.work().unwrap_or_else(|error| Some(StopReason::Failed(error.into())))
+            {
+                let _ = workers.end.try_send(reason);
             }
         };
         std::thread::Builder::new().name("fuse".into()).spawn(work).map(drop)
     }
 
-    fn work(self: &Arc<Self>) -> Result<Option<Ending>> {
+    fn work(self: &Arc<Self>) -> Result<Option<StopReason>> {
         while self.await_request() {
             let mut inbox = self.memory.inboxes.take()?;
             let received = self.device.receive(&mut inbox);
             self.readers.fetch_sub(1, SeqCst);
-            let Some(length) = received? else { return Ok(Some(Ending::Unmounted)) };
+            let Some(length) = received? else { return Ok(Some(StopReason::Unmounted)) };
             let request = Request::parse(&inbox[..length])?;
             let header = request.header;
             self.note_request(request);
@@ -110,16 +112,16 @@ impl Workers {
     /// Scattered page faults make a run of their own, because their caller waits for each.
     fn note_request(&self, Request { header, mut arguments }: Request) {
         use opcode::*;
-        let is_small = |transfer: TransferIn| transfer.size <= WATCHED_TRANSFER_BYTES_MAX;
+        let is_small = |transfer: TransferIn| transfer.size <= MAX_WATCHED_TRANSFER_BYTES;
         let is_scattered_fault = |read: TransferIn| {
-            read.transfer_flags & READ_LOCKOWNER == 0 && read.size <= WATCHED_FAULT_BYTES_MAX
+            read.transfer_flags & READ_LOCKOWNER == 0 && read.size <= MAX_WATCHED_FAULT_BYTES
         };
         let credit = match header.opcode {
             LOOKUP | GETATTR | READLINK | OPEN | CREATE | IOCTL | FLUSH | RELEASE | UNLINK | FORGET
             | OPENDIR | READDIR | RELEASEDIR
                 if has_spare_cores() =>
             {
-                WATCHED_TRANSFERS_MAX + 1
+                MAX_WATCHED_TRANSFERS + 1
             }
             READ if arguments.clone().take().is_ok_and(is_scattered_fault) && has_spare_cores() => 1,
             READ | WRITE if arguments.take().is_ok_and(is_small) => {
@@ -170,14 +172,14 @@ impl Workers {
         let Some(mut call) = self.calls.begin(header) else {
             return self.device.reply(header.unique, Err(Errno::NOTCONN));
         };
-        let answer = self.memory.open(held, &mut call, |bytes, gift, call| {
+        let answer = self.memory.open(held, &mut call, |bytes, zero_copy, call| {
             let mut request = Request::parse(bytes)?;
             if header.opcode != opcode::INTERRUPT {
                 let reply_early = |bytes: &[u8]| self.device.reply(header.unique, Ok(&[bytes]));
                 return call
                     .interrupt
                     .clone()
-                    .guard(|| self.adapter.answer(request, gift, call, &self.memory, &reply_early));
+                    .guard(|| self.adapter.answer(request, zero_copy, call, &self.memory, &reply_early));
             }
             // The report can overtake its request; on EAGAIN the kernel repeats it if that still waits.
             let found = self.calls.watch_signalled(request.arguments.take::<InterruptIn>()?.unique);
@@ -196,7 +198,7 @@ impl Workers {
             crew.receivers -= 1;
         } else if self.called.notify_one() {
             // A resting thread takes over this one's place.
-        } else if crew.threads < MOST_THREADS && self.spawn().is_ok() {
+        } else if crew.threads < MAX_THREADS && self.spawn().is_ok() {
             crew.threads += 1;
         } else {
             crew.receivers = 0;
@@ -206,7 +208,7 @@ impl Workers {
     /// Returns whether this thread is to receive again.
     fn await_turn(&self) -> bool {
         let mut crew = self.crew.lock();
-        if crew.receivers >= MOST_RECEIVERS {
+        if crew.receivers >= MAX_RECEIVERS {
             return self.rest(&mut crew);
         }
         crew.receivers += 1;

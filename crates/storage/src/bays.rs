@@ -18,20 +18,20 @@ use catena_types::heartbeat::{BayInfo, TargetReport};
 use catena_types::{Buffer, ClusterId, TargetId};
 use parking_lot::RwLock;
 
-use crate::peers::Peers;
+use crate::replica::peers::Peers;
 use crate::target::{Target, names};
 use crate::{Config, workers};
 
 /// A server starts without the drives that take longer than this to open. They join when they are ready.
-const LONGEST_START: Duration = Duration::from_secs(5);
+const MAX_START: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A drive that keeps failing waits twice as long each time, up to this, so that it does not keep disturbing its chains.
-const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
+const MAX_BACKOFF: Duration = Duration::from_secs(600);
 /// Long enough for the manager to have taken a damaged target out of its chains.
 const REFORMAT_AFTER: Duration = Duration::from_secs(5);
-const LONGEST_CLOSE: Duration = Duration::from_secs(10);
+const MAX_CLOSE: Duration = Duration::from_secs(10);
 /// The manager refuses a server that reports more than 256 targets, open and closed together.
-const MOST_BAYS: usize = 255;
+const MAX_BAYS: usize = 255;
 
 /// All of one server's drives.
 pub struct Bays {
@@ -48,7 +48,7 @@ struct State {
     bays: Vec<Bay>,
     /// The last report of each target that has stopped, until its number is taken. A new manager must hear it too.
     closed: Vec<TargetReport>,
-    openings: u32,
+    open_sequence: u32,
 }
 
 struct Bay {
@@ -123,8 +123,8 @@ impl Bay {
     fn take_failed(&mut self) -> Option<Arc<Target>> {
         let Content::InUse { target, since } = &self.content else { return None };
         let (problem, target) = (target.failure()?, target.clone());
-        let doubled = (2 * self.backoff).clamp(RETRY_INTERVAL, LONGEST_BACKOFF);
-        self.backoff = if since.elapsed() > LONGEST_BACKOFF { RETRY_INTERVAL } else { doubled };
+        let doubled = (2 * self.backoff).clamp(RETRY_INTERVAL, MAX_BACKOFF);
+        self.backoff = if since.elapsed() > MAX_BACKOFF { RETRY_INTERVAL } else { doubled };
         let damage = target.is_damaged().then_some(Damage::Of(target.id));
         let retry_at = Instant::now() + if damage.is_some() { REFORMAT_AFTER } else { self.backoff };
         self.content = Content::Empty { problem, damage, retry_at };
@@ -209,7 +209,7 @@ impl Bays {
             });
         }
         drop(sender);
-        let deadline = Instant::now() + LONGEST_START;
+        let deadline = Instant::now() + MAX_START;
         let next = || results.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
         let mut opened = Vec::from_iter(std::iter::from_fn(next));
         drop(results);
@@ -252,10 +252,11 @@ impl Bays {
     fn settle(&self, directory: &Path, opened: Opened) {
         let mut state = self.state.write();
         let Some(position) = state.position(directory) else { return drop((state, opened)) };
-        let is_twin = |drive: &Drive| state.bays.iter().filter_map(Bay::target).any(|it| it.id == drive.id());
+        let is_duplicate =
+            |drive: &Drive| state.bays.iter().filter_map(Bay::target).any(|it| it.id == drive.id());
         let (drive, label) = match opened {
             Err(error) => return state.bays[position].leave_empty(&error),
-            Ok((drive, _)) if is_twin(&drive) => {
+            Ok((drive, _)) if is_duplicate(&drive) => {
                 let reason = "the drive is a copy of another drive of this server; empty one of them";
                 state.bays[position].leave_empty(&Error::Refused(reason.into()));
                 return drop((state, drive));
@@ -267,9 +268,9 @@ impl Bays {
         }
         let number = state.bays[position].number;
         tracing::info!(directory = %directory.display(), target = %drive.id(), number, "opened a drive");
-        state.closed.retain(|report| report.id != drive.id() && report.slot != number);
-        state.openings += 1;
-        let target = Target::start(drive, state.openings, self.peers.clone(), self.write_memory_bytes);
+        state.closed.retain(|report| report.id != drive.id() && report.drive_number != number);
+        state.open_sequence += 1;
+        let target = Target::start(drive, state.open_sequence, self.peers.clone(), self.write_memory_bytes);
         state.bays[position].content = Content::InUse { target: target.clone(), since: Instant::now() };
         drop(state);
         let wanted = Label { server: self.server.clone(), number };
@@ -292,7 +293,7 @@ impl Bays {
     }
 
     /// The targets that are open, and the last reports of those that have stopped, as of one moment.
-    pub fn roll_call(&self) -> (Vec<(u16, Arc<Target>)>, Vec<TargetReport>) {
+    pub fn reports(&self) -> (Vec<(u16, Arc<Target>)>, Vec<TargetReport>) {
         let state = self.state.read();
         (state.targets(), state.closed.clone())
     }
@@ -353,8 +354,8 @@ impl Bays {
         if state.position(directory).is_some() {
             return Ok(false);
         }
-        let free = (0..MOST_BAYS as u16).find(|&number| state.bays.iter().all(|bay| bay.number != number));
-        let number = free.ok_or_else(|| format!("a server has at most {MOST_BAYS} drives"))?;
+        let free = (0..MAX_BAYS as u16).find(|&number| state.bays.iter().all(|bay| bay.number != number));
+        let number = free.ok_or_else(|| format!("a server has at most {MAX_BAYS} drives"))?;
         state.bays.push(Bay::new(directory.into(), number));
         Ok(true)
     }
@@ -364,7 +365,7 @@ impl Bays {
         let mut state = self.state.write();
         let Some(position) = state.bays.iter().position(|bay| bay.number == number) else { return Ok(None) };
         let is_needed = |target: &Arc<Target>| {
-            !target.has_failed() && target.slots().iter().any(|slot| names(&slot.chain(), target.id))
+            !target.has_failed() && target.replicas().iter().any(|handle| names(&handle.chain(), target.id))
         };
         if state.bays[position].target().is_some_and(is_needed) {
             return Err("the drive is still in a chain; drain it first".into());
@@ -377,7 +378,7 @@ impl Bays {
             state.close(target, number);
         }
         drop(state);
-        let deadline = Instant::now() + LONGEST_CLOSE;
+        let deadline = Instant::now() + MAX_CLOSE;
         while Instant::now() < deadline && (closing.strong_count() > 0 || Drive::is_locked(&bay.directory)) {
             std::thread::sleep(Duration::from_millis(20));
         }

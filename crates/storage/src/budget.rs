@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::congestion::Congestion;
-use crate::parcel::Origin;
+use crate::replica::peer_data::Origin;
 
 /// Head, middle, tail, then whoever comes after.
 pub const HOPS: usize = 8;
@@ -36,16 +36,16 @@ pub const COPY_HOP: u8 = HOPS as u8 - 1;
 pub const RELAY_HOP: u8 = COPY_HOP - 1;
 
 /// Charged for even the smallest write, which bounds their number too.
-const LEAST_CHARGE_BYTES: u32 = 128 << 10;
+const MIN_CHARGE_BYTES: u32 = 128 << 10;
 const EXPRESS_WRITES: usize = 8;
-const EXPRESS_BYTES: usize = EXPRESS_WRITES * LEAST_CHARGE_BYTES as usize;
+const EXPRESS_BYTES: usize = EXPRESS_WRITES * MIN_CHARGE_BYTES as usize;
 /// A chunk each for two sets of limited credentials and for everyone else, beside their small writes.
-const LEAST_CLIENT_BUDGET_BYTES: usize = 3 * CHUNK_BYTES as usize + 2 * EXPRESS_BYTES;
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const MIN_CLIENT_BUDGET_BYTES: usize = 3 * CHUNK_BYTES as usize + 2 * EXPRESS_BYTES;
+const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A sender that freezes halfway must not keep others out of the budget.
 const SILENCE_WHILE_OTHERS_WAIT: Duration = Duration::from_secs(1);
 /// On a lossy link TCP is often silent for over a second, and a write that is dropped starts again from its first byte.
-const LONGEST_SILENCE: Duration = Duration::from_secs(15);
+const MAX_SILENCE: Duration = Duration::from_secs(15);
 const WAITERS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Bytes that are handed out in the order in which they were asked for.
@@ -59,12 +59,12 @@ struct Pool {
 
 impl Pool {
     fn new(bytes: usize, express_writes: usize) -> Self {
-        let express = Semaphore::new(express_writes * LEAST_CHARGE_BYTES as usize).into();
+        let express = Semaphore::new(express_writes * MIN_CHARGE_BYTES as usize).into();
         Self { common: Semaphore::new(bytes).into(), express, waiters: Arc::default() }
     }
 
     fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
-        self.take_common_or((bytes <= LEAST_CHARGE_BYTES).then_some(&self.express), bytes, congestion)
+        self.take_common_or((bytes <= MIN_CHARGE_BYTES).then_some(&self.express), bytes, congestion)
     }
 
     /// Takes from the common part or from `other`, whichever has room first.
@@ -74,7 +74,7 @@ impl Pool {
         bytes: u32,
         congestion: &Congestion,
     ) -> Option<Charge> {
-        let bytes = bytes.next_power_of_two().max(LEAST_CHARGE_BYTES);
+        let bytes = bytes.next_power_of_two().max(MIN_CHARGE_BYTES);
         let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
             self.waiters.fetch_add(1, Relaxed);
             let permit = runtime().block_on(async {
@@ -82,7 +82,7 @@ impl Pool {
                     biased;
                     Some(permit) = async { other?.clone().acquire_many_owned(bytes).await.ok() } => Some(permit),
                     permit = self.common.clone().acquire_many_owned(bytes) => permit.ok(),
-                    () = tokio::time::sleep(congestion.stretch(LONGEST_WAIT)) => None,
+                    () = tokio::time::sleep(congestion.stretch(MAX_WAIT)) => None,
                 }
             });
             self.waiters.fetch_sub(1, Relaxed);
@@ -125,7 +125,7 @@ impl Budget {
 
     /// A budget that is large enough for [`Self::take_for`] to share it out.
     pub fn for_clients(bytes: usize) -> Self {
-        Self::new(bytes.max(LEAST_CLIENT_BUDGET_BYTES))
+        Self::new(bytes.max(MIN_CLIENT_BUDGET_BYTES))
     }
 
     /// Shares a drive's memory out.
@@ -213,7 +213,7 @@ pub fn receive(
     Payload::receive(offset, buffer, checksums, |into| {
         before_each_read();
         let began = Instant::now();
-        let may_wait = || began.elapsed() < LONGEST_SILENCE && !budgets.iter().any(|it| it.has_waiters());
+        let may_wait = || began.elapsed() < MAX_SILENCE && !budgets.iter().any(|it| it.has_waiters());
         lane.set_deadline(began + congestion.stretch(SILENCE_WHILE_OTHERS_WAIT));
         loop {
             match lane.receive_some(into) {

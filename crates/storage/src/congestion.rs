@@ -9,7 +9,7 @@ use std::time::Duration;
 use catena_types::heartbeat::QUICK_HEARTBEAT;
 use parking_lot::Mutex;
 
-use crate::link_turns::LinkTurns;
+use crate::link_permits::LinkPermits;
 
 /// The delay closes one part in this many of its gap to the latest. It falls slowly, because a link that drops
 /// packets makes only a few heartbeats late.
@@ -17,18 +17,18 @@ const RISE: u32 = 4;
 const FALL: u32 = 24;
 /// Each such excess of delay adds a limit to itself.
 const STEP: Duration = Duration::from_millis(10);
-const MOST_STRETCH: f64 = 10.0;
+const MAX_STRETCH: f64 = 10.0;
 
 /// How full this server's link is, and the large writes' turns at it.
 pub struct Congestion {
     delay: Mutex<Duration>,
-    pub inbound: LinkTurns,
-    pub outbound: LinkTurns,
+    pub inbound: LinkPermits,
+    pub outbound: LinkPermits,
 }
 
 impl Congestion {
     pub fn new(large_writes_at_once: usize) -> Self {
-        let [inbound, outbound] = [large_writes_at_once; 2].map(LinkTurns::new);
+        let [inbound, outbound] = [large_writes_at_once; 2].map(LinkPermits::new);
         Self { delay: Mutex::default(), inbound, outbound }
     }
 
@@ -48,7 +48,7 @@ impl Congestion {
 
     pub fn stretch(&self, limit: Duration) -> Duration {
         let steps = self.delay().saturating_sub(QUICK_HEARTBEAT).div_duration_f64(STEP);
-        limit.mul_f64((1.0 + steps).min(MOST_STRETCH))
+        limit.mul_f64((1.0 + steps).min(MAX_STRETCH))
     }
 }
 
@@ -57,7 +57,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_link_that_drops_one_heartbeat_in_ten_earns_patience_until_it_stops() {
+    fn a_link_that_drops_one_heartbeat_in_ten_earns_a_longer_timeout_until_it_stops() {
         let (congestion, limit) = (Congestion::new(4), Duration::from_secs(1));
         let note = |ms| congestion.note_heartbeat(Duration::from_millis(ms));
         (0..50).for_each(|beat| note(if beat % 10 == 0 { 250 } else { 2 }));

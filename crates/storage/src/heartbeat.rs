@@ -8,30 +8,30 @@ use std::time::Duration;
 use catena_types::Moment;
 use catena_types::heartbeat::{Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
-use catena_wire::{Leader, Race, check_in_with_metas, lane_bytes_moved, runtime};
+use catena_wire::{HedgedCaller, LeaderClient, check_in_with_metas, lane_bytes_moved, runtime};
 use parking_lot::{Condvar, Mutex};
 
-use crate::probe::Probes;
 use crate::server::Server;
 use crate::target::Target;
+use crate::target::probe::Probes;
 
 /// After this long a heartbeat is sent on every other connection too.
 const HEAD_START: Duration = Duration::from_millis(300);
 /// An answer this late still brings a quarter of a lease, and asking again would only join the same queue.
-const PATIENCE: Duration = Duration::from_millis(1500);
-const LEAST_INTERVAL: Duration = Duration::from_millis(15);
-const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_INTERVAL: Duration = Duration::from_millis(15);
+const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Brings the next heartbeat forward.
 #[derive(Default)]
-pub struct Nudge {
+pub struct HeartbeatTrigger {
     sent: Mutex<bool>,
     wake: Condvar,
 }
 
-impl Nudge {
+impl HeartbeatTrigger {
     pub fn send(&self) {
         *self.sent.lock() = true;
         self.wake.notify_one();
@@ -45,41 +45,41 @@ impl Nudge {
 }
 
 pub fn run(server: &Server) -> anyhow::Result<()> {
-    let mut manager = Race::<Manager>::new(&server.endpoint, &server.config.managers);
+    let mut manager = HedgedCaller::<Manager>::new(&server.endpoint, &server.config.managers);
     start_check_ins(server);
-    let mut pulse = Pulse::new(server);
+    let mut state = HeartbeatState::new(server);
     let mut complaint_due = Moment::now() + FIRST_COMPLAINT;
     loop {
         let asked = Moment::now();
-        let complaint = pulse.beat(&mut manager, asked)?;
+        let complaint = state.beat(&mut manager, asked)?;
         if let Some(reason) = complaint.filter(|_| asked >= complaint_due) {
             tracing::warn!(%reason, "the manager has not renewed this server's lease");
             complaint_due = asked + COMPLAINT_INTERVAL;
         }
-        std::thread::sleep(LEAST_INTERVAL);
-        server.nudge.wait(asked + HEARTBEAT_INTERVAL - Moment::now());
+        std::thread::sleep(MIN_INTERVAL);
+        server.heartbeat_trigger.wait(asked + HEARTBEAT_INTERVAL - Moment::now());
     }
 }
 
 /// Tells the managers and the meta servers which of them this server reaches, for their elections.
 fn start_check_ins(server: &Server) {
     let (endpoint, managers) =
-        (server.endpoint.clone(), Leader::new(&server.endpoint, &server.config.managers));
+        (server.endpoint.clone(), LeaderClient::new(&server.endpoint, &server.config.managers));
     runtime().spawn(async move {
         tokio::join!(managers.check_in_for_ever(&managers), check_in_with_metas(&endpoint, &managers))
     });
 }
 
 /// What one heartbeat leaves for the next.
-struct Pulse<'a> {
+struct HeartbeatState<'a> {
     server: &'a Server,
     heartbeat: Heartbeat,
-    holdings_due: Moment,
-    is_recounting: bool,
+    inventory_due: Moment,
+    is_rebuilding_table: bool,
     probes: Probes,
 }
 
-impl<'a> Pulse<'a> {
+impl<'a> HeartbeatState<'a> {
     fn new(server: &'a Server) -> Self {
         let config = &server.config;
         let heartbeat = Heartbeat {
@@ -98,21 +98,21 @@ impl<'a> Pulse<'a> {
         Self {
             server,
             heartbeat,
-            holdings_due: Moment::ZERO,
-            is_recounting: false,
+            inventory_due: Moment::ZERO,
+            is_rebuilding_table: false,
             probes: Probes::default(),
         }
     }
 
     /// Returns why there was no lease, if that is worth telling. An error ends the server.
-    fn beat(&mut self, manager: &mut Race<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
-        let Self { server, heartbeat, holdings_due, is_recounting, probes } = self;
+    fn beat(&mut self, manager: &mut HedgedCaller<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
+        let Self { server, heartbeat, inventory_due, is_rebuilding_table, probes } = self;
         let has_served = heartbeat.applied.is_some();
-        let with_chains = std::mem::take(is_recounting);
-        let with_holdings = with_chains || !has_served || asked >= *holdings_due;
-        let (targets, closed) = server.bays.roll_call();
+        let with_chains = std::mem::take(is_rebuilding_table);
+        let with_inventory = with_chains || !has_served || asked >= *inventory_due;
+        let (targets, closed) = server.bays.reports();
         let reports =
-            targets.iter().map(|(number, target)| target.report(*number, with_holdings, with_chains));
+            targets.iter().map(|(number, target)| target.report(*number, with_inventory, with_chains));
         heartbeat.targets = reports.chain(closed).collect();
         heartbeat.unusable = server.bays.unusable();
         heartbeat.network = NetworkReport {
@@ -122,7 +122,7 @@ impl<'a> Pulse<'a> {
         };
         heartbeat.probes = probes.report();
         let request = Request::Heartbeat(heartbeat.clone());
-        let answer = runtime().block_on(manager.call(&request, HEAD_START, PATIENCE));
+        let answer = runtime().block_on(manager.call(&request, HEAD_START, TIMEOUT));
         let sent = answer.as_ref().map_or(asked, |&(_, sent)| sent);
         match answer.map(|(response, _)| response) {
             Ok(Response::Grant(grant)) => {
@@ -134,28 +134,28 @@ impl<'a> Pulse<'a> {
                     heartbeat.delay = server.congestion.delay();
                 }
                 heartbeat.applied = Some(grant.id);
-                if with_holdings {
-                    *holdings_due = asked + HOLDINGS_INTERVAL;
+                if with_inventory {
+                    *inventory_due = asked + INVENTORY_INTERVAL;
                 }
             }
             // Only a process that has never served may claim the name: two must not take turns.
             Ok(Response::Incumbent(incarnation)) if !has_served => {
                 heartbeat.replaces = Some(incarnation);
-                server.nudge.send();
+                server.heartbeat_trigger.send();
             }
             Ok(Response::Incumbent(_)) => anyhow::bail!(
                 "another process has taken the name {}; give each server its own --name",
                 heartbeat.server
             ),
-            Ok(Response::Recount) => {
-                *is_recounting = true;
+            Ok(Response::RebuildingTable) => {
+                *is_rebuilding_table = true;
                 return Ok(Some("the chain table is being restored".into()));
             }
             Ok(Response::Refused(reason)) => return Ok(Some(reason)),
-            Ok(_) => server.nudge.send(),
+            Ok(_) => server.heartbeat_trigger.send(),
             Err(error) if error.is_permanent() && !has_served => return Err(error.into()),
             Err(error) => {
-                server.nudge.send();
+                server.heartbeat_trigger.send();
                 return Ok(Some(format!("{error}; {CHECK_ADDRESSES}")));
             }
         }
@@ -173,6 +173,6 @@ fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: 
     server.metrics.heartbeats.record(Moment::now() - asked);
     // The manager may be waiting to hear that this was applied.
     if !grant.chains.is_empty() {
-        server.nudge.send();
+        server.heartbeat_trigger.send();
     }
 }

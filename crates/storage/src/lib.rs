@@ -8,34 +8,22 @@
 //!  manager ◀────▶ heartbeat ─┘   under one lock       └─▶ the thread that waits for the answer
 //! ```
 //!
-//! A read stays on its lane's thread from the request to the last byte, and so does a small write (`errands`). A large
+//! A read stays on its lane's thread from the request to the last byte, and so does a small write (`inline_work`). A large
 //! one goes to the target's pools. Nothing that one drive can block is shared with the heartbeat, and it can hold only its
 //! share of the lanes' threads (`admission`), so a hung drive takes out only its own target.
 
 mod admission;
 mod bays;
 mod budget;
-mod condition;
 mod congestion;
-mod errands;
-mod forward;
 mod heartbeat;
-mod inspect;
-mod lineage;
-mod link_turns;
-mod meter;
+mod link_permits;
 mod metrics;
-mod parcel;
-mod peers;
-mod probe;
-mod repair;
+mod replica;
 mod requests;
 mod retransmissions;
 mod server;
-mod slot;
 mod target;
-mod traffic;
-mod upkeep;
 mod workers;
 
 use std::net::{IpAddr, SocketAddr};
@@ -118,7 +106,7 @@ impl Config {
     fn drive_options(&self) -> catena_chunks::Options {
         catena_chunks::Options {
             capacity_bytes: self.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64),
-            tally_directory: Some(self.run_dir.clone()),
+            watermark_directory: Some(self.run_dir.clone()),
             inject_faults: self.inject_faults,
             preallocate: !self.no_preallocate,
             avoid_system_disk: !self.allow_system_disk,
@@ -138,7 +126,7 @@ fn parse_gib(text: &str) -> anyhow::Result<f64> {
 
 /// Serves until the process is killed, which is always safe.
 pub fn run(config: Config) -> anyhow::Result<()> {
-    catena_wire::make_connections_urgent();
+    catena_wire::prioritise_connections();
     let listen = config.listen;
     ensure!(
         !listen.ip().is_unspecified(),
@@ -157,16 +145,16 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let server = Arc::new(Server::open(Config { listen: listener.address(), ..config }, endpoint)?);
     let (measured, credentials) = (server.clone(), server.endpoint.credentials.clone());
     let identity = Identity { role: "storage", credentials, etcd_certificate: None };
-    server.config.monitor.serve(identity, move |sheet| metrics::measure(&measured, sheet))?;
+    server.config.monitor.serve(identity, move |encoder| metrics::measure(&measured, encoder))?;
     let _serving = listener
         .with_lanes(server.clone(), LANE_THREADS)?
-        .serve::<peers::ChainService>(server.clone())
+        .serve::<replica::peers::ChainService>(server.clone())
         .context("cannot start serving")?;
     tracing::info!(%listen, "serving");
     workers::spawn("caretaker", {
         let server = server.clone();
         move || server.tend_drives()
     });
-    catena_wire::be_urgent();
+    catena_wire::raise_priority();
     heartbeat::run(&server)
 }

@@ -14,22 +14,22 @@ use std::time::{Duration, Instant};
 use parking_lot::{FairMutex, Mutex};
 
 use crate::congestion::Congestion;
-use crate::parcel::Origin;
+use crate::replica::peer_data::Origin;
 
-const LEAST_LARGE_BYTES: usize = 1 << 20;
+const MIN_LARGE_BYTES: usize = 1 << 20;
 /// For so long after a batch of appends has passed, large writes go one at a time.
 const BATCH_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// While large writes take less than this, a batch of appends beside them is quick too.
 const QUICK_TRANSFER: Duration = Duration::from_millis(100);
 /// After this, the next write no longer waits for one whose peer is slow or has stalled.
-const LONGEST_TURN: Duration = Duration::from_secs(2);
+const MAX_PERMIT_TIME: Duration = Duration::from_secs(2);
 /// Well within the minute after which a client sends a write again.
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+const MAX_WAIT: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The turns at one direction of a server's link, which are handed out in order of arrival.
-pub struct LinkTurns {
-    most_at_once: usize,
+pub struct LinkPermits {
+    max_at_once: usize,
     /// When each turn began, for as long as it lasts. The next write holds the lock while it waits.
     current: FairMutex<Vec<Weak<Instant>>>,
     last_batch: Mutex<Option<Instant>>,
@@ -38,35 +38,35 @@ pub struct LinkTurns {
 }
 
 /// A large write's use of the link. Dropping it lets the next write go.
-pub struct Turn<'a> {
-    turns: &'a LinkTurns,
+pub struct LinkPermit<'a> {
+    permits: &'a LinkPermits,
     began: Arc<Instant>,
 }
 
 /// Whether such a write has to take a turn now.
-pub fn needs_turn(bytes: usize, origin: Origin, congestion: &Congestion) -> bool {
-    bytes >= LEAST_LARGE_BYTES && origin == Origin::Client && congestion.is_link_full()
+pub fn needs_permit(bytes: usize, origin: Origin, congestion: &Congestion) -> bool {
+    bytes >= MIN_LARGE_BYTES && origin == Origin::Client && congestion.is_link_full()
 }
 
-impl LinkTurns {
-    pub fn new(most_at_once: usize) -> Self {
+impl LinkPermits {
+    pub fn new(max_at_once: usize) -> Self {
         let usual = Mutex::new(2 * QUICK_TRANSFER);
-        Self { most_at_once, current: FairMutex::default(), last_batch: Mutex::default(), usual }
+        Self { max_at_once, current: FairMutex::default(), last_batch: Mutex::default(), usual }
     }
 
     /// Waits for a turn, but only while it `is_needed`.
-    pub fn take(&self, is_needed: impl Fn() -> bool) -> Option<Turn<'_>> {
+    pub fn take(&self, is_needed: impl Fn() -> bool) -> Option<LinkPermit<'_>> {
         let arrived = is_needed().then(Instant::now)?;
         let mut current = self.current.lock();
         while !self.has_room(&mut current) {
-            if !is_needed() || arrived.elapsed() >= LONGEST_WAIT {
+            if !is_needed() || arrived.elapsed() >= MAX_WAIT {
                 return None;
             }
             std::thread::sleep(CHECK_INTERVAL);
         }
         let began = Arc::new(Instant::now());
         current.push(Arc::downgrade(&began));
-        Some(Turn { turns: self, began })
+        Some(LinkPermit { permits: self, began })
     }
 
     /// Notes that a batch of appends is passing through this server.
@@ -75,17 +75,17 @@ impl LinkTurns {
     }
 
     fn has_room(&self, current: &mut Vec<Weak<Instant>>) -> bool {
-        current.retain(|began| began.upgrade().is_some_and(|began| began.elapsed() < LONGEST_TURN));
+        current.retain(|began| began.upgrade().is_some_and(|began| began.elapsed() < MAX_PERMIT_TIME));
         let carries_appends = self.last_batch.lock().is_some_and(|at| at.elapsed() < BATCH_REMEMBERED_FOR);
-        let most = if carries_appends { 1 } else { self.most_at_once };
-        current.len() < most || *self.usual.lock() < QUICK_TRANSFER
+        let max_readers = if carries_appends { 1 } else { self.max_at_once };
+        current.len() < max_readers || *self.usual.lock() < QUICK_TRANSFER
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for LinkPermit<'_> {
     fn drop(&mut self) {
-        let mut usual = self.turns.usual.lock();
-        *usual = (*usual * 3 + self.began.elapsed().min(LONGEST_TURN)) / 4;
+        let mut usual = self.permits.usual.lock();
+        *usual = (*usual * 3 + self.began.elapsed().min(MAX_PERMIT_TIME)) / 4;
     }
 }
 
@@ -96,31 +96,31 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_large_client_write_on_a_full_link_needs_a_turn() {
+    fn only_a_large_client_write_on_a_full_link_needs_a_permit() {
         let congestion = Congestion::new(4);
-        assert!(!needs_turn(4 << 20, Origin::Client, &congestion));
+        assert!(!needs_permit(4 << 20, Origin::Client, &congestion));
         congestion.note_heartbeat(Duration::from_millis(400));
         let writes = [(4 << 20, Origin::Client), (4 << 20, Origin::Meta), (4096, Origin::Client)];
         assert_eq!(
-            writes.map(|(bytes, origin)| needs_turn(bytes, origin, &congestion)),
+            writes.map(|(bytes, origin)| needs_permit(bytes, origin, &congestion)),
             [true, false, false]
         );
     }
 
     #[test]
     fn a_write_waits_for_another_unless_that_has_stalled_or_transfers_are_quick() {
-        let turns = LinkTurns::new(4);
+        let permits = LinkPermits::new(4);
         // Needed only at first, so it gives nothing if it has to wait.
         let try_take = || {
             let is_needed = Cell::new(true);
-            turns.take(|| is_needed.replace(false))
+            permits.take(|| is_needed.replace(false))
         };
-        turns.note_batch();
+        permits.note_batch();
         let stalled = try_take().unwrap();
         assert!(try_take().is_none());
-        let _next = turns.take(|| true).unwrap();
-        assert!(stalled.began.elapsed() >= LONGEST_TURN);
-        *turns.usual.lock() = QUICK_TRANSFER / 2;
+        let _next = permits.take(|| true).unwrap();
+        assert!(stalled.began.elapsed() >= MAX_PERMIT_TIME);
+        *permits.usual.lock() = QUICK_TRANSFER / 2;
         assert!(try_take().is_some());
     }
 }

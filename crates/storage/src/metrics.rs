@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use catena_chunks::Class;
-use catena_monitor::{Histogram, Labels, Sheet};
+use catena_monitor::{Encoder, Histogram, Labels};
 use catena_types::Refusal;
 
 use crate::server::Server;
@@ -38,49 +38,49 @@ impl Metrics {
 }
 
 #[rustfmt::skip]
-pub fn measure(server: &Server, sheet: &mut Sheet) {
+pub fn measure(server: &Server, encoder: &mut Encoder) {
     let Metrics { writes, heartbeats, refusals } = &server.metrics;
-    sheet.gauge("catena_storage_info", &[("server", &server.config.name)], true, "The server's name in the cluster.");
-    sheet.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "At zero it serves nothing.");
-    sheet.gauge("catena_storage_readers", &[], server.readers.load(Relaxed), "Readers that bytes are being sent to.");
-    sheet.histogram("catena_storage_write_seconds", &[], writes, "Clients' writes, until the whole chain has them.");
-    sheet.histogram("catena_storage_heartbeat_seconds", &[], heartbeats, "From asking for the lease to getting it.");
+    encoder.gauge("catena_storage_info", &[("server", &server.config.name)], true, "The server's name in the cluster.");
+    encoder.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "At zero it serves nothing.");
+    encoder.gauge("catena_storage_readers", &[], server.readers.load(Relaxed), "Readers that bytes are being sent to.");
+    encoder.histogram("catena_storage_write_seconds", &[], writes, "Clients' writes, until the whole chain has them.");
+    encoder.histogram("catena_storage_heartbeat_seconds", &[], heartbeats, "From asking for the lease to getting it.");
     for (reason, count) in REASONS.iter().zip(refusals) {
-        sheet.counter("catena_storage_refusals_total", &[("reason", reason)], count.load(Relaxed), "Requests refused.");
+        encoder.counter("catena_storage_refusals_total", &[("reason", reason)], count.load(Relaxed), "Requests refused.");
     }
     let cache = server.bays.cache().statistics();
-    sheet.gauge("catena_storage_cache_capacity_bytes", &[], cache.capacity_bytes, "The most memory that cached chunks may take.");
-    sheet.gauge("catena_storage_cache_used_bytes", &[], cache.used_bytes, "The memory that cached chunks take.");
-    sheet.counter("catena_storage_cache_hit_bytes_total", &[], cache.hit_bytes, "Sent to readers from the cache.");
-    sheet.counter("catena_storage_cache_miss_bytes_total", &[], cache.miss_bytes, "Sent to readers from the drives.");
-    sheet.counter("catena_storage_cache_admitted_bytes_total", &[], cache.admitted_bytes, "Copied into the cache.");
+    encoder.gauge("catena_storage_cache_capacity_bytes", &[], cache.capacity_bytes, "The most memory that cached chunks may take.");
+    encoder.gauge("catena_storage_cache_used_bytes", &[], cache.used_bytes, "The memory that cached chunks take.");
+    encoder.counter("catena_storage_cache_hit_bytes_total", &[], cache.hit_bytes, "Sent to readers from the cache.");
+    encoder.counter("catena_storage_cache_miss_bytes_total", &[], cache.miss_bytes, "Sent to readers from the drives.");
+    encoder.counter("catena_storage_cache_admitted_bytes_total", &[], cache.admitted_bytes, "Copied into the cache.");
     let targets = server.bays.targets();
-    targets.iter().for_each(|(drive, target)| measure_drive(target, &[("drive", drive)], sheet));
+    targets.iter().for_each(|(drive, target)| measure_drive(target, &[("drive", drive)], encoder));
     let open = targets.iter().map(|(drive, target)| (*drive, !target.has_failed()));
     for (drive, works) in BTreeMap::from_iter(open.chain(server.bays.unusable().iter().map(|bay| (bay.number, false)))) {
-        sheet.gauge("catena_drive_works", &[("drive", &drive)], works, "It is open, and has not failed.");
+        encoder.gauge("catena_drive_works", &[("drive", &drive)], works, "It is open, and has not failed.");
     }
 }
 
 #[rustfmt::skip]
-fn measure_drive(target: &Target, labels: Labels, sheet: &mut Sheet) {
+fn measure_drive(target: &Target, labels: Labels, encoder: &mut Encoder) {
     let Target { drive, meter, .. } = target;
-    sheet.gauge("catena_drive_has_read_errors", labels, target.has_recent_read_errors(), "It has media errors, and damage was last found within an hour.");
+    encoder.gauge("catena_drive_has_read_errors", labels, target.has_recent_read_errors(), "It has media errors, and damage was last found within an hour.");
     let (counters, (capacity, free)) = (meter.counters(drive), drive.space());
-    sheet.gauge("catena_drive_capacity_bytes", labels, capacity, "Its size.");
-    sheet.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
-    sheet.gauge("catena_drive_file_system_full", labels, drive.is_host_full(), "Something else has filled its file system.");
-    sheet.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
-    sheet.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
-    sheet.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of its oldest unfinished transfer.");
+    encoder.gauge("catena_drive_capacity_bytes", labels, capacity, "Its size.");
+    encoder.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
+    encoder.gauge("catena_drive_file_system_full", labels, drive.is_file_system_full(), "Something else has filled its file system.");
+    encoder.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
+    encoder.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
+    encoder.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of its oldest unfinished transfer.");
     for class in Class::ALL {
         let name = class.name();
         let labels = [labels, &[("class", &name)]].concat();
-        sheet.gauge("catena_drive_waiting", &labels, drive.queue().waiting(class), "Transfers that wait for their turn at the device.");
+        encoder.gauge("catena_drive_waiting", &labels, drive.queue().waiting(class), "Transfers that wait for their turn at the device.");
     }
-    sheet.histogram("catena_drive_read_seconds", labels, &meter.reads, "Reads, until the last byte is sent.");
-    sheet.histogram("catena_drive_write_seconds", labels, &meter.writes, "Writes, until this copy is durable.");
-    sheet.counter("catena_drive_busy_seconds_total", labels, Duration::from_micros(counters.busy_us), "Time with a write in progress.");
+    encoder.histogram("catena_drive_read_seconds", labels, &meter.reads, "Reads, until the last byte is sent.");
+    encoder.histogram("catena_drive_write_seconds", labels, &meter.writes, "Writes, until this copy is durable.");
+    encoder.counter("catena_drive_busy_seconds_total", labels, Duration::from_micros(counters.busy_us), "Time with a write in progress.");
     for (name, count, help) in [
         ("catena_drive_read_bytes_total", counters.read_bytes, "Sent to readers."),
         ("catena_drive_written_bytes_total", counters.written_bytes, "Written as a member of a chain."),
@@ -89,9 +89,9 @@ fn measure_drive(target: &Target, labels: Labels, sheet: &mut Sheet) {
         ("catena_drive_copied_bytes_total", counters.copied_bytes, "Received in repairs and moves."),
         ("catena_drive_scrubbed_bytes_total", counters.scrubbed_bytes, "Verified by the scrubber."),
         ("catena_drive_read_errors_total", drive.read_errors(), "Reads that the device failed."),
-        ("catena_drive_mended_total", counters.repaired_chunks, "Corrupt chunks and sectors that were mended."),
-        ("catena_drive_unmendable_total", meter.unmendable.load(Relaxed), "Times that a block was corrupt in every copy."),
+        ("catena_drive_repaired_total", counters.repaired_chunks, "Corrupt chunks and sectors that were repaired."),
+        ("catena_drive_unrepairable_total", meter.unrepairable.load(Relaxed), "Times that a block was corrupt in every copy."),
     ] {
-        sheet.counter(name, labels, count, help);
+        encoder.counter(name, labels, count, help);
     }
 }

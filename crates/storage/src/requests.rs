@@ -18,47 +18,49 @@ use parking_lot::FairMutex;
 use crate::admission::Admitted;
 use crate::budget;
 use crate::congestion::Congestion;
-use crate::errands::Errands;
-use crate::link_turns::needs_turn;
-use crate::parcel::Origin;
+use crate::link_permits::needs_permit;
+use crate::replica::inline_work::InlineWork;
+use crate::replica::peer_data::Origin;
+use crate::replica::{Answer, ReplicaHandle};
 use crate::server::Server;
-use crate::slot::{Answer, Slot};
 use crate::target::Target;
 
 /// How often a waiting request looks whether its client has hung up.
-const PATIENCE: Duration = Duration::from_millis(100);
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Reads of a stalled drive can still be served from memory, but any of them may block until it recovers.
 const READERS_OF_A_STALLED_DRIVE: usize = 32;
-/// After this long without a receipt, the pages that an answer was sent from are left to the kernel.
-const RECEIPT_WAIT: Duration = Duration::from_secs(1);
+/// After this long without an acknowledgement, the pages that an answer was sent from are left to the kernel.
+const ACK_WAIT: Duration = Duration::from_secs(1);
 
 impl LaneHandler for Server {
     fn serve(&self, lane: &mut Lane) -> io::Result<()> {
         let role = lane.peer().role;
         match lane.receive()? {
             Request::Read(read) => self.read(lane, &read),
-            Request::ReadUnlessCrowded { read, most } => match self.readers.load(Relaxed) {
-                readers if readers > most => lane.send(&Response::Crowded(readers)),
+            Request::ReadUnlessOverloaded { read, max_readers } => match self.readers.load(Relaxed) {
+                readers if readers > max_readers => lane.send(&Response::Overloaded(readers)),
                 _ => self.read(lane, &read),
             },
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
-            Request::Receipt => Ok(()),
+            Request::Ack => Ok(()),
             Request::Ping => lane.send(&Response::Pong),
-            Request::Peer if role == Role::Server => self.receive_parcel(lane),
-            Request::Probe { asker } if role == Role::Server => crate::probe::answer(self, lane, asker),
+            Request::Peer if role == Role::Server => self.receive_peer_data(lane),
+            Request::Probe { asker } if role == Role::Server => {
+                crate::target::probe::answer(self, lane, asker)
+            }
             Request::List { route, after, limit } if role != Role::Client => lane.send(
                 &self
                     .list(&lane.peer(), route, after, limit)
                     .map_or_else(Response::Refused, Response::Listed),
             ),
             Request::Inspect { route, after, reads_data } if role == Role::Admin => {
-                let slot = self.route(route).ok_or(Refusal::Unavailable);
-                let page = slot.and_then(|slot| {
-                    let _admitted = self.admit_reader(&slot.target, &lane.peer())?;
-                    slot.may_serve(route.version).and_then(|()| slot.inspect(after, reads_data))
+                let handle = self.route(route).ok_or(Refusal::Unavailable);
+                let page = handle.and_then(|handle| {
+                    let _admitted = self.admit_reader(&handle.target, &lane.peer())?;
+                    handle.may_serve(route.version).and_then(|()| handle.inspect(after, reads_data))
                 });
-                lane.set_deadline(Instant::now() + LONGEST_WAIT);
+                lane.set_deadline(Instant::now() + MAX_WAIT);
                 lane.send(&page.map_or_else(Response::Refused, Response::Inspected))
             }
             Request::AddDrive(directory) if role == Role::Admin => {
@@ -77,7 +79,7 @@ impl LaneHandler for Server {
 }
 
 impl Server {
-    fn route(&self, route: Route) -> Option<Arc<Slot>> {
+    fn route(&self, route: Route) -> Option<Arc<ReplicaHandle>> {
         self.find(route.target, route.chain, route.version)
     }
 
@@ -93,12 +95,12 @@ impl Server {
         if !lane.peer().scope.may_read(VolumeId::of(read.chunk.inode)) {
             return self.refuse(lane, Refusal::Forbidden);
         }
-        let Some(slot) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
-        let Ok(_admitted) = self.admit_reader(&slot.target, &lane.peer()) else {
+        let Some(handle) = self.route(read.route) else { return self.refuse(lane, Refusal::Unavailable) };
+        let Ok(_admitted) = self.admit_reader(&handle.target, &lane.peer()) else {
             return self.refuse(lane, Refusal::Busy);
         };
-        if let Some(loan) = self.answer_read(lane, &slot, read)?
-            && lane.peer_speaks_within(RECEIPT_WAIT)
+        if let Some(loan) = self.answer_read(lane, &handle, read)?
+            && lane.peer_speaks_within(ACK_WAIT)
         {
             loan.repay();
         }
@@ -106,10 +108,15 @@ impl Server {
     }
 
     /// Returns the memory that the socket has borrowed, if it has borrowed any.
-    fn answer_read(&self, lane: &mut Lane, slot: &Arc<Slot>, read: &Read) -> io::Result<Option<Loan>> {
-        let meter = &slot.target.meter;
+    fn answer_read(
+        &self,
+        lane: &mut Lane,
+        handle: &Arc<ReplicaHandle>,
+        read: &Read,
+    ) -> io::Result<Option<Loan>> {
+        let meter = &handle.target.meter;
         let (request, _timer) = (meter.request(), meter.reads.time());
-        let answers = slot.ask(&mut Errands::default(), |ticket| Event::Read {
+        let answers = handle.ask(&mut InlineWork::default(), |ticket| Event::Read {
             ticket,
             chain_version: read.route.version,
             chunk: read.chunk,
@@ -139,11 +146,12 @@ impl Server {
             checksums: Vec::new(),
             queue_depth: request.others,
             was_cached: false,
-            wants_receipt: false,
+            wants_ack: false,
         };
         if let Some(reader) = reader {
             self.readers.fetch_add(1, Relaxed);
-            let loan = send_unverified(lane, reader, data, read.is_hot.then_some(&slot.target.hot_turn));
+            let loan =
+                send_unverified(lane, reader, data, read.is_hot.then_some(&handle.target.hot_read_lock));
             self.readers.fetch_sub(1, Relaxed);
             return loan;
         }
@@ -153,7 +161,7 @@ impl Server {
             lane.send(&Response::Data(data))
         } else {
             pinned.evict();
-            self.send_verified(lane, slot, read.chunk, &pinned, data)
+            self.send_verified(lane, handle, read.chunk, &pinned, data)
         };
         sent.map(|()| None)
     }
@@ -169,23 +177,23 @@ impl Server {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
         }
         let _timer = self.metrics.writes.time();
-        let (slot, origin) = (self.route(route), Origin::of(&lane.peer()));
-        let admitted = slot.as_ref().ok_or(Refusal::Unavailable).and_then(|slot| {
-            let head = slot.chain().head().filter(|head| head.target != route.target);
+        let (handle, origin) = (self.route(route), Origin::of(&lane.peer()));
+        let admitted = handle.as_ref().ok_or(Refusal::Unavailable).and_then(|handle| {
+            let head = handle.chain().head().filter(|head| head.target != route.target);
             let hop = if head.is_some() { budget::RELAY_HOP } else { 0 };
-            let share = slot.target.shares.for_write(hop, origin.class(length));
+            let share = handle.target.shares.for_write(hop, origin.class(length));
             let thread = self.admission.admit(share, &lane.peer()).ok_or(Refusal::Busy)?;
-            slot.may_serve(route.version)?;
+            handle.may_serve(route.version)?;
             let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
-            let charges = take(&slot.budget).and_then(|own| Some((own, take(slot.target.budget(hop))?)));
-            Ok((slot.clone(), thread, hop, head, charges.ok_or(Refusal::Unavailable)?))
+            let charges = take(&handle.budget).and_then(|own| Some((own, take(handle.target.budget(hop))?)));
+            Ok((handle.clone(), thread, hop, head, charges.ok_or(Refusal::Unavailable)?))
         });
-        let (slot, _thread, hop, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) =
+        let (handle, _thread, hop, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) =
             match admitted {
                 Ok(admitted) => admitted,
                 Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
             };
-        let memory = ((of_chain, of_hop), &[&slot.budget, slot.target.budget(hop)][..]);
+        let memory = ((of_chain, of_hop), &[&handle.budget, handle.target.budget(hop)][..]);
         let received = budget::receive(
             lane,
             (offset, length),
@@ -199,36 +207,37 @@ impl Server {
         lane.check_credentials()?;
         let Ok(payload) = received else { return self.refuse(lane, Refusal::Corrupt) };
         if let Some(head) = other_head {
-            return relay(lane, &slot, head, route, write, payload);
+            return relay(lane, &handle, head, route, write, payload);
         }
-        slot.target.meter.count_ordered(write.chunk.inode, length.into());
-        let mut errands = slot.prepare(write.chunk, patch, origin);
-        let answers = slot.ask(&mut errands, |ticket| Event::Write {
+        handle.target.meter.count_ordered(write.chunk.inode, length.into());
+        let mut inline_work = handle.prepare(write.chunk, patch, origin);
+        let answers = handle.ask(&mut inline_work, |ticket| Event::Write {
             ticket,
             chain_version: route.version,
             write,
             payload,
         });
-        let mut transit = errands.run(&slot);
-        // A late answer may mean that the parcel was lost, and it is not sent again while its transit is kept here.
-        let mut end_transit = || transit.take().into_iter().for_each(|it| it.finish_within(Duration::ZERO));
+        let mut in_flight = inline_work.run(&handle);
+        // A late answer may mean that the data message was lost, and it is not sent again while its transit is kept here.
+        let mut end_in_flight =
+            || in_flight.take().into_iter().for_each(|it| it.finish_within(Duration::ZERO));
         let outcome =
-            wait(lane, &answers, &self.congestion, &mut end_transit).and_then(|answer| match answer {
+            wait(lane, &answers, &self.congestion, &mut end_in_flight).and_then(|answer| match answer {
                 Answer::Written(version) => lane.send(&Response::Written { version }),
                 Answer::Refused(refusal) => self.refuse(lane, refusal),
                 Answer::Serve { .. } => unreachable!("a write is not answered like a read"),
             });
-        end_transit();
+        end_in_flight();
         outcome
     }
 
     /// Called before each read of a client's write. The link may fill up while the write is arriving.
     fn pacer(&self, length: u32, origin: Origin) -> impl FnMut() {
-        let needs_turn = move || needs_turn(length as usize, origin, &self.congestion);
-        let mut turn = None;
+        let needs_permit = move || needs_permit(length as usize, origin, &self.congestion);
+        let mut permit = None;
         move || {
-            if needs_turn() {
-                turn.get_or_insert_with(|| self.congestion.inbound.take(needs_turn));
+            if needs_permit() {
+                permit.get_or_insert_with(|| self.congestion.inbound.take(needs_permit));
             }
         }
     }
@@ -236,14 +245,14 @@ impl Server {
     fn send_verified(
         &self,
         lane: &mut Lane,
-        slot: &Arc<Slot>,
+        handle: &Arc<ReplicaHandle>,
         chunk: ChunkId,
         pinned: &Pinned,
         data: Data,
     ) -> io::Result<()> {
         let outcome =
-            slot.read_or_repair(chunk, data.version, pinned, data.offset..data.offset + data.length);
-        lane.set_deadline(Instant::now() + LONGEST_WAIT);
+            handle.read_or_repair(chunk, data.version, pinned, data.offset..data.offset + data.length);
+        lane.set_deadline(Instant::now() + MAX_WAIT);
         match outcome {
             Ok(payload) => {
                 lane.queue(&Response::Data(Data { checksums: payload.checksums().to_vec(), ..data }))?;
@@ -271,12 +280,12 @@ impl Server {
         mut after: Option<ChunkId>,
         limit: u32,
     ) -> Result<Vec<ChunkId>, Refusal> {
-        let slot = self.route(route).ok_or(Refusal::Unavailable)?;
-        let _admitted = self.admit_reader(&slot.target, sender)?;
+        let handle = self.route(route).ok_or(Refusal::Unavailable)?;
+        let _admitted = self.admit_reader(&handle.target, sender)?;
         loop {
-            slot.may_serve(route.version)?;
-            let page = slot.target.drive.list(route.chain, after, limit.clamp(1, MAX_LISTED) as usize);
-            let page = slot.target.check(page).ok_or(Refusal::Unavailable)?;
+            handle.may_serve(route.version)?;
+            let page = handle.target.drive.list(route.chain, after, limit.clamp(1, MAX_LISTED) as usize);
+            let page = handle.target.check(page).ok_or(Refusal::Unavailable)?;
             after = page.last().map(|(chunk, _)| *chunk);
             let live: Vec<_> =
                 page.into_iter().filter(|(_, state)| !state.deleted).map(|(chunk, _)| chunk).collect();
@@ -292,15 +301,15 @@ fn send_unverified(
     lane: &mut Lane,
     mut reader: Reader<'_>,
     data: Data,
-    turn: Option<&FairMutex<()>>,
+    permit: Option<&FairMutex<()>>,
 ) -> io::Result<Option<Loan>> {
-    // A client that sent its receipt early could see what the memory holds next, which may be any volume's data.
+    // A client that sent its acknowledgement early could see what the memory holds next, which may be any volume's data.
     let lends = lane.would_lend(data.length as usize) && lane.peer().scope.may_read_everything();
     let (checksums, was_cached) = (reader.checksums(), reader.is_cached());
-    lane.queue(&Response::Data(Data { checksums, was_cached, wants_receipt: lends, ..data }))?;
+    lane.queue(&Response::Data(Data { checksums, was_cached, wants_ack: lends, ..data }))?;
     let sent = loop {
-        lane.set_deadline(Instant::now() + LONGEST_WAIT);
-        let sent = send_part(lane, reader.part(), lends, turn);
+        lane.set_deadline(Instant::now() + MAX_WAIT);
+        let sent = send_part(lane, reader.part(), lends, permit);
         if sent.is_err() || !reader.advance() {
             break sent;
         }
@@ -313,31 +322,31 @@ fn send_unverified(
 }
 
 /// No drive holds back the readers of a hot chunk, so hundreds would be runnable at once, and each step of a write would
-/// wait for a processor behind them. They wait for their `turn` instead, and do not hold it while the socket is full.
-fn send_part(lane: &mut Lane, part: Part<'_>, lends: bool, turn: Option<&FairMutex<()>>) -> io::Result<()> {
+/// wait for a processor behind them. They wait for their `permit` instead, and do not hold it while the socket is full.
+fn send_part(lane: &mut Lane, part: Part<'_>, lends: bool, permit: Option<&FairMutex<()>>) -> io::Result<()> {
     let Part { mut lendable, copied } = part;
     let mut to_copy = if lends { Vec::new() } else { std::mem::take(&mut lendable) };
     to_copy.push(IoSlice::new(copied));
     let (mut to_lend, mut to_copy) = (&mut lendable[..], &mut to_copy[..]);
-    let mut turn = turn.map(FairMutex::lock);
+    let mut permit = permit.map(FairMutex::lock);
     while !((to_lend.is_empty() || lane.try_lend_slices(&mut to_lend)?)
         && lane.try_send_slices(&mut to_copy)?)
     {
-        drop(turn.take());
+        drop(permit.take());
         lane.wait_until_writable()?;
     }
     Ok(())
 }
 
 fn answer_operator(lane: &mut Lane, outcome: Result<Option<BayInfo>, String>) -> io::Result<()> {
-    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.set_deadline(Instant::now() + MAX_WAIT);
     lane.send(&Response::Bay(outcome))
 }
 
 /// For a client that reaches this member but not the head.
 fn relay(
     lane: &mut Lane,
-    slot: &Slot,
+    handle: &ReplicaHandle,
     head: Member,
     route: Route,
     write: Write,
@@ -348,10 +357,10 @@ fn relay(
         write,
         checksums: payload.checksums().to_vec(),
     };
-    let response = slot.exchange(head.address, route.version, |lane| lane.queue(&request), &payload, None);
+    let response = handle.exchange(head.address, route.version, |lane| lane.queue(&request), &payload, None);
     // A client that does not read its answer must not keep the memory.
     drop(payload);
-    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.set_deadline(Instant::now() + MAX_WAIT);
     lane.send(&response.unwrap_or(Response::Refused(Refusal::Unavailable)))
 }
 
@@ -364,18 +373,16 @@ fn wait(
 ) -> io::Result<Answer> {
     let began = Instant::now();
     let answer = loop {
-        match answers.recv_timeout(PATIENCE) {
+        match answers.recv_timeout(TIMEOUT) {
             Ok(answer) => break answer,
             Err(_) if lane.readable_within(Duration::ZERO) => {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.stretch(LONGEST_WAIT) => {
-                when_late()
-            }
+            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.stretch(MAX_WAIT) => when_late(),
             Err(_) => break Answer::Refused(Refusal::Unavailable),
         }
     };
-    lane.set_deadline(Instant::now() + LONGEST_WAIT);
+    lane.set_deadline(Instant::now() + MAX_WAIT);
     Ok(answer)
 }
 

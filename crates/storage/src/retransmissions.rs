@@ -17,7 +17,7 @@ const WINDOW: Duration = Duration::from_secs(2);
 /// Counts that are closer together than this share an entry.
 const RESOLUTION: Duration = Duration::from_millis(100);
 /// Keeps heartbeats small. A transfer that is held up is counted again and again, so it is among the most recent.
-const MOST_REPORTED: usize = 16;
+const MAX_REPORTED: usize = 16;
 
 #[derive(Default)]
 pub struct Retransmissions {
@@ -50,7 +50,7 @@ impl Retransmissions {
             !counts.is_empty()
         });
         totals.sort_unstable_by_key(|&(at, ..)| Reverse(at));
-        totals.into_iter().take(MOST_REPORTED).map(|(_, neighbour, total)| (neighbour, total)).collect()
+        totals.into_iter().take(MAX_REPORTED).map(|(_, neighbour, total)| (neighbour, total)).collect()
     }
 }
 

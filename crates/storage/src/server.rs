@@ -6,17 +6,17 @@ use std::time::{Duration, Instant};
 
 use catena_types::{ChainId, ChainVersion, Moment, TargetId};
 use catena_wire::manager::{Manager, Request, Response};
-use catena_wire::{Endpoint, Leader};
+use catena_wire::{Endpoint, LeaderClient};
 use parking_lot::Mutex;
 
 use crate::Config;
 use crate::admission::Admission;
 use crate::bays::Bays;
 use crate::congestion::Congestion;
-use crate::heartbeat::Nudge;
+use crate::heartbeat::HeartbeatTrigger;
 use crate::metrics::Metrics;
-use crate::peers::Peers;
-use crate::slot::Slot;
+use crate::replica::ReplicaHandle;
+use crate::replica::peers::Peers;
 use crate::target::Target;
 
 const TEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -26,7 +26,7 @@ const ASK_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Server {
     pub config: Config,
     pub endpoint: Endpoint,
-    pub nudge: Nudge,
+    pub heartbeat_trigger: HeartbeatTrigger,
     pub admission: Admission,
     /// Those that bytes are being sent to. They share one link, whichever drives they read.
     pub readers: AtomicU32,
@@ -45,7 +45,7 @@ impl Server {
         Ok(Self {
             congestion: peers.congestion.clone(),
             peers,
-            nudge: Nudge::default(),
+            heartbeat_trigger: HeartbeatTrigger::default(),
             admission: Admission::default(),
             readers: 0.into(),
             metrics: Metrics::default(),
@@ -70,45 +70,52 @@ impl Server {
     }
 
     /// A sender that knows a newer chain version than the replica does brings the next heartbeat forward.
-    pub fn find(&self, target: TargetId, chain: ChainId, version: ChainVersion) -> Option<Arc<Slot>> {
-        let slot = self.target(target)?.slot(chain);
-        if slot.as_ref().is_none_or(|slot| slot.chain().version < version) {
-            self.nudge.send();
+    pub fn find(
+        &self,
+        target: TargetId,
+        chain: ChainId,
+        version: ChainVersion,
+    ) -> Option<Arc<ReplicaHandle>> {
+        let handle = self.target(target)?.replica(chain);
+        if handle.as_ref().is_none_or(|handle| handle.chain().version < version) {
+            self.heartbeat_trigger.send();
         }
-        slot
+        handle
     }
 
     /// Brings back drives that have failed. One whose index is damaged cannot say what it holds, so it starts over as a
     /// new, empty target and is filled again. That destroys its data, and so waits until no chain is short of a holder.
     pub fn tend_drives(&self) -> ! {
-        let manager = Leader::<Manager>::new(&self.endpoint, &self.config.managers);
+        let manager = LeaderClient::<Manager>::new(&self.endpoint, &self.config.managers);
         let mut ask_at = Instant::now();
         loop {
             let may_ask = Instant::now() >= ask_at;
             if may_ask {
                 ask_at = Instant::now() + ASK_INTERVAL;
-                self.condemn_worn_drives(&manager);
+                self.reformat_damaged_drives(&manager);
             }
             self.bays.tend(|| may_ask && every_chain_is_served(&manager));
             std::thread::sleep(TEND_INTERVAL);
         }
     }
 
-    fn condemn_worn_drives(&self, manager: &Leader<Manager>) {
-        for (_, target) in self.targets().filter(|(_, it)| it.is_worn.load(Relaxed) && !it.has_failed()) {
-            if matches!(ask(manager, &Request::Condemn(target.id)), Some(Response::Done)) {
-                target.drive.condemn();
+    fn reformat_damaged_drives(&self, manager: &LeaderClient<Manager>) {
+        for (_, target) in
+            self.targets().filter(|(_, it)| it.has_lost_index_sectors.load(Relaxed) && !it.has_failed())
+        {
+            if matches!(ask(manager, &Request::AskToReformat(target.id)), Some(Response::Done)) {
+                target.drive.mark_damaged();
             }
         }
     }
 }
 
-fn ask(manager: &Leader<Manager>, request: &Request) -> Option<Response> {
+fn ask(manager: &LeaderClient<Manager>, request: &Request) -> Option<Response> {
     let limit = Duration::from_secs(2);
     manager.call_blocking(request, limit, Instant::now() + limit).ok()
 }
 
-fn every_chain_is_served(manager: &Leader<Manager>) -> bool {
+fn every_chain_is_served(manager: &LeaderClient<Manager>) -> bool {
     let status = ask(manager, &Request::Status);
     matches!(status, Some(Response::Status(status)) if status.unavailable.is_empty() && status.unproven.is_empty())
 }

@@ -1,17 +1,17 @@
 //! The timing rules of an election, free of I/O.
 //!
-//! The store holds a *pulse* for each role, whose revision changes whenever the leader renews. A renewal
+//! The store holds a *renewal record* for each role, whose revision changes whenever the leader renews. A renewal
 //! succeeds only while the leader's term is current. A standby claims the next term by compare-and-swap on
-//! the pulse's revision.
+//! the renewal record's revision.
 //!
 //! Why two leaders are never valid at once: the leader counts [`VALIDITY`] from when it *asked* to renew,
-//! which is before the pulse changed. A standby counts [`SILENCE`] from when it *saw* that pulse, which is
+//! which is before the renewal record changed. A standby counts [`SILENCE`] from when it *saw* that renewal record, which is
 //! after. The claim fails if there has been a later renewal, and renewals fail after the claim. So it is
 //! enough that no clock runs more than a seventh faster than another.
 //!
-//! A leader may hand out leases that outlast its term. It times them from its [anchor](Tenure::anchor), the moment
-//! at which it asked for its last renewal. Each pulse carries the leader's clock, and replaces only an earlier one.
-//! So a standby can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last pulse
+//! A leader may hand out leases that outlast its term. It times them from its [anchor](LeaderLease::anchor), the moment
+//! at which it asked for its last renewal. Each renewal record carries the leader's clock, and replaces only an earlier one.
+//! So a standby can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last renewal record
 //! seconds late.
 
 use std::time::Duration;
@@ -25,20 +25,20 @@ pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a leader may act after asking for a renewal that succeeded.
 pub const VALIDITY: Duration = Duration::from_millis(700);
 
-/// How long a standby must watch an unchanged pulse before it claims the next term.
+/// How long a standby must watch an unchanged renewal record before it claims the next term.
 pub const SILENCE: Duration = Duration::from_millis(800);
 
 /// The most that the time between two looks counts for. While the store was away, the leader could not
 /// renew however healthy it was, so that time is not held against it.
-const LONGEST_COUNTED_GAP: Duration = Duration::from_millis(150);
+const MAX_COUNTED_GAP: Duration = Duration::from_millis(150);
 
 /// A leader that has heard nothing from the store for this long stops renewing, and only asks whether it
 /// still leads. Renewals that arrive but go unanswered would keep the standby out and make nobody valid.
-const DEAFNESS: Duration = Duration::from_millis(350);
+const MAX_UNHEARD: Duration = Duration::from_millis(350);
 
 /// What a renewal writes. One term's stamps are all from one clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Stamp {
+pub struct RenewalTime {
     pub term: u64,
     pub asked: Moment,
 }
@@ -50,12 +50,12 @@ fn stretched(span: Duration) -> Duration {
 
 /// A leader's right to act.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tenure {
+pub struct LeaderLease {
     valid_until: Moment,
     heard_at: Moment,
 }
 
-impl Tenure {
+impl LeaderLease {
     /// A renewal that was sent at `asked` has succeeded.
     pub fn renewed(&mut self, asked: Moment) {
         self.valid_until = self.valid_until.max(asked + VALIDITY);
@@ -67,7 +67,7 @@ impl Tenure {
     }
 
     pub fn may_renew(self, now: Moment) -> bool {
-        now - self.heard_at < DEAFNESS
+        now - self.heard_at < MAX_UNHEARD
     }
 
     pub fn is_valid(self, now: Moment) -> bool {
@@ -83,40 +83,44 @@ impl Tenure {
     }
 }
 
-/// A standby's view of the pulse.
+/// A standby's view of the renewal record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Watch {
     last_look: Option<(u64, Moment)>,
     silence: Duration,
-    /// The last pulse's stamp, and a moment on this clock by which it had been asked for.
-    dated: Option<(Stamp, Moment)>,
+    /// The last renewal record's stamp, and a moment on this clock by which it had been asked for.
+    dated: Option<(RenewalTime, Moment)>,
 }
 
 impl Watch {
-    /// Takes the pulse's revision and stamp from an answer that arrived at `now`. Returns whether the standby may
+    /// Takes the renewal record's revision and stamp from an answer that arrived at `now`. Returns whether the standby may
     /// claim the next term, on condition that the revision is still the same.
-    pub fn saw(&mut self, pulse: u64, stamp: Option<Stamp>, now: Moment) -> bool {
-        self.dated = stamp.map(|stamp| (stamp, self.date(stamp, now)));
-        self.silence = match self.last_look.replace((pulse, now)) {
-            Some((last, then)) if last == pulse => self.silence + (now - then).min(LONGEST_COUNTED_GAP),
+    pub fn saw(&mut self, renewal_revision: u64, renewal_time: Option<RenewalTime>, now: Moment) -> bool {
+        self.dated = renewal_time.map(|renewal_time| (renewal_time, self.date(renewal_time, now)));
+        self.silence = match self.last_look.replace((renewal_revision, now)) {
+            Some((last, then)) if last == renewal_revision => {
+                self.silence + (now - then).min(MAX_COUNTED_GAP)
+            }
             _ => Duration::ZERO,
         };
         self.silence >= SILENCE
     }
 
     /// A stamp was asked for before it was seen, and as long after an earlier one as the two say.
-    fn date(&self, stamp: Stamp, now: Moment) -> Moment {
+    fn date(&self, renewal_time: RenewalTime, now: Moment) -> Moment {
         match (self.dated, self.last_look) {
-            (Some((earlier, by)), _) if earlier == stamp => by,
-            (Some((earlier, by)), Some((_, looked))) if earlier.term == stamp.term && earlier < stamp => {
+            (Some((earlier, by)), _) if earlier == renewal_time => by,
+            (Some((earlier, by)), Some((_, looked)))
+                if earlier.term == renewal_time.term && earlier < renewal_time =>
+            {
                 // Never before the last look, so that a clock that once stood still leaves no lasting error.
-                (by + stretched(stamp.asked - earlier.asked).min(now - by)).max(looked)
+                (by + stretched(renewal_time.asked - earlier.asked).min(now - by)).max(looked)
             }
             _ => now,
         }
     }
 
-    /// No earlier leader's anchor was later than this. A claim on the last pulse that was seen has succeeded by `now`.
+    /// No earlier leader's anchor was later than this. A claim on the last renewal record that was seen has succeeded by `now`.
     pub fn last_anchor(&self, now: Moment) -> Moment {
         self.dated.map_or(now, |(_, by)| by)
     }
@@ -131,12 +135,12 @@ mod tests {
     }
 
     #[test]
-    fn a_standby_claims_only_after_the_leader_has_lapsed() {
-        let (mut tenure, mut watch) = (Tenure::default(), Watch::default());
-        tenure.renewed(at(0));
-        let claim_ms = (0..).step_by(100).find(|&ms| watch.saw(7, None, at(ms))).unwrap();
-        assert_eq!(claim_ms, 800);
-        assert!(tenure.is_valid(at(699)) && !tenure.is_valid(at(700)));
+    fn a_standby_claims_only_after_the_leader_has_expired() {
+        let (mut leader_lease, mut watch) = (LeaderLease::default(), Watch::default());
+        leader_lease.renewed(at(0));
+        let acquire_ms = (0..).step_by(100).find(|&ms| watch.saw(7, None, at(ms))).unwrap();
+        assert_eq!(acquire_ms, 800);
+        assert!(leader_lease.is_valid(at(699)) && !leader_lease.is_valid(at(700)));
     }
 
     #[test]
@@ -153,24 +157,24 @@ mod tests {
 
     #[test]
     fn a_leader_that_hears_nothing_stops_renewing_until_it_does() {
-        let mut tenure = Tenure::default();
-        tenure.heard(at(1000));
-        assert!(tenure.may_renew(at(1300)) && !tenure.may_renew(at(1400)));
-        tenure.heard(at(60_000));
-        assert!(tenure.may_renew(at(60_100)) && !tenure.is_valid(at(60_100)));
+        let mut leader_lease = LeaderLease::default();
+        leader_lease.heard(at(1000));
+        assert!(leader_lease.may_renew(at(1300)) && !leader_lease.may_renew(at(1400)));
+        leader_lease.heard(at(60_000));
+        assert!(leader_lease.may_renew(at(60_100)) && !leader_lease.is_valid(at(60_100)));
     }
 
     #[test]
     fn a_pulse_that_is_seen_late_is_dated_by_the_leaders_clock() {
-        let (mut tenure, mut watch) = (Tenure::default(), Watch::default());
-        let stamp = |term, ms| Some(Stamp { term, asked: at(ms) });
-        watch.saw(1, stamp(1, 50_000), at(10));
-        watch.saw(2, stamp(1, 50_070), at(900));
-        tenure.renewed(at(50_070));
-        assert_eq!([50_100, 50_600].map(|ms| tenure.anchor(at(ms))), [at(50_070); 2]);
+        let (mut leader_lease, mut watch) = (LeaderLease::default(), Watch::default());
+        let renewal_time = |term, ms| Some(RenewalTime { term, asked: at(ms) });
+        watch.saw(1, renewal_time(1, 50_000), at(10));
+        watch.saw(2, renewal_time(1, 50_070), at(900));
+        leader_lease.renewed(at(50_070));
+        assert_eq!([50_100, 50_600].map(|ms| leader_lease.anchor(at(ms))), [at(50_070); 2]);
         assert_eq!(watch.last_anchor(at(1700)), at(90));
 
-        watch.saw(3, stamp(2, 50_080), at(1800));
+        watch.saw(3, renewal_time(2, 50_080), at(1800));
         assert_eq!(watch.last_anchor(at(2600)), at(1800));
         watch.saw(4, None, at(1900));
         assert_eq!(watch.last_anchor(at(2700)), at(2700));
@@ -178,9 +182,9 @@ mod tests {
 
     #[test]
     fn a_late_answer_to_an_old_renewal_shortens_nothing() {
-        let mut tenure = Tenure::default();
-        tenure.renewed(at(500));
-        tenure.renewed(at(100));
-        assert!(tenure.is_valid(at(1199)));
+        let mut leader_lease = LeaderLease::default();
+        leader_lease.renewed(at(500));
+        leader_lease.renewed(at(100));
+        assert!(leader_lease.is_valid(at(1199)));
     }
 }

@@ -18,23 +18,23 @@ use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefini
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::spawn_blocking;
 
-use crate::journal::{self, Journal, Stamp};
-use crate::leader::Standing;
+use crate::journal::{self, Journal, Salt};
+use crate::leader::LeaderState;
 use crate::{Backend, Batch, Deposed, Entry, Expired, Leader, key_after};
 
 const TERMS: TableDefinition<&str, u64> = TableDefinition::new("terms");
-const STAMP: TableDefinition<(), Stamp> = TableDefinition::new("stamp");
+const SALT: TableDefinition<(), Salt> = TableDefinition::new("stamp");
 const PAGE_KEYS: usize = 4096;
 const CACHE_BYTES: usize = 64 << 20;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 type Bytes = &'static [u8];
-type Office = Arc<tokio::sync::Mutex<()>>;
+type LeaderLock = Arc<tokio::sync::Mutex<()>>;
 
 pub struct Directory {
     path: PathBuf,
     files: Mutex<Option<Files>>,
-    offices: Mutex<HashMap<String, Office>>,
+    leader_locks: Mutex<HashMap<String, LeaderLock>>,
     _lock: File,
 }
 
@@ -46,8 +46,12 @@ impl Directory {
         lock.try_lock()
             .context("another process has it: give each its own directory, or use etcd for standbys")
             .with_context(context)?;
-        let directory =
-            Self { path: path.to_owned(), files: Mutex::default(), offices: Mutex::default(), _lock: lock };
+        let directory = Self {
+            path: path.to_owned(),
+            files: Mutex::default(),
+            leader_locks: Mutex::default(),
+            _lock: lock,
+        };
         directory.with_files(|_| Ok(())).with_context(context)?;
         // The names that lead to the file must be as durable as what is committed to it.
         for ancestor in fs::canonicalize(path)?.ancestors().take(2) {
@@ -57,15 +61,15 @@ impl Directory {
     }
 
     pub fn role(self: &Arc<Self>, name: &str) -> Role {
-        let office = self.offices.lock().entry(name.to_owned()).or_default().clone();
-        Role { directory: self.clone(), table: format!("role/{name}").into(), office }
+        let leader_lock = self.leader_locks.lock().entry(name.to_owned()).or_default().clone();
+        Role { directory: self.clone(), table: format!("role/{name}").into(), leader_lock }
     }
 
     fn with_files<T>(&self, work: impl FnOnce(&mut Files) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut slot = self.files.lock();
-        let mut files = slot.take().map_or_else(|| Files::open(&self.path), Ok)?;
+        let mut guard = self.files.lock();
+        let mut files = guard.take().map_or_else(|| Files::open(&self.path), Ok)?;
         let value = work(&mut files)?;
-        *slot = Some(files);
+        *guard = Some(files);
         Ok(value)
     }
 }
@@ -79,12 +83,12 @@ impl Files {
     fn open(directory: &Path) -> anyhow::Result<Self> {
         let database =
             Database::builder().set_cache_size(CACHE_BYTES).create(directory.join("store.redb"))?;
-        let stamp = match database.begin_read()?.open_table(STAMP) {
+        let salt = match database.begin_read()?.open_table(SALT) {
             Err(TableError::TableDoesNotExist(_)) => None,
-            table => table?.get(())?.map(|stamp| stamp.value()),
+            table => table?.get(())?.map(|salt| salt.value()),
         };
         let path = directory.join("journal");
-        let journal = stamp.map_or_else(|| Journal::create(&path), |stamp| Journal::recover(&path, stamp))?;
+        let journal = salt.map_or_else(|| Journal::create(&path), |salt| Journal::recover(&path, salt))?;
         let mut files = Self { database, journal };
         files.empty_journal()?;
         Ok(files)
@@ -103,7 +107,7 @@ impl Files {
     }
 
     fn empty_journal(&mut self) -> anyhow::Result<()> {
-        let (transaction, stamp) = (self.database.begin_write()?, rand::random());
+        let (transaction, salt) = (self.database.begin_write()?, rand::random());
         for entries in self.journal.entries().chunk_by(|one, next| one.table == next.table) {
             let mut table =
                 transaction.open_table(TableDefinition::<Bytes, Bytes>::new(&entries[0].table))?;
@@ -114,9 +118,9 @@ impl Files {
                 };
             }
         }
-        transaction.open_table(STAMP)?.insert((), stamp)?;
+        transaction.open_table(SALT)?.insert((), salt)?;
         transaction.commit()?;
-        self.journal.restart(stamp);
+        self.journal.restart(salt);
         Ok(())
     }
 }
@@ -125,19 +129,19 @@ impl Files {
 pub struct Role {
     directory: Arc<Directory>,
     table: Arc<str>,
-    office: Office,
+    leader_lock: LeaderLock,
 }
 
 impl Role {
-    pub async fn campaign(&self, least_term: u64) -> Leader {
-        let office = self.office.clone().lock_owned().await;
+    pub async fn campaign(&self, min_term: u64) -> Leader {
+        let leader_lock = self.leader_lock.clone().lock_owned().await;
         loop {
-            if let Some(term) = self.run(move |role, files| role.next_term(files, least_term)).await {
-                let committer = Committer { role: self.clone(), office: Some(office) };
+            if let Some(term) = self.run(move |role, files| role.next_term(files, min_term)).await {
+                let committer = Committer { role: self.clone(), leader_lock: Some(leader_lock) };
                 return Leader::new(
                     term,
                     Moment::now(),
-                    watch::Sender::new(Standing::Unopposed),
+                    watch::Sender::new(LeaderState::Unopposed),
                     Backend::Embedded(committer),
                 );
             }
@@ -156,10 +160,10 @@ impl Role {
         files.commit(journal::Entry { table: self.table.to_string(), batch })
     }
 
-    fn next_term(&self, files: &mut Files, least_term: u64) -> anyhow::Result<u64> {
+    fn next_term(&self, files: &mut Files, min_term: u64) -> anyhow::Result<u64> {
         let transaction = files.database.begin_write()?;
         let mut terms = transaction.open_table(TERMS)?;
-        let term = least_term.max(terms.get(&*self.table)?.map_or(0, |term| term.value()) + 1);
+        let term = min_term.max(terms.get(&*self.table)?.map_or(0, |term| term.value()) + 1);
         terms.insert(&*self.table, term)?;
         drop(terms);
         transaction.commit()?;
@@ -187,7 +191,7 @@ impl Role {
 
 pub struct Committer {
     role: Role,
-    office: Option<OwnedMutexGuard<()>>,
+    leader_lock: Option<OwnedMutexGuard<()>>,
 }
 
 impl Committer {
@@ -200,7 +204,7 @@ impl Committer {
     }
 
     pub fn vacate(&mut self) {
-        self.office = None;
+        self.leader_lock = None;
     }
 }
 

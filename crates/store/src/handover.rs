@@ -1,7 +1,7 @@
 //! When a leader hands its term to a standby that more of its users can reach. Free of I/O.
 //!
 //! Every node that depends on a leader (a *user*) checks in with the leader and its standbys, and says which of them
-//! it can reach ([`catena_wire::CheckIn`]). Each of them keeps a [`Census`] of those check-ins.
+//! it can reach ([`catena_wire::CheckIn`]). Each of them keeps a [`CheckIns`] of those check-ins.
 //!
 //! 1. A standby counts the users that reach it but not the leader. If there are any, it writes that count to the
 //!    store as its [`Bid`], again and again while it holds.
@@ -18,12 +18,12 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use catena_types::sabotage::Bug;
-use catena_wire::{CandidateId, CheckIn, LinkQuality, Receipt};
+use catena_wire::{CandidateId, CheckIn, CheckInAck, LinkQuality};
 
 /// The time between one user's check-ins grows with the number of users, within these bounds.
 const INTERVAL_PER_USER: Duration = Duration::from_micros(333);
-const SHORTEST_INTERVAL: Duration = Duration::from_millis(250);
-pub(crate) const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to the interval wherever every user must have had time to check in.
 const SLACK: Duration = Duration::from_millis(250);
 const MAX_USERS: usize = 100_000;
@@ -34,7 +34,7 @@ const BID_LIFETIME: Duration = Duration::from_secs(1);
 /// A leader that is outbid this soon after its election has been no improvement on its predecessor.
 const SHORT_TERM: Duration = Duration::from_secs(3);
 /// Each short term in a row doubles the time for which a bid must stand, up to this many times.
-const MOST_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
 
 /// Whose check-in it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +48,7 @@ pub enum UserKind {
 
 /// The latest check-in of each user with one candidate.
 #[derive(Clone, Debug)]
-pub struct Census {
+pub struct CheckIns {
     candidate: CandidateId,
     users: BTreeMap<SocketAddr, User>,
     pruned_at: Moment,
@@ -67,17 +67,23 @@ impl User {
     }
 }
 
-impl Census {
+impl CheckIns {
     pub fn new(candidate: CandidateId) -> Self {
         Self { candidate, users: BTreeMap::new(), pruned_at: Moment::ZERO }
     }
 
     /// Records a check-in. A guest's machine counts once, however many connections it opens.
-    pub fn hear(&mut self, mut from: SocketAddr, kind: UserKind, check_in: CheckIn, now: Moment) -> Receipt {
+    pub fn hear(
+        &mut self,
+        mut from: SocketAddr,
+        kind: UserKind,
+        check_in: CheckIn,
+        now: Moment,
+    ) -> CheckInAck {
         if kind == UserKind::Guest {
             from.set_port(0);
         }
-        if now - self.pruned_at >= LONGEST_INTERVAL {
+        if now - self.pruned_at >= MAX_INTERVAL {
             let lifetime = self.lifetime();
             self.users.retain(|_, user| now - user.heard_at < lifetime);
             self.pruned_at = now;
@@ -86,7 +92,7 @@ impl Census {
         if has_room && check_in.reaches.len() <= MAX_CANDIDATES_LISTED {
             self.users.insert(from, User { kind, check_in, heard_at: now });
         }
-        Receipt { candidate: self.candidate, interval: self.interval() }
+        CheckInAck { candidate: self.candidate, interval: self.interval() }
     }
 
     /// For a standby: how many users reach it but not the leader, if that is evidence against the leader.
@@ -124,7 +130,7 @@ impl Census {
     }
 
     fn interval(&self) -> Duration {
-        (INTERVAL_PER_USER * self.users.len() as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
+        (INTERVAL_PER_USER * self.users.len() as u32).clamp(MIN_INTERVAL, MAX_INTERVAL)
     }
 
     fn lifetime(&self) -> Duration {
@@ -169,7 +175,7 @@ pub enum Verdict {
 
 /// A leader's view of the bids against it. It outlasts the term, to slow down leaders that trade places.
 #[derive(Clone, Debug, Default)]
-pub struct Contest {
+pub struct BidTracker {
     term_began: Moment,
     short_terms: u32,
     bidders: BTreeMap<CandidateId, Bidder>,
@@ -182,14 +188,14 @@ struct Bidder {
     ahead_since: Option<Moment>,
 }
 
-impl Contest {
+impl BidTracker {
     pub fn begin_term(&mut self, now: Moment) {
         self.term_began = now;
         self.bidders.clear();
     }
 
     /// Takes all the bids of this term, as the store has just given them.
-    pub fn judge(&mut self, bids: &[Bid], census: &Census, now: Moment) -> Verdict {
+    pub fn judge(&mut self, bids: &[Bid], check_ins: &CheckIns, now: Moment) -> Verdict {
         let mut leading = None;
         for bid in bids.iter().filter(|_| !Bug::BidsIgnored.is_on()) {
             let bidder = self.bidders.entry(bid.standby).or_default();
@@ -197,7 +203,7 @@ impl Contest {
             if is_repeated {
                 bidder.repeated_at = now;
             }
-            let is_ahead = now - bidder.repeated_at < BID_LIFETIME && is_clearly_better(bid, census, now);
+            let is_ahead = now - bidder.repeated_at < BID_LIFETIME && is_clearly_better(bid, check_ins, now);
             bidder.ahead_since = is_ahead.then(|| bidder.ahead_since.unwrap_or(now));
             let rank = |since| (is_repeated, bid.stranded_users, since, bid.standby);
             leading = leading.max(bidder.ahead_since.map(rank));
@@ -206,8 +212,8 @@ impl Contest {
 
         // Within one interval the users that the standby would leave behind have said so too.
         let is_short = ahead_since - self.term_began < SHORT_TERM;
-        let doublings = if is_short { self.short_terms.min(MOST_DOUBLINGS) } else { 0 };
-        if !is_repeated || now - ahead_since < (census.interval() + SLACK) * (1 << doublings) {
+        let doublings = if is_short { self.short_terms.min(MAX_DOUBLINGS) } else { 0 };
+        if !is_repeated || now - ahead_since < (check_ins.interval() + SLACK) * (1 << doublings) {
             return Verdict::Outbid;
         }
         self.short_terms = if is_short { self.short_terms + 1 } else { 0 };
@@ -215,8 +221,8 @@ impl Contest {
     }
 }
 
-fn is_clearly_better(bid: &Bid, census: &Census, now: Moment) -> bool {
-    let left_behind = u64::from(census.left_behind_by(bid.standby, now));
+fn is_clearly_better(bid: &Bid, check_ins: &CheckIns, now: Moment) -> bool {
+    let left_behind = u64::from(check_ins.left_behind_by(bid.standby, now));
     2 * u64::from(bid.stranded_users) > 3 * left_behind || Bug::OwnUsersUncounted.is_on()
 }
 
@@ -232,24 +238,24 @@ mod tests {
     }
 
     /// One user for each entry, which lists the candidates that it reaches.
-    fn census(
+    fn check_ins(
         of: CandidateId,
         users: &[&[CandidateId]],
         kind: UserKind,
         link: LinkQuality,
         ms: u64,
-    ) -> Census {
-        let mut census = Census::new(of);
+    ) -> CheckIns {
+        let mut check_ins = CheckIns::new(of);
         for (index, reaches) in users.iter().enumerate() {
             let from = SocketAddr::from(([10, 0, 0, index as u8], 1));
-            census.hear(from, kind, CheckIn { reaches: reaches.to_vec(), link }, at(ms));
+            check_ins.hear(from, kind, CheckIn { reaches: reaches.to_vec(), link }, at(ms));
         }
-        census
+        check_ins
     }
 
     /// How long the leader holds out against a bid that is repeated from `from_ms` on.
     fn holds_out_ms(
-        contest: &mut Contest,
+        bid_tracker: &mut BidTracker,
         stranded_users: u32,
         left_behind: usize,
         from_ms: u64,
@@ -257,9 +263,9 @@ mod tests {
         (0..60_000).step_by(100).find(|waited| {
             let ms = from_ms + waited;
             let users = vec![&[LEADER][..]; left_behind];
-            let census = census(LEADER, &users, UserKind::Client, LinkQuality::Clean, ms);
+            let check_ins = check_ins(LEADER, &users, UserKind::Client, LinkQuality::Clean, ms);
             let bid = Bid { standby: STANDBY, stranded_users, revision: ms + 1 };
-            contest.judge(&[bid], &census, at(ms)) == Verdict::HandOver(STANDBY)
+            bid_tracker.judge(&[bid], &check_ins, at(ms)) == Verdict::HandOver(STANDBY)
         })
     }
 
@@ -267,7 +273,7 @@ mod tests {
     fn one_user_is_believed_only_over_a_clean_link_and_half_of_them_over_any() {
         use {LinkQuality::*, UserKind::*};
         let (stranded, served): (&[_], &[_]) = (&[STANDBY], &[LEADER, STANDBY]);
-        let bid = |users: &[_], kind, link| census(STANDBY, users, kind, link, 0).bid(LEADER, at(100));
+        let bid = |users: &[_], kind, link| check_ins(STANDBY, users, kind, link, 0).bid(LEADER, at(100));
         assert_eq!(bid(&[served, served], Client, Clean), None);
         assert_eq!(bid(&[stranded, served, served], Client, Clean), Some(1));
         assert_eq!(bid(&[stranded, served, served], Server, Lossy), None);
@@ -280,33 +286,34 @@ mod tests {
     #[test]
     fn users_that_have_died_or_do_not_hear_the_standby_count_for_nothing() {
         let bid = |reaches: &[_], ms| {
-            census(STANDBY, &[reaches], UserKind::Server, LinkQuality::Clean, 0).bid(LEADER, at(ms))
+            check_ins(STANDBY, &[reaches], UserKind::Server, LinkQuality::Clean, 0).bid(LEADER, at(ms))
         };
         assert_eq!([bid(&[STANDBY], 0), bid(&[STANDBY], 1000), bid(&[], 0)], [Some(1), None, None]);
     }
 
     #[test]
     fn a_leader_yields_only_to_a_clearly_higher_bid() {
-        let outcome = |stranded, left_behind| holds_out_ms(&mut Contest::default(), stranded, left_behind, 0);
+        let outcome =
+            |stranded, left_behind| holds_out_ms(&mut BidTracker::default(), stranded, left_behind, 0);
         assert_eq!([outcome(1, 0), outcome(4, 2)], [Some(500); 2]);
         assert_eq!([outcome(1, 1), outcome(3, 2), outcome(2, 4)], [None; 3]);
     }
 
     #[test]
     fn a_bid_that_is_not_repeated_moves_nothing() {
-        let (mut contest, census) = (Contest::default(), Census::new(LEADER));
+        let (mut bid_tracker, check_ins) = (BidTracker::default(), CheckIns::new(LEADER));
         let bid = Bid { standby: STANDBY, stranded_users: 9, revision: 7 };
-        let verdicts = [0, 900, 1000].map(|ms| contest.judge(&[bid], &census, at(ms)));
+        let verdicts = [0, 900, 1000].map(|ms| bid_tracker.judge(&[bid], &check_ins, at(ms)));
         assert_eq!(verdicts, [Verdict::Outbid, Verdict::Outbid, Verdict::Stay]);
     }
 
     #[test]
     fn each_short_term_doubles_the_wait_and_a_long_one_ends_that() {
-        let mut contest = Contest::default();
+        let mut bid_tracker = BidTracker::default();
         let waits = [0, 0, 0, 0, 5000, 0].into_iter().enumerate().map(|(term, outbid_after_ms)| {
             let began_ms = term as u64 * 100_000;
-            contest.begin_term(at(began_ms));
-            holds_out_ms(&mut contest, 6, 0, began_ms + outbid_after_ms).unwrap()
+            bid_tracker.begin_term(at(began_ms));
+            holds_out_ms(&mut bid_tracker, 6, 0, began_ms + outbid_after_ms).unwrap()
         });
         assert_eq!(waits.collect::<Vec<_>>(), [500, 1000, 2000, 4000, 500, 500]);
     }

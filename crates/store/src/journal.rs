@@ -18,7 +18,7 @@ const PAGE_BYTES: usize = 4096;
 const FILE_BYTES: usize = 256 * PAGE_BYTES;
 
 /// Random, so that no value left over from an earlier entry can pass for an entry.
-pub type Stamp = u64;
+pub type Salt = u64;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -28,7 +28,7 @@ pub struct Entry {
 
 pub struct Journal {
     file: File,
-    stamp: Stamp,
+    salt: Salt,
     end: usize,
     entries: Vec<Entry>,
 }
@@ -43,21 +43,21 @@ impl Journal {
             .try_for_each(|at| file.write_all_at(&[0; PAGE_BYTES], at))?;
         file.sync_all()?;
         File::open(path.parent().context("the journal has no directory")?)?.sync_all()?;
-        Ok(Self { file, stamp: 0, end: FILE_BYTES, entries: Vec::new() })
+        Ok(Self { file, salt: 0, end: FILE_BYTES, entries: Vec::new() })
     }
 
     /// It has no room until it is [restarted](Self::restart).
-    pub fn recover(path: &Path, stamp: Stamp) -> anyhow::Result<Self> {
+    pub fn recover(path: &Path, salt: Salt) -> anyhow::Result<Self> {
         let bytes = std::fs::read(path).context("cannot read the journal")?;
         ensure!(bytes.len() == FILE_BYTES, "the journal has the wrong length");
         let (mut entries, mut end) = (Vec::new(), 0);
-        while let Some((body, length)) = unseal(&bytes[end..], stamp) {
+        while let Some((body, length)) = unseal(&bytes[end..], salt) {
             entries.push(postcard::from_bytes(body)?);
             end += length;
         }
-        let has_gap = (end..FILE_BYTES).step_by(PAGE_BYTES).any(|at| unseal(&bytes[at..], stamp).is_some());
+        let has_gap = (end..FILE_BYTES).step_by(PAGE_BYTES).any(|at| unseal(&bytes[at..], salt).is_some());
         ensure!(!has_gap, "the journal is damaged at byte {end}");
-        Ok(Self { file: File::options().write(true).open(path)?, stamp, end: FILE_BYTES, entries })
+        Ok(Self { file: File::options().write(true).open(path)?, salt, end: FILE_BYTES, entries })
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -66,7 +66,7 @@ impl Journal {
 
     /// Returns whether the entry is durable. If there was no room, it is so once the database has it.
     pub fn append(&mut self, entry: Entry) -> anyhow::Result<bool> {
-        let sealed = seal(&postcard::to_stdvec(&entry)?, self.stamp)?;
+        let sealed = seal(&postcard::to_stdvec(&entry)?, self.salt)?;
         let fits = self.end + sealed.len() <= FILE_BYTES;
         if fits {
             self.file.write_all_at(&sealed, self.end as u64)?;
@@ -78,22 +78,22 @@ impl Journal {
     }
 
     /// Once the database durably holds every entry, and this stamp.
-    pub fn restart(&mut self, stamp: Stamp) {
-        (self.stamp, self.end) = (stamp, 0);
+    pub fn restart(&mut self, salt: Salt) {
+        (self.salt, self.end) = (salt, 0);
         self.entries.clear();
     }
 }
 
-fn seal(body: &[u8], stamp: Stamp) -> postcard::Result<Vec<u8>> {
-    let mut sealed = postcard::to_stdvec(&(stamp, checksum(body), body))?;
+fn seal(body: &[u8], salt: Salt) -> postcard::Result<Vec<u8>> {
+    let mut sealed = postcard::to_stdvec(&(salt, checksum(body), body))?;
     sealed.resize(sealed.len().next_multiple_of(PAGE_BYTES), 0);
     Ok(sealed)
 }
 
 /// The body of the entry at the start of `bytes`, and the room that it takes.
-fn unseal(bytes: &[u8], stamp: Stamp) -> Option<(&[u8], usize)> {
-    let ((found, sum, body), rest): ((Stamp, u32, &[u8]), _) = postcard::take_from_bytes(bytes).ok()?;
-    (found == stamp && !body.is_empty() && checksum(body) == sum)
+fn unseal(bytes: &[u8], salt: Salt) -> Option<(&[u8], usize)> {
+    let ((found, sum, body), rest): ((Salt, u32, &[u8]), _) = postcard::take_from_bytes(bytes).ok()?;
+    (found == salt && !body.is_empty() && checksum(body) == sum)
         .then(|| (body, (bytes.len() - rest.len()).next_multiple_of(PAGE_BYTES)))
 }
 
@@ -111,8 +111,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("journal");
         let mut journal = Journal::create(&path).unwrap();
-        for (stamp, values) in [(1, &["a", "b", "c", "d"][..]), (2, &["e", "f", "g"])] {
-            journal.restart(stamp);
+        for (salt, values) in [(1, &["a", "b", "c", "d"][..]), (2, &["e", "f", "g"])] {
+            journal.restart(salt);
             values.iter().for_each(|value| assert!(journal.append(entry(value)).unwrap()));
         }
         let recovered = || Journal::recover(&path, 2).map(|journal| journal.entries);

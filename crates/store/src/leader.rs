@@ -7,7 +7,7 @@ use catena_types::Moment;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 
-use crate::election::Tenure;
+use crate::election::LeaderLease;
 use crate::{Backend, Batch, embedded, etcd};
 
 /// The term is over, for good. Forget all that was loaded under it, and campaign again.
@@ -16,17 +16,17 @@ use crate::{Backend, Batch, embedded, etcd};
 pub struct Deposed;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Standing {
-    Elected(Tenure),
+pub(crate) enum LeaderState {
+    Elected(LeaderLease),
     /// The store is locked by this process, so there can be no rival.
     Unopposed,
     Deposed,
 }
 
-impl Standing {
+impl LeaderState {
     fn is_valid(self, now: Moment) -> bool {
         match self {
-            Self::Elected(tenure) => tenure.is_valid(now),
+            Self::Elected(leader_lease) => leader_lease.is_valid(now),
             Self::Unopposed => true,
             Self::Deposed => false,
         }
@@ -37,14 +37,14 @@ pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
 
 /// One term in office. It is renewed by a thread of its own until the last clone is dropped.
 ///
-/// Its validity lapses while the store is away. Unless it is deposed meanwhile it then becomes valid again,
+/// Its validity expires while the store is away. Unless it is deposed meanwhile it then becomes valid again,
 /// and nobody else has written: what it holds in memory is still right.
 #[derive(Clone)]
 pub struct Leader {
     term: u64,
     inherited_anchor: Moment,
-    standing: watch::Receiver<Standing>,
-    verdict: watch::Sender<Standing>,
+    state: watch::Receiver<LeaderState>,
+    verdict: watch::Sender<LeaderState>,
     committer: Arc<Mutex<Committer>>,
     pub(crate) outbid: Arc<AtomicBool>,
 }
@@ -53,13 +53,13 @@ impl Leader {
     pub(crate) fn new(
         term: u64,
         inherited_anchor: Moment,
-        verdict: watch::Sender<Standing>,
+        verdict: watch::Sender<LeaderState>,
         committer: Committer,
     ) -> Self {
         Self {
             term,
             inherited_anchor,
-            standing: verdict.subscribe(),
+            state: verdict.subscribe(),
             verdict,
             committer: Arc::new(Mutex::new(committer)),
             outbid: Arc::default(),
@@ -74,14 +74,14 @@ impl Leader {
     /// Whether nobody else can have been elected by `now`. Cheap. To answer from memory, work the answer
     /// out first, then read the clock, then ask this.
     pub fn is_valid(&self, now: Moment) -> bool {
-        self.standing.borrow().is_valid(now)
+        self.state.borrow().is_valid(now)
     }
 
     /// If it is valid, the moment from which a lease that it grants `now` must be timed.
     pub fn anchor(&self, now: Moment) -> Option<Moment> {
-        match *self.standing.borrow() {
-            standing if !standing.is_valid(now) => None,
-            Standing::Elected(tenure) => Some(tenure.anchor(now)),
+        match *self.state.borrow() {
+            state if !state.is_valid(now) => None,
+            LeaderState::Elected(leader_lease) => Some(leader_lease.anchor(now)),
             _ => Some(now),
         }
     }
@@ -98,22 +98,21 @@ impl Leader {
     }
 
     pub fn is_deposed(&self) -> bool {
-        *self.standing.borrow() == Standing::Deposed
+        *self.state.borrow() == LeaderState::Deposed
     }
 
     /// Waits until the leader is valid.
     pub async fn valid(&self) -> Result<(), Deposed> {
-        let settled =
-            |standing: &Standing| *standing == Standing::Deposed || standing.is_valid(Moment::now());
-        match self.standing.clone().wait_for(settled).await {
-            Ok(standing) if *standing != Standing::Deposed => Ok(()),
+        let settled = |state: &LeaderState| *state == LeaderState::Deposed || state.is_valid(Moment::now());
+        match self.state.clone().wait_for(settled).await {
+            Ok(state) if *state != LeaderState::Deposed => Ok(()),
             _ => Err(Deposed),
         }
     }
 
     /// Waits until the term is known to be over.
     pub async fn deposed(&self) {
-        let _ = self.standing.clone().wait_for(|standing| *standing == Standing::Deposed).await;
+        let _ = self.state.clone().wait_for(|state| *state == LeaderState::Deposed).await;
     }
 
     /// Applies `batch` atomically and durably, waiting for as long as the store is away. It needs no
@@ -134,7 +133,7 @@ impl Leader {
                 Backend::Embedded(committer) => committer.commit(batch).await,
             };
             if outcome.is_err() {
-                verdict.send_replace(Standing::Deposed);
+                verdict.send_replace(LeaderState::Deposed);
             }
             outcome
         });
@@ -149,7 +148,7 @@ impl Leader {
             Backend::Etcd(committer) => runtime.block_on(committer.commit(&batch)),
             Backend::Embedded(committer) => committer.commit_blocking(batch),
         };
-        outcome.inspect_err(|_| _ = self.verdict.send_replace(Standing::Deposed))
+        outcome.inspect_err(|_| _ = self.verdict.send_replace(LeaderState::Deposed))
     }
 
     fn admit(&self, batch: &Batch) -> Result<(), Deposed> {
@@ -160,7 +159,7 @@ impl Leader {
     /// Ends the term, so that a standby takes over without waiting out the silence. Like any other call it
     /// waits while the store is away.
     pub async fn resign(&self) {
-        self.verdict.send_replace(Standing::Deposed);
+        self.verdict.send_replace(LeaderState::Deposed);
         match &mut *self.committer.lock().await {
             Backend::Etcd(committer) => committer.vacate().await,
             Backend::Embedded(committer) => committer.vacate(),

@@ -41,7 +41,7 @@ use std::time::Duration;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use catena_types::Moment;
-use catena_wire::{CandidateId, CheckIn, Peer, Receipt};
+use catena_wire::{CandidateId, CheckIn, CheckInAck, Peer};
 pub use etcd::{ETCD_FLAGS, ETCD_QUOTA_BYTES};
 pub use leader::{Deposed, Leader};
 pub use location::Location;
@@ -94,17 +94,17 @@ impl Role {
         self.campaign_from(address, 0).await
     }
 
-    /// As [`Self::campaign`], for a term that is at least `least_term`.
-    pub async fn campaign_from(&self, address: &str, least_term: u64) -> Leader {
+    /// As [`Self::campaign`], for a term that is at least `min_term`.
+    pub async fn campaign_from(&self, address: &str, min_term: u64) -> Leader {
         match &self.0 {
-            Backend::Etcd(role) => role.campaign(address, least_term).await,
-            Backend::Embedded(role) => role.campaign(least_term).await,
+            Backend::Etcd(role) => role.campaign(address, min_term).await,
+            Backend::Embedded(role) => role.campaign(min_term).await,
         }
     }
 
     /// For a restore: takes the office, which nobody may be holding, and deletes every key, lowest first.
-    pub async fn take_and_clear(&self, least_term: u64) -> anyhow::Result<Leader> {
-        let elected = tokio::time::timeout(VACANCY_WAIT, self.campaign_from("a restore", least_term)).await;
+    pub async fn take_and_clear(&self, min_term: u64) -> anyhow::Result<Leader> {
+        let elected = tokio::time::timeout(VACANCY_WAIT, self.campaign_from("a restore", min_term)).await;
         let leader = elected.map_err(|_| anyhow::anyhow!("the store has a leader, or does not answer"))?;
         loop {
             let Ok(page) = self.scan_prefix(b"").next_page().await else { continue };
@@ -116,17 +116,17 @@ impl Role {
     }
 
     /// Answers a user's check-in, whether this process leads or stands by. See [`handover`].
-    pub fn check_in(&self, peer: &Peer, check_in: CheckIn) -> Receipt {
+    pub fn check_in(&self, peer: &Peer, check_in: CheckIn) -> CheckInAck {
         let kind = match peer.role {
             catena_wire::Role::Server => UserKind::Server,
             _ if peer.scope.is_limited() => UserKind::Guest,
             _ => UserKind::Client,
         };
         match &self.0 {
-            Backend::Etcd(role) => role.census.lock().hear(peer.address, kind, check_in, Moment::now()),
+            Backend::Etcd(role) => role.check_ins.lock().hear(peer.address, kind, check_in, Moment::now()),
             // There is no standby to hand over to.
             Backend::Embedded(_) => {
-                Receipt { candidate: CandidateId(0), interval: handover::LONGEST_INTERVAL }
+                CheckInAck { candidate: CandidateId(0), interval: handover::MAX_INTERVAL }
             }
         }
     }

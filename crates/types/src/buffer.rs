@@ -12,13 +12,13 @@ use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 const PAGE_BYTES: usize = 4096;
-const LEAST_MAPPED_BYTES: usize = 256 << 10;
+const MIN_MAPPED_BYTES: usize = 256 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// See [`Buffer::skewed`].
 const SKEW_BYTES: usize = 64;
-const USUAL_LIMIT_BYTES: usize = 512 << 20;
+const DEFAULT_LIMIT_BYTES: usize = 512 << 20;
 
-static POOL: Mutex<Pool> = Mutex::new(Pool::new(USUAL_LIMIT_BYTES));
+static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_LIMIT_BYTES));
 
 struct Pool {
     limit_bytes: usize,
@@ -77,7 +77,7 @@ impl Memory {
     fn new(size: usize) -> Self {
         let layout = Layout::from_size_align(size, PAGE_BYTES).expect("far smaller than the address space");
         // SAFETY: the size is at least a page.
-        let start = if size < LEAST_MAPPED_BYTES { unsafe { alloc_zeroed(layout) } } else { map(size) };
+        let start = if size < MIN_MAPPED_BYTES { unsafe { alloc_zeroed(layout) } } else { map(size) };
         Self { start: NonNull::new(start).unwrap_or_else(|| handle_alloc_error(layout)), layout }
     }
 }
@@ -104,7 +104,7 @@ impl Drop for Memory {
     fn drop(&mut self) {
         // SAFETY: `new` made it in the same way, with this layout.
         unsafe {
-            if self.layout.size() < LEAST_MAPPED_BYTES {
+            if self.layout.size() < MIN_MAPPED_BYTES {
                 dealloc(self.start.as_ptr(), self.layout);
             } else {
                 let _ = munmap(self.start.as_ptr().cast(), mapped_bytes(self.layout.size()));
@@ -140,7 +140,7 @@ impl Buffer {
     pub fn for_cache(length: usize) -> Self {
         let mut buffer = Self::new(length);
         let size = Self::allocated_for(length);
-        if size >= LEAST_MAPPED_BYTES || length + SKEW_BYTES <= size {
+        if size >= MIN_MAPPED_BYTES || length + SKEW_BYTES <= size {
             buffer.skew = SKEW_BYTES;
         }
         POOL.lock().bytes -= size;
@@ -153,13 +153,13 @@ impl Buffer {
     /// AMD's Zen 3 copies at a fraction of its speed if the destination lies up to 31 bytes further into its page than
     /// the source. `malloc` puts every large buffer 16 bytes into a page, so this one starts further in.
     pub fn skewed(length: usize) -> Self {
-        let mut buffer = Self::new(if length < LEAST_MAPPED_BYTES { length + SKEW_BYTES } else { length });
+        let mut buffer = Self::new(if length < MIN_MAPPED_BYTES { length + SKEW_BYTES } else { length });
         (buffer.skew, buffer.length) = (SKEW_BYTES, length);
         buffer
     }
 
     /// Puts new memory for a buffer of this length into the pool, with its pages faulted in.
-    pub fn stock_pool(length: usize) {
+    pub fn prefault_into_pool(length: usize) {
         let size = Self::allocated_for(length);
         let mut buffer = Self { memory: Some(Memory::new(size)), skew: 0, length: size, is_counted: false };
         buffer.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
@@ -184,10 +184,7 @@ impl Buffer {
     /// as long as it needs them.
     pub fn unmap(mut self) {
         let memory = self.memory.take().expect("present until dropped");
-        assert!(
-            memory.layout.size() >= LEAST_MAPPED_BYTES,
-            "the allocator would reuse a small buffer's pages"
-        );
+        assert!(memory.layout.size() >= MIN_MAPPED_BYTES, "the allocator would reuse a small buffer's pages");
         POOL.lock().bytes -= memory.layout.size();
     }
 
@@ -242,10 +239,10 @@ mod tests {
 
     #[test]
     fn a_skewed_buffer_of_any_size_has_room_to_its_end() {
-        for length in [0, PAGE_BYTES, LEAST_MAPPED_BYTES - 1, LEAST_MAPPED_BYTES, 2 * HUGE_PAGE_BYTES] {
+        for length in [0, PAGE_BYTES, MIN_MAPPED_BYTES - 1, MIN_MAPPED_BYTES, 2 * HUGE_PAGE_BYTES] {
             let mut buffer = Buffer::skewed(length);
             let size = buffer.memory.as_ref().unwrap().layout.size();
-            assert!(SKEW_BYTES + length <= if size < LEAST_MAPPED_BYTES { size } else { mapped_bytes(size) });
+            assert!(SKEW_BYTES + length <= if size < MIN_MAPPED_BYTES { size } else { mapped_bytes(size) });
             buffer.fill(7);
             assert_eq!((buffer.as_ptr().addr() % PAGE_BYTES, buffer.len()), (SKEW_BYTES, length));
         }

@@ -42,15 +42,15 @@ pub struct Chain {
     pub heirs: Vec<TargetId>,
     /// Holders from before an outage of the whole chain, whose copies have yet to be compared with the members'.
     /// As joiners they keep whatever they have that is newer. While there are any, the chain takes no writes.
-    pub witnesses: Vec<TargetId>,
-    /// Until the witnesses have been heard, nothing is served.
+    pub unreconciled: Vec<TargetId>,
+    /// Until the unreconciled replicas have been heard, nothing is served.
     pub withholds_reads: bool,
     /// With fewer members than this, the chain serves reads and refuses new writes.
     pub min_copies: u8,
     /// The operator has given its data up for lost. It has no members, and never will again.
     pub abandoned: bool,
     /// The head holds new writes back, so that the next version can put the members in another order.
-    pub is_turning: bool,
+    pub is_reordering: bool,
 }
 
 impl Chain {
@@ -77,12 +77,12 @@ impl Chain {
 
     /// The head starts no new writes, and the manager may be waiting for those in flight to end.
     pub fn is_paused(&self) -> bool {
-        self.is_turning || !self.witnesses.is_empty()
+        self.is_reordering || !self.unreconciled.is_empty()
     }
 
     pub fn takes_writes(&self) -> bool {
         self.heirs.is_empty()
-            && self.witnesses.is_empty()
+            && self.unreconciled.is_empty()
             && self.members.len() >= usize::from(self.min_copies.max(1))
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Moment;
 
 const CENSUS_INTERVAL: Duration = Duration::from_millis(5);
-const LEAST_CORES: usize = 4;
+const MIN_CORES: usize = 4;
 
 /// Whether the whole machine's runnable threads would leave a quarter of this process's cores idle.
 pub fn has_spare_cores() -> bool {
@@ -18,7 +18,7 @@ pub fn has_spare_cores() -> bool {
     static NEXT_CENSUS_NS: AtomicU64 = AtomicU64::new(0);
     static VERDICT: AtomicBool = AtomicBool::new(false);
     let now = Moment::now().0;
-    if *CORES >= LEAST_CORES && now.as_nanos() as u64 >= NEXT_CENSUS_NS.load(Relaxed) {
+    if *CORES >= MIN_CORES && now.as_nanos() as u64 >= NEXT_CENSUS_NS.load(Relaxed) {
         NEXT_CENSUS_NS.store((now + CENSUS_INTERVAL).as_nanos() as u64, Relaxed);
         VERDICT.store(runnable_threads().is_some_and(|threads| 4 * threads <= 3 * *CORES), Relaxed);
     }

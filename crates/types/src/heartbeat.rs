@@ -19,7 +19,7 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
 pub const PROBE_BYTES: u32 = CHUNK_BYTES;
 /// A part that cannot finish a probe in this time is stalled. A network probe then ends.
-pub const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -89,7 +89,7 @@ impl Sum for Segments {
 /// A directory of a storage server that holds a drive, or should.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BayInfo {
-    /// See [`TargetReport::slot`].
+    /// See [`TargetReport::drive_number`].
     pub number: u16,
     pub directory: String,
     /// Why no drive is in use there.
@@ -100,22 +100,22 @@ pub struct BayInfo {
 pub struct TargetReport {
     pub id: TargetId,
     /// The drive's number in its server. A new target under an old number replaces what was there.
-    pub slot: u16,
+    pub drive_number: u16,
     /// Rises when the same process opens the drive again. The manager treats that as a restart of this one drive.
-    pub opening: u32,
+    pub open_sequence: u32,
     /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
-    pub mark: u64,
-    pub mark_at_open: u64,
+    pub commit_sequence: u64,
+    pub commit_sequence_at_open: u64,
     /// Changes unless the drive is provably as its last process left it: after a reboot, a copy or a rollback.
-    pub stamp: u64,
+    pub continuity_token: u64,
     /// The latest chain table that the drive has served under, in any incarnation.
     pub lineage: Option<Lineage>,
-    /// The last version that it saw of each of its chains, in any incarnation. Sent only for a recount.
+    /// The last version that it saw of each of its chains, in any incarnation. Sent only for a table rebuild.
     pub chains: Option<Vec<Chain>>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     /// Another program has filled the drive's file system, so the drive refuses every write but deletions.
-    pub is_host_full: bool,
+    pub is_file_system_full: bool,
     /// The chains whose writes it has refused for lack of space, since it last had its [`low_space_bytes`] free.
     pub refused_chains: Vec<ChainId>,
     /// It holds a chunk with a block of which no member has a good copy.
@@ -126,10 +126,10 @@ pub struct TargetReport {
     pub warning: Option<String>,
     pub counters: Counters,
     /// For how long reads, or writes, have been waiting for the drive with none of them finishing.
-    pub stuck_us: u64,
+    pub stalled_us: u64,
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
-    /// Also sent while one of the chains has witnesses, and then no older than the notes.
-    pub holdings: Option<Vec<Holding>>,
+    /// Also sent while one of the chains has unreconciled replicas, and then no older than the notes.
+    pub inventory: Option<Vec<ChainInventory>>,
     /// Sent with the holdings: the newest version of each chain that the drive knows to be committed.
     pub newest_committed: Vec<(ChainId, Version)>,
     /// Sent with the holdings.
@@ -148,7 +148,7 @@ pub fn low_space_bytes(capacity_bytes: u64) -> u64 {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage {
     /// Drawn at random when the record was begun.
-    pub founding: u64,
+    pub lineage_id: u64,
     /// Counts durable changes.
     pub revision: u64,
 }
@@ -172,9 +172,9 @@ pub struct Probe {
     pub is_finished: bool,
     /// Of a network probe: one of its many attempts to connect has succeeded.
     pub has_connected: bool,
-    pub took_us: u64,
+    pub elapsed_us: u64,
     /// How long its thread has waited for a processor.
-    pub starved_us: u64,
+    pub run_queue_us: u64,
     /// On a drive, all that the drive moved meanwhile, and so the probe's own bytes too once it has finished.
     pub moved_bytes: u64,
 }
@@ -222,7 +222,7 @@ impl Counters {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holding {
+pub struct ChainInventory {
     pub chain: ChainId,
     pub chunks: u64,
     pub bytes: u64,
@@ -268,7 +268,7 @@ pub struct ReplicaNote {
 pub enum Note {
     /// The joiner has finished its pass: a copying one may go live, and a live one may become the tail.
     CaughtUp,
-    /// A witness has finished its live pass, and has versions that the members lack. It should take over.
+    /// An unreconciled replica has finished its live pass, and has versions that the members lack. It should take over.
     Ahead,
     /// The only member must commit something to get on, and asks that the chain's heirs be dropped.
     BlockedByHeirs,
@@ -277,8 +277,8 @@ pub enum Note {
     Broken,
     /// This neighbour has owed an answer for over a second and sent nothing at all.
     Silent(TargetId),
-    /// The chain is turning or has witnesses, and this member has nothing pending.
-    Drained,
+    /// The chain is turning or has unreconciled replicas, and this member has nothing pending.
+    Quiesced,
 }
 
 /// Orders grants, also across managers.
@@ -295,7 +295,7 @@ pub struct GrantId {
 pub struct Grant {
     pub id: GrantId,
     /// Of the chain table. See [`Lineage`].
-    pub founding: u64,
+    pub lineage_id: u64,
     pub lease: Duration,
     /// Every chain that changed since `Heartbeat::applied` and that names, or used to name, one of the
     /// server's targets. A restarted server gets no grant until each chain that it was a member or the

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::{CHUNK_BYTES, ChainId, ChunkId, InodeId, Stripe};
 
 /// The largest size of a file.
-pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
 
-const INDEX_END: u64 = FILE_BYTES_MAX.div_ceil(CHUNK_BYTES as u64);
+const INDEX_END: u64 = MAX_FILE_BYTES.div_ceil(CHUNK_BYTES as u64);
 
 /// Where one chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,8 +54,8 @@ impl Run {
     /// The chains that hold a chunk of this run, in the order of its first chunks. Some may come twice.
     pub fn chains(&self) -> impl Iterator<Item = ChainId> + '_ {
         // Turns over the cluster differ, so it takes a whole one to be sure of every chain.
-        let turns = if matches!(self.stripe, Stripe::Listed(_)) { 1 } else { 2 };
-        self.indexes.clone().take(turns * self.stripe.width()).map(|index| self.stripe.chain(index))
+        let rounds = if matches!(self.stripe, Stripe::Listed(_)) { 1 } else { 2 };
+        self.indexes.clone().take(rounds * self.stripe.width()).map(|index| self.stripe.chain(index))
     }
 
     /// The same chunks in the same places, without the chains that a short run never reaches.

@@ -22,7 +22,7 @@ pub use cores::has_spare_cores;
 pub use digest::RangeDigest;
 pub use era::Era;
 pub use id::{ChainId, ChainVersion, ChunkId, ClientId, ClusterId, Epoch, InodeId, RequestId, TargetId};
-pub use layout::{FILE_BYTES_MAX, Layout, Place, Run};
+pub use layout::{Layout, MAX_FILE_BYTES, Place, Run};
 pub use memory::{default_cache_mib, default_host_cache_mib};
 pub use payload::{BadChecksum, Payload, block_pieces, checksum};
 pub use stripe::Stripe;

@@ -40,14 +40,14 @@ pub struct Payload {
 
 impl Payload {
     /// For the writer, where the bytes begin their life.
-    pub fn seal(offset: u32, bytes: Bytes) -> Self {
+    pub fn checksummed(offset: u32, bytes: Bytes) -> Self {
         let checksums = block_pieces(offset, bytes.len()).map(|piece| checksum(&bytes[piece])).collect();
         Self { offset, bytes, checksums }
     }
 
     /// For everyone after the writer.
     pub fn verify(offset: u32, bytes: Bytes, checksums: &[u32]) -> Result<Self, BadChecksum> {
-        let payload = Self::seal(offset, bytes);
+        let payload = Self::checksummed(offset, bytes);
         if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) }
     }
 
@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn bytes_that_trickle_in_are_checked_like_any_others() {
         let mut bytes: Vec<u8> = (0..700_000u32).map(|index| (index % 251) as u8).collect();
-        let sealed = Payload::seal(5, bytes.clone().into());
+        let sealed = Payload::checksummed(5, bytes.clone().into());
         let receive = |mut rest: &[u8]| {
             let source =
                 |into: &mut [u8]| std::io::Read::read(&mut std::io::Read::take(&mut rest, 50_001), into);
@@ -126,7 +126,7 @@ mod tests {
     #[test]
     fn a_flipped_bit_or_a_missing_checksum_is_refused() {
         let mut bytes = vec![7; 100_000];
-        let sealed = Payload::seal(5, bytes.clone().into());
+        let sealed = Payload::checksummed(5, bytes.clone().into());
         assert!(Payload::verify(5, bytes.clone().into(), sealed.checksums()).is_ok());
         assert!(Payload::verify(5, bytes.clone().into(), &sealed.checksums()[..3]).is_err());
         bytes[99_999] ^= 1;

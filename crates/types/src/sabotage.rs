@@ -47,7 +47,7 @@ bugs! {
     /// A joiner becomes a member after its background pass, without ever taking live writes.
     EarlyPromotion,
     /// A chain's members change places while writes are on their way.
-    TurnUnderWrites,
+    ReorderUnderWrites,
     /// A replica's report counts whatever chain version it names.
     LateReportBelieved,
     /// A silent member is evicted while its lease may still run.
@@ -93,7 +93,7 @@ bugs! {
     /// A reader takes the answer of a fetch that was already out when it arrived.
     EarlierFetchJoined,
     /// A fetch that was given up counts as having found the kept copy current.
-    FailedFetchVouches,
+    FailedFetchValidates,
     /// A kept copy outlives the news that its chunk is gone.
     DeletedCopyKept,
     /// A new chunk is bound to the first chain that was tried, whichever acknowledged it.

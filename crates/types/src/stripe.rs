@@ -9,7 +9,7 @@ use crate::{ChainId, InodeId};
 
 /// A stripe is stored as a list of chains. One that begins with this is [`Stripe::Cluster`], and its fields follow.
 const CLUSTER_MARK: ChainId = ChainId(u32::MAX);
-const CLUSTER_CHAINS_MAX: u32 = 1 << 20;
+const MAX_CLUSTER_CHAINS: u32 = 1 << 20;
 
 /// Deals chunks over chains in *turns*: each `width` chunks, counted from index 0, use every chain once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ impl Stripe {
     /// The stripe over a cluster of this many chains, unless it has none. All of a file's writers get the same one, so
     /// their chunks join into one run.
     pub fn of_cluster(chains: u32, inode: InodeId) -> Option<Self> {
-        (chains > 0).then(|| Self::Cluster { chains: chains.min(CLUSTER_CHAINS_MAX), seed: inode.0 as u32 })
+        (chains > 0).then(|| Self::Cluster { chains: chains.min(MAX_CLUSTER_CHAINS), seed: inode.0 as u32 })
     }
 
     pub fn chain(&self, index: u64) -> ChainId {
@@ -91,7 +91,7 @@ impl TryFrom<Stored> for Stripe {
 
     fn try_from(Stored(list): Stored) -> Result<Self, Self::Error> {
         match list[..] {
-            [CLUSTER_MARK, ChainId(chains @ 1..=CLUSTER_CHAINS_MAX), ChainId(seed)] => {
+            [CLUSTER_MARK, ChainId(chains @ 1..=MAX_CLUSTER_CHAINS), ChainId(seed)] => {
                 Ok(Self::Cluster { chains, seed })
             }
             [CLUSTER_MARK, ..] => Err("a stripe over the cluster is malformed"),

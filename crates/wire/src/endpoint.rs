@@ -19,7 +19,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A lost SYN would cost all of that timeout, so a connection that is this late is tried on another socket too.
 const CONNECT_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(250)];
 /// With a failed attempt to connect and the retry, this keeps a stall under 6 s.
-const SILENCE_MAX: Duration = Duration::from_secs(3);
+const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// The highest priority in this host's queue for its link that needs no privileges.
 const AHEAD_OF_BULK: u32 = 6;
 /// The longest wait between retransmissions. Linux has it from 6.15, and allows no less than a second.
@@ -27,7 +27,7 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// The shortest such wait, also from Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// Just above the 40 ms for which a peer may delay its acknowledgement. The kernel's own is 200 ms.
-const LEAST_RETRANSMISSION_WAIT_US: libc::c_int = 50_000;
+const MIN_RETRANSMISSION_WAIT_US: libc::c_int = 50_000;
 
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
@@ -112,7 +112,7 @@ impl Endpoint {
         // TCP sends again after 1.7 s and then after 3.3, which would make a cut too short for an eviction the worse one.
         try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
         // Nothing follows a request's last segment, so only a timer can find that it was lost.
-        try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_WAIT_US);
+        try_set(&*socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_WAIT_US);
         // Only to free what a vanished machine left open. Anything urgent has a timeout of its own.
         let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket.set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(10)).with_retries(3))
@@ -164,7 +164,7 @@ pub(crate) fn close_when_silent(socket: &TcpStream) {
     let second = Duration::from_secs(1);
     let socket = SockRef::from(socket);
     let _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second));
-    let _ = socket.set_tcp_user_timeout(Some(SILENCE_MAX));
+    let _ = socket.set_tcp_user_timeout(Some(MAX_SILENCE));
 }
 
 /// For options that we can do without.

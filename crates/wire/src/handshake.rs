@@ -44,7 +44,7 @@ pub(crate) enum Purpose {
 /// Whether the connection stays encrypted and the listener's extra addresses, or why the connection is refused.
 type Verdict = Result<(bool, Vec<IpAddr>), String>;
 /// This many IPv6 addresses fit in a verdict.
-pub(crate) const EXTRA_IPS_MAX: usize = 7;
+pub(crate) const MAX_EXTRA_IPS: usize = 7;
 
 pub(crate) struct Established {
     pub stream: Stream,
@@ -132,7 +132,7 @@ pub(crate) async fn accept(
 
     let purpose = receive(&mut stream).await?;
     let verdict: Verdict = match &purpose {
-        _ if !credentials.welcomes(&peer) => {
+        _ if !credentials.accepts(&peer) => {
             Err(format!("our credentials ({}) have been revoked; ask the operator for new ones", peer.id))
         }
         Purpose::Control { service } if service == offer.service => Ok((true, Vec::new())),

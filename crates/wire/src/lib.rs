@@ -3,7 +3,7 @@
 //! A node listens on one port. Every connection begins with mutual TLS, and then becomes one of two kinds:
 //!
 //! - A **control connection** stays encrypted, and multiplexes the small typed calls and one-way messages
-//!   of one [`Service`]. See [`Caller`], [`Leader`] and [`Handler`].
+//!   of one [`Service`]. See [`Caller`], [`LeaderClient`] and [`Handler`].
 //! - A **[`Lane`]** carries chunks, one request at a time, on the thread that wants them. See [`LanePool`]
 //!   and [`LaneHandler`].
 //!
@@ -29,13 +29,13 @@ mod tests;
 
 pub use congestion_control::CongestionControl;
 pub use control::{
-    CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, Contacts, Elected, Handler, LARGE_FRAME_BUDGET_BYTES,
-    LARGE_FRAME_BYTES, Leader, LinkQuality, MAX_CALLS, REPORT_INTERVAL, Race, Receipt, Service,
-    check_in_with_metas, control_bytes_sent,
+    CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, CheckInAck, Contacts, Elected, Handler, HedgedCaller,
+    LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, LeaderClient, LinkQuality, MAX_CALLS, REPORT_INTERVAL,
+    Service, check_in_with_metas, control_bytes_sent,
 };
 pub use credentials::{
-    Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry, RENEW,
-    Reminder, Role, Scope, Volumes,
+    Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry,
+    ExpiryWarner, RENEW, Role, Scope, Volumes,
 };
 pub use endpoint::{Endpoint, Peer, runtime};
 pub use error::Error;
@@ -43,4 +43,4 @@ pub use fork::{close_at_fork, close_inherited_sockets};
 pub use handshake::{MESSAGES, PROTOCOL_VERSION};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_bytes_moved};
 pub use listener::{Listener, Server};
-pub use priority::{Bulk, Processor, be_urgent, be_usual, make_connections_urgent};
+pub use priority::{Bulk, Processor, prioritise_connections, raise_priority, reset_priority};

@@ -18,7 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Dispatcher;
-use crate::handshake::{self, EXTRA_IPS_MAX, Established, HANDSHAKE_TIMEOUT, Offer, Purpose};
+use crate::handshake::{self, Established, HANDSHAKE_TIMEOUT, MAX_EXTRA_IPS, Offer, Purpose};
 use crate::lane::LaneServer;
 use crate::{Credentials, Endpoint, Handler, Lane, LaneHandler, Peer, Role, Service, runtime};
 
@@ -51,9 +51,9 @@ impl Listener {
         if role != Role::Server {
             return Err(io::Error::other(format!("a server needs server credentials, not the {role}'s")));
         }
-        if endpoint.extra_ips.len() > EXTRA_IPS_MAX {
+        if endpoint.extra_ips.len() > MAX_EXTRA_IPS {
             return Err(io::Error::other(format!(
-                "a server can have at most {EXTRA_IPS_MAX} extra addresses"
+                "a server can have at most {MAX_EXTRA_IPS} extra addresses"
             )));
         }
         let listen_or_advise = |address| {
@@ -126,16 +126,16 @@ async fn run<S: Service, H: Handler<S>>(
     let mut handshakes = Handshakes { endpoint, offer, tasks: JoinSet::new(), by_age: VecDeque::new() };
     let mut connections = JoinSet::new();
     loop {
-        let crowded_until = handshakes.crowded_until();
+        let full_until = handshakes.full_until();
         // So that a busy interface cannot keep the others waiting.
         sockets.rotate_left(1);
         tokio::select! {
-            socket = next_socket(&sockets, crowded_until) => handshakes.begin(socket),
+            socket = next_socket(&sockets, full_until) => handshakes.begin(socket),
             Some(outcome) = handshakes.tasks.join_next() => match (outcome, &lanes) {
                 (Ok(Some((established, Purpose::Control { .. }))), _) => {
                     let Established { stream, peer, .. } = established;
                     let (serve, credentials) = (dispatcher.clone().serve(stream, peer), credentials.clone());
-                    connections.spawn(while_welcome(credentials, peer, serve));
+                    connections.spawn(while_accepted(credentials, peer, serve));
                 }
                 (Ok(Some((established, Purpose::Lane { .. }))), Some(lanes)) => {
                     let peer = established.peer;
@@ -150,9 +150,9 @@ async fn run<S: Service, H: Handler<S>>(
     }
 }
 
-async fn while_welcome(credentials: Credentials, peer: Peer, serve: impl Future<Output = ()>) {
+async fn while_accepted(credentials: Credentials, peer: Peer, serve: impl Future<Output = ()>) {
     let mut serve = std::pin::pin!(serve);
-    while credentials.welcomes(&peer) {
+    while credentials.accepts(&peer) {
         let look_again =
             if peer.role == Role::Server { Duration::MAX } else { peer.expiry.left().min(WELCOME) };
         if timeout(look_again, &mut serve).await.is_ok() {
@@ -189,7 +189,7 @@ struct Handshakes {
 
 impl Handshakes {
     /// If every slot is taken, the moment from which the oldest may be evicted.
-    fn crowded_until(&mut self) -> Option<Instant> {
+    fn full_until(&mut self) -> Option<Instant> {
         self.by_age.retain(|(_, task)| !task.is_finished());
         let (began, _) = self.by_age.front().filter(|_| self.by_age.len() >= MAX_HANDSHAKES)?;
         Some(*began + HANDSHAKE_GRACE)

@@ -14,7 +14,7 @@ use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::meta::Usage;
-use crate::{CheckIn, Elected, Receipt, Service};
+use crate::{CheckIn, CheckInAck, Elected, Service};
 
 /// How often a meta server announces itself. It also does so at once when it starts to lead.
 pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,14 +41,14 @@ impl Service for Manager {
 }
 
 impl Elected for Manager {
-    const OFFICE: Office = Office::Manager;
+    const KIND: ServiceKind = ServiceKind::Manager;
 
     fn check_in(check_in: CheckIn) -> Request {
         Request::CheckIn(check_in)
     }
 
-    fn receipt(response: Response) -> Option<Receipt> {
-        if let Response::Receipt(receipt) = response { Some(receipt) } else { None }
+    fn check_in_ack(response: Response) -> Option<CheckInAck> {
+        if let Response::CheckInAck(check_in_ack) = response { Some(check_in_ack) } else { None }
     }
 }
 
@@ -70,7 +70,7 @@ pub enum Request {
     Volume(u32),
     /// Servers and admins. Answered by `Done` once it is durable, by `NotYet`, or by `Refused` if the volume was
     /// founded in another store, or has been restored into one.
-    NoteVolume(u32, Lineage),
+    RecordVolume(u32, Lineage),
     /// The current versions of up to [`MAX_CHAINS_ASKED`] chains, for calls that are stuck on them. Unlike
     /// `Table`, it does not wait its turn. Answered by `Chains`.
     Chains(Vec<ChainId>),
@@ -79,11 +79,11 @@ pub enum Request {
     /// Admins only. Answered by `Backup`.
     Backup,
     /// May this drive, whose index is damaged but still works, give up its copies now? `Done` or `NotYet`.
-    Condemn(TargetId),
-    /// Answered by `Receipt`, by standbys too.
+    AskToReformat(TargetId),
+    /// Answered by `CheckInAck`, by standbys too.
     CheckIn(CheckIn),
     /// The sender has been unable to reach this manager or meta server for some seconds. Answered by `Done`.
-    Unreachable(Office, SocketAddr),
+    Unreachable(ServiceKind, SocketAddr),
     /// These storage servers keep failing the sender's probes. Answered by `Done`.
     UnreachableStorage(Vec<SocketAddr>),
 }
@@ -113,20 +113,20 @@ pub enum Response {
         volumes: Vec<u32>,
     },
     /// To a heartbeat: the table is being restored, so send the drives' chains and holdings with the next.
-    Recount,
+    RebuildingTable,
     Chains(Vec<PackedChain>),
-    Receipt(Receipt),
+    CheckInAck(CheckInAck),
 }
 
 /// The kinds of server that elect a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Office {
+pub enum ServiceKind {
     Manager,
     Meta,
 }
 
-impl fmt::Display for Office {
+impl fmt::Display for ServiceKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Manager => "manager",
@@ -137,7 +137,7 @@ impl fmt::Display for Office {
 
 /// A host that cannot reach storage servers which are up. As text, it is a warning for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutOffHost {
+pub struct PartitionedHost {
     pub address: IpAddr,
     /// How many servers it has tried and failed to reach.
     pub servers: u32,
@@ -145,7 +145,7 @@ pub struct CutOffHost {
     pub example: SocketAddr,
 }
 
-impl fmt::Display for CutOffHost {
+impl fmt::Display for PartitionedHost {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { address, servers, example } = self;
         write!(formatter, "The host at {address} cannot reach the storage server at {example}")?;
@@ -159,7 +159,7 @@ impl fmt::Display for CutOffHost {
 /// A manager or a meta server that other nodes cannot reach. As text, it is a warning for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unreachable {
-    pub office: Office,
+    pub service: ServiceKind,
     pub address: SocketAddr,
     /// How many machines say so.
     pub machines: u32,
@@ -169,8 +169,8 @@ pub struct Unreachable {
 
 impl fmt::Display for Unreachable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { office, address, machines, example } = self;
-        write!(formatter, "The {office} server at {address} cannot be reached from {example}")?;
+        let Self { service, address, machines, example } = self;
+        write!(formatter, "The {service} server at {address} cannot be reached from {example}")?;
         if *machines > 1 {
             write!(formatter, " and {} more", machines - 1)?;
         }
@@ -248,7 +248,7 @@ pub enum Admin {
     /// Gives up on chains whose every holder is down or gone, for good. Their data is an error from then on.
     Abandon(Vec<ChainId>),
     /// Takes the cluster to this era, unless it is there or further. Comes before a volume is restored.
-    Reach(Era),
+    AdvanceEra(Era),
     /// Lets chains serve from a lone holder for which nothing vouches.
     Trust(Vec<ChainId>),
     /// Decides what becomes of chains that have lost writes, and ends their alert.
@@ -271,7 +271,7 @@ pub enum Resolution {
 pub struct RolledBackChain {
     pub chain: ChainId,
     /// The drives that hold writes which the chain still lacks.
-    pub kept_on: Vec<Drives>,
+    pub preserved_on: Vec<Drives>,
 }
 
 /// It serves nothing: its only holder that is up may have lost the last writes before an outage.
@@ -285,13 +285,13 @@ pub struct UnprovenChain {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Drives {
     pub server: String,
-    pub slot: Option<u16>,
+    pub drive_number: Option<u16>,
 }
 
 impl fmt::Display for Drives {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.slot {
-            Some(slot) => write!(formatter, "drive {slot} of {}", self.server),
+        match self.drive_number {
+            Some(drive_number) => write!(formatter, "drive {drive_number} of {}", self.server),
             None => formatter.write_str(&self.server),
         }
     }
@@ -323,7 +323,7 @@ pub struct Status {
     /// Each of these is in `warnings` too.
     pub unreachable: Vec<Unreachable>,
     /// The first few of these are in `warnings` too.
-    pub cut_off_hosts: Vec<CutOffHost>,
+    pub partitioned_hosts: Vec<PartitionedHost>,
     /// The busiest first.
     pub file_traffic: Vec<FileTraffic>,
     pub faulty_parts: Vec<FaultyPart>,
@@ -333,8 +333,8 @@ pub struct Status {
 
 impl Status {
     /// The cluster has formed, and every chain has all its copies on servers that answer.
-    pub fn is_whole(&self) -> bool {
-        self.chains.total > 0 && self.chains.whole == self.chains.total
+    pub fn is_fully_replicated(&self) -> bool {
+        self.chains.total > 0 && self.chains.healthy == self.chains.total
     }
 
     pub fn health(&self) -> Health {
@@ -343,7 +343,7 @@ impl Status {
             chains if chains.unavailable > 0 => Health::Unavailable,
             _ if self.targets().any(|target| target.has_lost_blocks) => Health::DataLost,
             _ if !self.rolled_back.is_empty() => Health::DataLost,
-            _ if self.is_whole() => Health::Healthy,
+            _ if self.is_fully_replicated() => Health::Healthy,
             _ => Health::Degraded,
         }
     }
@@ -393,7 +393,7 @@ pub enum Health {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainHealth {
     pub total: u32,
-    pub whole: u32,
+    pub healthy: u32,
     /// Short of copies, but taking writes.
     pub degraded: u32,
     pub read_only: u32,
@@ -456,7 +456,7 @@ pub struct ServerStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TargetStatus {
     pub id: TargetId,
-    pub slot: u16,
+    pub drive_number: u16,
     pub state: TargetState,
     /// Why it is failed, slow or cut off; or what is wrong with a drive that is up.
     pub reason: Option<String>,
@@ -486,10 +486,10 @@ pub enum TargetState {
     Up,
     Down,
     Failed,
-    /// A laggard: the drive, or its server's link, is persistently slower than its peers. It is being replaced.
+    /// A straggler: the drive, or its server's link, is persistently slower than its peers. It is being replaced.
     Slow,
     /// It reaches the manager, but not some of its neighbours.
-    CutOff,
+    Partitioned,
     Draining,
     /// In no chain any more, and safe to remove.
     Drained,
@@ -497,7 +497,7 @@ pub enum TargetState {
 
 impl TargetState {
     pub const ALL: [Self; 7] =
-        [Self::Up, Self::Down, Self::Failed, Self::Slow, Self::CutOff, Self::Draining, Self::Drained];
+        [Self::Up, Self::Down, Self::Failed, Self::Slow, Self::Partitioned, Self::Draining, Self::Drained];
 }
 
 impl fmt::Display for TargetState {
@@ -506,8 +506,8 @@ impl fmt::Display for TargetState {
             Self::Up => "up",
             Self::Down => "down",
             Self::Failed => "failed",
-            Self::Slow => "laggard",
-            Self::CutOff => "cut off",
+            Self::Slow => "slow",
+            Self::Partitioned => "partitioned",
             Self::Draining => "draining",
             Self::Drained => "drained",
         })

@@ -4,7 +4,7 @@
 //! healthy server would lose its lease. It takes privileges; without them all threads stay equal.
 //!
 //! A thread inherits the priority of the one that starts it, so whatever an urgent thread may start calls
-//! [`be_usual`] first.
+//! [`reset_priority`] first.
 //!
 //! In turn, a thread that moves a large write gives way to any that has just woken: see [`Bulk`].
 
@@ -16,7 +16,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 const URGENCY: i32 = 15;
-const LEAST_BULK_BYTES: usize = 1 << 20;
+const MIN_BULK_BYTES: usize = 1 << 20;
 /// Longer than the usual time slice, which is at most 3 ms.
 const BULK_SLICE_NS: u64 = 10_000_000;
 
@@ -25,23 +25,23 @@ static USUAL: LazyLock<i32> = LazyLock::new(|| getpriority_process(Some(getpid()
 static CONNECTIONS_ARE_URGENT: AtomicBool = AtomicBool::new(false);
 
 /// For the calling thread, which must do little work.
-pub fn be_urgent() {
+pub fn raise_priority() {
     let _ = setpriority_process(None, *USUAL - URGENCY);
 }
 
-pub fn be_usual() {
+pub fn reset_priority() {
     let _ = setpriority_process(None, *USUAL);
 }
 
 /// For a process whose leases depend on [`crate::runtime`], and which does nothing heavy there. Call it before that
 /// is first used.
-pub fn make_connections_urgent() {
+pub fn prioritise_connections() {
     CONNECTIONS_ARE_URGENT.store(true, Relaxed);
 }
 
 pub(crate) fn start_runtime_thread() {
     if CONNECTIONS_ARE_URGENT.load(Relaxed) {
-        be_urgent();
+        raise_priority();
     }
 }
 
@@ -51,7 +51,7 @@ pub struct Bulk(PhantomData<*const ()>);
 
 impl Bulk {
     pub fn for_bytes(bytes: usize) -> Option<Self> {
-        (bytes >= LEAST_BULK_BYTES).then(|| {
+        (bytes >= MIN_BULK_BYTES).then(|| {
             ask_for_slices(BULK_SLICE_NS);
             Self(PhantomData)
         })
@@ -89,7 +89,7 @@ impl Processor {
 
     /// Moves the calling thread to another, if it is on this one and may run elsewhere. A virtual machine's kernel
     /// would sooner wake a thread beside its waker than rouse an idle core, however much work both have.
-    pub fn vacate(self) {
+    pub fn migrate_away(self) {
         if self == Self::current()
             && self.0 < CpuSet::MAX_CPU
             && let Ok(allowed) = sched_getaffinity(None)

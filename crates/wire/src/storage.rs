@@ -31,8 +31,8 @@ pub enum Request {
     Peer,
     /// Answered with `Pong`, touching no drive. Shows that a server that went silent is back.
     Ping,
-    /// Like `Read`, but answered with `Crowded` if the server is sending to more than `most` readers.
-    ReadUnlessCrowded { read: Read, most: u32 },
+    /// Like `Read`, but answered with `Overloaded` if the server is sending to more than `max_readers` readers.
+    ReadUnlessOverloaded { read: Read, max_readers: u32 },
     /// To any member, from admins only: a page of its own copies above `after`. Answered with `Inspected` or `Refused`.
     Inspect { route: Route, after: Option<ChunkId>, reads_data: bool },
     /// From admins only: open the drive in this directory of the server. Answered with `Bay`.
@@ -44,8 +44,8 @@ pub enum Request {
         /// The address at which the sender listens.
         asker: SocketAddr,
     },
-    /// The sender has taken all the bytes of the last answer out of its socket: see [`Data::wants_receipt`]. Not answered.
-    Receipt,
+    /// The sender has taken all the bytes of the last answer out of its socket: see [`Data::wants_ack`]. Not answered.
+    Ack,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ pub enum Response {
     Pong,
     Refused(Refusal),
     /// With the number of readers that it is sending to.
-    Crowded(u32),
+    Overloaded(u32),
     Inspected(Inspection),
     /// The drive that was added or removed, if there was one; or why that was refused.
     Bay(Result<Option<BayInfo>, String>),
@@ -96,14 +96,14 @@ pub struct ChunkCopy {
     pub length: u32,
     /// Of its blocks' checksums.
     pub digest: u32,
-    pub condition: Condition,
+    pub condition: CopyCondition,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
+pub enum CopyCondition {
     /// Or its bytes were not read.
-    Sound,
-    Mended,
+    Intact,
+    Repaired,
     /// It has a bad block that no member can supply.
     Corrupt,
 }
@@ -122,8 +122,8 @@ pub struct Data {
     /// The bytes were in the server's memory.
     pub was_cached: bool,
     /// The socket borrows the bytes from the server's memory, which the server can reuse only once the reader has sent
-    /// another request. A reader that has none should send [`Request::Receipt`].
-    pub wants_receipt: bool,
+    /// another request. A reader that has none should send [`Request::Ack`].
+    pub wants_ack: bool,
 }
 
 impl Request {
@@ -133,8 +133,8 @@ impl Request {
                 Some(*route)
             }
             Self::Inspect { route, .. } => Some(*route),
-            Self::ReadUnlessCrowded { read, .. } => Some(read.route),
-            Self::Receipt => None,
+            Self::ReadUnlessOverloaded { read, .. } => Some(read.route),
+            Self::Ack => None,
             Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
         }
     }

@@ -10,7 +10,7 @@ use catena_lab::poll;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// For what should take seconds, on a machine that may be very busy.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Killed when it is dropped.
 pub struct Helper {
@@ -38,7 +38,7 @@ impl Helper {
 
     /// Until `seen` says so, given the output so far.
     pub fn await_sign(&mut self, seen: impl Fn(&str) -> bool) -> Result<()> {
-        let started = poll(PATIENCE, || Ok(seen(&self.output()) || self.check_running().map(|()| false)?))?;
+        let started = poll(TIMEOUT, || Ok(seen(&self.output()) || self.check_running().map(|()| false)?))?;
         ensure!(started, "{} does not get going:\n{}", self.name, self.output());
         Ok(())
     }
@@ -51,7 +51,7 @@ impl Helper {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        poll(PATIENCE, || Ok(self.child.try_wait()?.is_some()))?;
+        poll(TIMEOUT, || Ok(self.child.try_wait()?.is_some()))?;
         let status = self.child.try_wait()?.with_context(|| format!("{} does not finish", self.name))?;
         ensure!(status.success(), "{} failed, with {status}:\n{}", self.name, self.output());
         Ok(())

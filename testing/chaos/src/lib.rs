@@ -6,7 +6,7 @@
 //! A run is a series of *rounds*. In each, a recorder process drives the `workloads` through every host
 //! and logs each call, while the main job runs and *episodes* of `faults` follow one another. Then every
 //! process of the cluster is killed at once, the cluster is restarted, and an *audit* reads everything back.
-//! The `check` is a pure function of the resulting `history`. A `witness` plays one round against a cluster elsewhere.
+//! The `check` is a pure function of the resulting `history`. A `record_remote` plays one round against a cluster elsewhere.
 //!
 //! The process that conducts a run makes no call into a mount, so nothing that a mount does can hang it.
 
@@ -17,15 +17,15 @@ mod history;
 mod pattern;
 mod python;
 mod recorder;
+mod remote;
 mod report;
 mod round;
 mod run;
-mod witness;
 mod workloads;
 
 pub use recorder::record;
+pub use remote::{RemoteConfig, record_remote};
 pub use run::{Config, recheck, run};
-pub use witness::{WitnessConfig, witness};
 
 /// The unit of atomicity that the documents give.
 const CHUNK: u64 = 4 << 20;

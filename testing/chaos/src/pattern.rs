@@ -5,9 +5,9 @@ use crate::history::{Rest, Run, Stamp};
 pub const WORD: u64 = 8;
 /// A record begins with its stamp and its length.
 const HEADER: usize = 16;
-pub const LONGEST_RECORD: u64 = 16 << 20;
+pub const MAX_RECORD: u64 = 16 << 20;
 /// Garbage decodes to a run for each word. This many are enough to convict it.
-const MOST_RUNS: usize = 256;
+const MAX_RUNS: usize = 256;
 
 /// Salted for each round, so that nothing left over from another can pass for right.
 #[derive(Clone, Copy)]
@@ -49,7 +49,7 @@ impl Pattern {
         for (word, position) in words.iter().zip((offset..).step_by(8)) {
             let word = u64::from_le_bytes(*word);
             let stamp = if word == 0 { 0 } else { word ^ self.mask(position) };
-            let full = runs.len() == MOST_RUNS;
+            let full = runs.len() == MAX_RUNS;
             match runs.last_mut() {
                 Some(run) if run.stamp == stamp || full => run.length += WORD,
                 _ => runs.push(Run { stamp, length: WORD }),
@@ -71,7 +71,7 @@ impl Pattern {
         let mut records = Vec::new();
         while let ([stamp, length, ..], _) = bytes.as_chunks::<8>() {
             let (stamp, length) = (u64::from_le_bytes(*stamp), u64::from_le_bytes(*length));
-            if !(HEADER as u64..=LONGEST_RECORD).contains(&length) {
+            if !(HEADER as u64..=MAX_RECORD).contains(&length) {
                 return (records, Rest::Debris);
             }
             let Some((record, rest)) = bytes.split_at_checked(length as usize) else { break };

@@ -22,7 +22,7 @@ use crate::round::{Load, Round, Stage};
 use crate::{Random, run};
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct WitnessConfig {
+pub struct RemoteConfig {
     /// A new directory, for the history, the mounts and their logs
     #[arg(value_name = "DIR")]
     directory: PathBuf,
@@ -45,7 +45,7 @@ pub struct WitnessConfig {
 }
 
 /// `binary` is the `catena` under test. Fails if any promise was broken.
-pub fn witness(config: &WitnessConfig, binary: &Path) -> Result<()> {
+pub fn record_remote(config: &RemoteConfig, binary: &Path) -> Result<()> {
     let directory = &std::path::absolute(&config.directory)?;
     fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let contact = Contact { managers: config.managers.clone(), credentials: config.credentials.clone() };
@@ -54,7 +54,7 @@ pub fn witness(config: &WitnessConfig, binary: &Path) -> Result<()> {
         Hosts { config, binary, directory, mounts: Vec::new(), twins, timeline: Timeline::default() };
     stage.restart()?;
     let mut random = Random::seed_from_u64(rand::random());
-    let name = format!("witness-{:x}", random.random::<u32>());
+    let name = format!("remote-{:x}", random.random::<u32>());
     let roots = (0..config.mounts).map(|mount| stage.mount_point(mount).join(&name)).collect();
     let script = Script::new(roots, config.mounts, random.random(), &config.load);
     let length = Duration::from_secs(config.seconds);
@@ -69,7 +69,7 @@ pub fn witness(config: &WitnessConfig, binary: &Path) -> Result<()> {
 }
 
 struct Hosts<'a> {
-    config: &'a WitnessConfig,
+    config: &'a RemoteConfig,
     binary: &'a Path,
     directory: &'a Path,
     mounts: Vec<Helper>,

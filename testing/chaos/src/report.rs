@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
-use crate::check::stalls::{self, Tally};
+use crate::check::stalls::{self, Stats};
 use crate::check::{self, Violation};
 use crate::faults::FAILOVER;
 use crate::history::{Call, History, NEVER, Reply, SECOND, Time, Timeline};
@@ -14,13 +14,13 @@ use crate::workloads::Workload;
 const EXAMPLES: usize = 3;
 /// The start and the end of three faults.
 const NOTES_OF_AN_EPISODE: usize = 6;
-const LONGEST_REPLY: usize = 300;
+const MAX_REPLY: usize = 300;
 
 #[derive(Default, serde::Serialize)]
 pub struct Report {
     answered: BTreeMap<&'static str, usize>,
     excused_errors: usize,
-    stalls: BTreeMap<String, Tally>,
+    stalls: BTreeMap<String, Stats>,
     /// The longest wait that no limit applied to, and the faults that it overlapped.
     #[serde(skip)]
     longest_unjudged: (Time, Vec<String>),
@@ -47,7 +47,7 @@ impl Report {
         violations.extend(stalls.hung);
         violations.extend(stalls.too_long.into_iter().filter(|_| !ignore_stalls));
         mishaps.extend(stalls::named_late(history).filter(|_| !ignore_stalls));
-        stalls.by_kind.into_iter().for_each(|(kind, tally)| self.stalls.entry(kind).or_default().add(tally));
+        stalls.by_kind.into_iter().for_each(|(kind, stats)| self.stalls.entry(kind).or_default().add(stats));
         if let Some((wait, call)) =
             stalls.longest_unjudged.filter(|(wait, _)| *wait > self.longest_unjudged.0)
         {
@@ -67,11 +67,11 @@ impl fmt::Display for Report {
             "{:<36}{:>6}{:>15}{:>15}{:>8}{:>13}",
             "Fault", "Count", "Longest read", "Longest call", "Limit", "Named after"
         )?;
-        for (kind, tally) in &self.stalls {
-            let limit = tally.limit.map_or("-".into(), |limit| format!("{} s", limit / SECOND));
-            let (read, call) = (seconds(tally.longest_read), seconds(tally.longest));
-            let named = tally.named_after.map_or("-".into(), |after| format!("{:.1} s", seconds(after)));
-            writeln!(out, "{kind:<36}{:>6}{read:>13.2} s{call:>13.2} s{limit:>8}{named:>13}", tally.faults)?;
+        for (kind, stats) in &self.stalls {
+            let limit = stats.limit.map_or("-".into(), |limit| format!("{} s", limit / SECOND));
+            let (read, call) = (seconds(stats.longest_read), seconds(stats.longest));
+            let named = stats.named_after.map_or("-".into(), |after| format!("{:.1} s", seconds(after)));
+            writeln!(out, "{kind:<36}{:>6}{read:>13.2} s{call:>13.2} s{limit:>8}{named:>13}", stats.faults)?;
         }
         if self.longest_unjudged.0 > FAILOVER {
             writeln!(out, "The longest call with no limit:\n{}", self.longest_unjudged.1.join("\n"))?;
@@ -79,7 +79,7 @@ impl fmt::Display for Report {
         let each: Vec<_> = self.answered.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "Calls checked: {} ({})", self.answered.values().sum::<usize>(), each.join(", "))?;
         writeln!(out, "Calls that failed: {} (allowed only on a host that was hit)", self.excused_errors)?;
-        let faults: usize = self.stalls.values().map(|tally| tally.faults).sum();
+        let faults: usize = self.stalls.values().map(|stats| stats.faults).sum();
         writeln!(out, "Faults: {faults}; crashes of everything: {}", self.rounds)?;
         write!(out, "Violations: {}", self.violations)
     }
@@ -128,7 +128,7 @@ fn describe(reply: &Reply) -> String {
         }
         _ => format!("{reply:?}"),
     };
-    text.chars().take(LONGEST_REPLY).collect()
+    text.chars().take(MAX_REPLY).collect()
 }
 
 pub fn seconds(time: Time) -> f64 {

@@ -19,7 +19,7 @@ use crate::report::Report;
 use crate::round::{Load, Round};
 
 /// Keeps each history small enough to read, and the files small enough for one machine.
-const LONGEST_ROUND_SECONDS: u64 = 120;
+const MAX_ROUND_SECONDS: u64 = 120;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
@@ -88,7 +88,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
 
 fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> Result<()> {
     let seed = config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
-    let rounds = config.seconds.div_ceil(LONGEST_ROUND_SECONDS);
+    let rounds = config.seconds.div_ceil(MAX_ROUND_SECONDS);
     let mut report = Report::default();
     for number in 0..rounds {
         // A generator for each round, since how many episodes fit into one depends on the machine.

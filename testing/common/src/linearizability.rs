@@ -15,7 +15,7 @@ pub trait Model: Clone + Default + Eq + Hash {
     type Step: Clone;
 
     /// The search gives up after this many situations. Appends that nobody reads for long can be ordered in too many ways.
-    const SITUATIONS_MAX: usize = 200_000;
+    const MAX_SITUATIONS: usize = 200_000;
 
     /// Returns false if the step could not have had its answer in this state.
     fn apply(&mut self, step: &Self::Step) -> bool;
@@ -40,7 +40,7 @@ pub struct Event<Step> {
 pub enum Verdict {
     /// The history is linearizable.
     Explained,
-    /// The search reached [`Model::SITUATIONS_MAX`].
+    /// The search reached [`Model::MAX_SITUATIONS`].
     Undecided,
     /// These calls have no order.
     Wrong(Vec<usize>),
@@ -50,7 +50,7 @@ pub enum Verdict {
 pub enum Outcome<M> {
     /// The history is linearizable.
     Ordered,
-    /// The search reached [`Model::SITUATIONS_MAX`].
+    /// The search reached [`Model::MAX_SITUATIONS`].
     GaveUp,
     /// There is no order. The longest legal prefix of one ends in `state`, which fits none of the `calls` in progress.
     Stuck { state: M, calls: Vec<usize> },
@@ -97,7 +97,7 @@ pub fn search<M: Model>(events: &[Event<M::Step>]) -> Outcome<M> {
             return Outcome::Ordered;
         }
         open.extend(situation.successors(events).into_iter().filter(|next| seen.insert(next.clone())));
-        if seen.len() > M::SITUATIONS_MAX {
+        if seen.len() > M::MAX_SITUATIONS {
             return Outcome::GaveUp;
         }
         furthest = std::cmp::max_by_key(furthest, situation, |it| it.begun - it.due.len());

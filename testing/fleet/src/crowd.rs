@@ -8,7 +8,7 @@ use catena_harness::workers::Workers;
 use catena_lab::Lab;
 use catena_wire::Role;
 
-use crate::hosts::{Order, Tally};
+use crate::hosts::{Order, Stats};
 
 /// With a lane to each of 240 servers, they fit the 20,000 open files that some containers allow.
 const CLIENTS_IN_A_PROCESS: u32 = 50;
@@ -36,7 +36,7 @@ impl Crowd {
         })
     }
 
-    pub fn connect(&mut self, lab: &Lab) -> Result<Tally> {
+    pub fn connect(&mut self, lab: &Lab) -> Result<Stats> {
         let (credentials, managers) = (lab.credentials(Role::Client), lab.plan().managers());
         self.order_each(|numbers| Order::Connect {
             credentials: credentials.clone(),
@@ -45,7 +45,7 @@ impl Crowd {
         })
     }
 
-    pub fn order(&mut self, order: &Order) -> Result<Tally> {
+    pub fn order(&mut self, order: &Order) -> Result<Stats> {
         self.order_each(|_| order.clone())
     }
 
@@ -53,8 +53,8 @@ impl Crowd {
         self.workers.process_ids()
     }
 
-    fn order_each(&mut self, order: impl Fn(Range<u32>) -> Order) -> Result<Tally> {
-        let tallies = self.workers.order(|index| order(self.numbers[index].clone()))?;
-        Ok(tallies.into_iter().fold(Tally::default(), Tally::merge))
+    fn order_each(&mut self, order: impl Fn(Range<u32>) -> Order) -> Result<Stats> {
+        let all_stats = self.workers.order(|index| order(self.numbers[index].clone()))?;
+        Ok(all_stats.into_iter().fold(Stats::default(), Stats::merge))
     }
 }

@@ -1,4 +1,4 @@
-//! A process of clients. It takes one [`Order`] from each line of its input, and answers with a [`Tally`].
+//! A process of clients. It takes one [`Order`] from each line of its input, and answers with a [`Stats`].
 //!
 //! Linux allows 32,768 threads by default, too few to give each client one more. So calls run on a pool that
 //! has a thread for each call in progress.
@@ -52,7 +52,7 @@ pub enum Order {
 
 /// What happened since the last answer.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Stats {
     pub reads: u64,
     pub writes: u64,
     pub longest_read: Duration,
@@ -61,7 +61,7 @@ pub struct Tally {
     pub most_chains: u64,
 }
 
-impl Tally {
+impl Stats {
     pub fn merge(self, other: Self) -> Self {
         Self {
             reads: self.reads + other.reads,
@@ -78,7 +78,7 @@ pub fn serve() -> Result<()> {
     let mut hosts = Hosts::default();
     for line in std::io::stdin().lock().lines() {
         hosts.obey(serde_json::from_str(&line?)?)?;
-        writeln!(std::io::stdout(), "{}", serde_json::to_string(&hosts.take_tally())?)?;
+        writeln!(std::io::stdout(), "{}", serde_json::to_string(&hosts.take_stats())?)?;
     }
     Ok(())
 }
@@ -87,7 +87,7 @@ pub fn serve() -> Result<()> {
 struct Hosts {
     first: u32,
     all: Vec<Arc<Seat>>,
-    tally: Arc<Mutex<Tally>>,
+    stats: Arc<Mutex<Stats>>,
     /// Calls are started for as long as this lives.
     working: Option<Arc<()>>,
 }
@@ -113,11 +113,11 @@ impl Hosts {
             Order::Write { shards, clients } => self.each(|index, seat| {
                 let mut mine = (self.first + index as u32..shards).step_by(clients as usize);
                 mine.try_for_each(|shard| seat.host.lock().write_shard(shard))?;
-                seat.make(Call::Write, &self.tally)
+                seat.make(Call::Write, &self.stats)
             }),
             Order::Meet { shards, reads } => self.each(|_, seat| {
                 seat.host.lock().open_shards(shards)?;
-                (0..reads).try_for_each(|_| seat.make(Call::Read, &self.tally))
+                (0..reads).try_for_each(|_| seat.make(Call::Read, &self.stats))
             }),
             Order::Work { read_every, write_every } => {
                 self.work(read_every, write_every);
@@ -148,7 +148,7 @@ impl Hosts {
 
     fn work(&mut self, read_every: Duration, write_every: Duration) {
         let working = Arc::downgrade(self.working.insert(Arc::new(())));
-        let (seats, tally) = (self.all.clone(), self.tally.clone());
+        let (seats, stats) = (self.all.clone(), self.stats.clone());
         std::thread::spawn(move || {
             while let Some(working) = working.upgrade() {
                 for (call, every) in [(Call::Read, read_every), (Call::Write, write_every)] {
@@ -158,9 +158,9 @@ impl Hosts {
                             && rand::random::<f64>() < SCHEDULE_STEP.div_duration_f64(every)
                     };
                     for seat in seats.iter().filter(is_due) {
-                        let (seat, tally, working) = (seat.clone(), tally.clone(), working.clone());
+                        let (seat, stats, working) = (seat.clone(), stats.clone(), working.clone());
                         runtime().spawn_blocking(move || {
-                            seat.make(call, &tally).unwrap_or_else(|error| give_up(&error));
+                            seat.make(call, &stats).unwrap_or_else(|error| give_up(&error));
                             drop(working);
                         });
                     }
@@ -180,32 +180,32 @@ impl Hosts {
         neighbours.into_iter().try_for_each(|(one, next)| one.host.lock().audit(&next.host.lock()))
     }
 
-    fn take_tally(&self) -> Tally {
+    fn take_stats(&self) -> Stats {
         let chains = self.all.iter().map(|seat| {
             let received = seat.client.counters().chains_received;
             received - std::mem::replace(&mut *seat.chains_reported.lock(), received)
         });
-        Tally { most_chains: chains.max().unwrap_or(0), ..std::mem::take(&mut *self.tally.lock()) }
+        Stats { most_chains: chains.max().unwrap_or(0), ..std::mem::take(&mut *self.stats.lock()) }
     }
 }
 
 impl Seat {
-    fn make(&self, call: Call, tally: &Mutex<Tally>) -> Result<()> {
+    fn make(&self, call: Call, stats: &Mutex<Stats>) -> Result<()> {
         let (mut host, began) = (self.host.lock(), Instant::now());
         let made = match call {
-            Call::Read => host.read_sample().map(|()| Tally {
+            Call::Read => host.read_sample().map(|()| Stats {
                 reads: 1,
                 longest_read: began.elapsed(),
-                ..Tally::default()
+                ..Stats::default()
             }),
-            Call::Write => host.overwrite().map(|()| Tally {
+            Call::Write => host.overwrite().map(|()| Stats {
                 writes: 1,
                 longest_write: began.elapsed(),
-                ..Tally::default()
+                ..Stats::default()
             }),
         }?;
-        let mut tally = tally.lock();
-        *tally = tally.merge(made);
+        let mut stats = stats.lock();
+        *stats = stats.merge(made);
         Ok(())
     }
 }

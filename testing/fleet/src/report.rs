@@ -8,9 +8,9 @@ use catena_lab::Node;
 use serde_json::{Value, json};
 
 use crate::census::Census;
-use crate::hosts::Tally;
+use crate::hosts::Stats;
 
-const LONGEST_STALL: Duration = Duration::from_secs(3);
+const MAX_STALL: Duration = Duration::from_secs(3);
 const MIB: f64 = (1 << 20) as f64;
 
 const HEADINGS: [(&str, &str); 10] = [
@@ -29,7 +29,7 @@ const HEADINGS: [(&str, &str); 10] = [
 pub struct Phase {
     pub name: &'static str,
     pub took: Duration,
-    pub tally: Tally,
+    pub stats: Stats,
     /// By the manager that leads at the end, to clients and servers alike.
     pub sent_bytes: u64,
     pub manager_time: Duration,
@@ -44,17 +44,17 @@ impl Phase {
     }
 
     pub fn print(&self, printer: Printer) -> Result<()> {
-        let (tally, seconds) = (self.tally, self.took.as_secs_f64());
+        let (stats, seconds) = (self.stats, self.took.as_secs_f64());
         let cells = [
             format!("{seconds:.1}"),
-            tally.reads.to_string(),
-            tally.writes.to_string(),
-            tally.longest_read.as_millis().to_string(),
-            tally.longest_write.as_millis().to_string(),
+            stats.reads.to_string(),
+            stats.writes.to_string(),
+            stats.longest_read.as_millis().to_string(),
+            stats.longest_write.as_millis().to_string(),
             format!("{:.1}", self.machine_seconds / seconds),
             format!("{:.2}", self.manager_time.as_secs_f64() / seconds),
             format!("{:.1}", self.sent_bytes as f64 / MIB),
-            tally.most_chains.to_string(),
+            stats.most_chains.to_string(),
             self.healthy_evicted.len().to_string(),
         ];
         let figures = HEADINGS.iter().zip(&cells).map(|((above, below), cell)| {
@@ -67,8 +67,8 @@ impl Phase {
 
     /// The promises about time that it broke.
     pub fn complaints(&self) -> Vec<String> {
-        let (name, stall) = (self.name, self.tally.longest_read.max(self.tally.longest_write));
-        let stalled = (stall > LONGEST_STALL).then(|| format!("{name}: a call stalled for {stall:.1?}"));
+        let (name, stall) = (self.name, self.stats.longest_read.max(self.stats.longest_write));
+        let stalled = (stall > MAX_STALL).then(|| format!("{name}: a call stalled for {stall:.1?}"));
         let evicted = &self.healthy_evicted;
         let evicted = (!evicted.is_empty()).then(|| format!("{name}: {evicted:?} left chains while healthy"));
         stalled.into_iter().chain(evicted).collect()

@@ -13,12 +13,12 @@ use crate::Config;
 use crate::census::{Census, processor_time};
 use crate::crowd::Crowd;
 use crate::host::CHUNKS_IN_A_SHARD;
-use crate::hosts::{Order, Tally};
+use crate::hosts::{Order, Stats};
 use crate::report::{Phase, Printer, print_cost};
 use crate::watch::Watch;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-const LONGEST_REPAIR: Duration = Duration::from_secs(300);
+const MAX_REPAIR: Duration = Duration::from_secs(300);
 /// Enough random reads for a client to have met 86% of the servers. It meets more as it works.
 const READS_TO_MEET_A_SERVER: u32 = 2;
 
@@ -108,25 +108,27 @@ impl<'a> Run<'a> {
     }
 
     /// Fails the victims together. Waits for the length of a phase, and until their copies have been rebuilt.
-    fn ride_out(&mut self, victims: &[Node]) -> Result<Tally> {
+    fn ride_out(&mut self, victims: &[Node]) -> Result<Stats> {
         let (plan, began) = (self.lab.plan(), Instant::now());
         self.dead.extend(victims.iter().map(|victim| plan.address(*victim)));
         self.lab.fail_together(victims, self.config.freeze)?;
-        while began.elapsed().as_secs() < self.config.seconds || !self.watch.is_whole_without(&self.dead) {
-            ensure!(began.elapsed() < LONGEST_REPAIR, "the copies were not rebuilt in {LONGEST_REPAIR:?}");
+        while began.elapsed().as_secs() < self.config.seconds
+            || !self.watch.is_fully_replicated_without(&self.dead)
+        {
+            ensure!(began.elapsed() < MAX_REPAIR, "the copies were not rebuilt in {MAX_REPAIR:?}");
             std::thread::sleep(WATCH_INTERVAL);
             self.watch.catch_up()?;
         }
         self.crowd.order(&Order::Report)
     }
 
-    fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> Result<Tally>) -> Result<()> {
+    fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> Result<Stats>) -> Result<()> {
         let managers = self.lab.plan().nodes(Kind::Manager);
         let time_of = |run: &Self, manager: Node| processor_time(&run.process_ids(&[manager]));
         let before = self.reading()?;
         let times_before: Vec<_> = managers.iter().map(|manager| time_of(self, *manager)).collect();
         let (began, machine_before) = (Instant::now(), catena_bench::busy_seconds());
-        let tally = act(self)?;
+        let stats = act(self)?;
         let (took, machine_seconds) = (began.elapsed(), catena_bench::busy_seconds() - machine_before);
         let after = self.reading()?;
 
@@ -136,7 +138,7 @@ impl<'a> Run<'a> {
         let phase = Phase {
             name,
             took,
-            tally,
+            stats,
             sent_bytes: after.sent_bytes - if after.leader == before.leader { before.sent_bytes } else { 0 },
             manager_time: time_of(self, after.leader) - times_before[usize::from(after.leader.index)],
             machine_seconds,

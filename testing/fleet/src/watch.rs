@@ -8,13 +8,13 @@ use anyhow::Result;
 use catena_lab::Lab;
 use catena_types::{Chain, ChainId};
 use catena_wire::manager::{Manager, PackedChain, Request, Response};
-use catena_wire::{Leader, Role};
+use catena_wire::{LeaderClient, Role};
 
 const COPIES: usize = 3;
 const LIMIT: Duration = Duration::from_secs(30);
 
 pub struct Watch {
-    manager: Leader<Manager>,
+    manager: LeaderClient<Manager>,
     revision: u64,
     chains: HashMap<ChainId, Chain>,
     /// Servers whose leaving has left some chain short. A copy that is merely moved leaves none short.
@@ -23,7 +23,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(lab: &Lab) -> Result<Self> {
-        let manager = Leader::new(&lab.endpoint(Role::Admin)?, &lab.plan().managers());
+        let manager = LeaderClient::new(&lab.endpoint(Role::Admin)?, &lab.plan().managers());
         let mut watch = Self { manager, revision: 0, chains: HashMap::new(), evicted: BTreeSet::new() };
         watch.catch_up()?;
         Ok(watch)
@@ -50,7 +50,7 @@ impl Watch {
     }
 
     /// Whether every chain has all its copies, and none of them on these servers.
-    pub fn is_whole_without(&self, dead: &BTreeSet<SocketAddr>) -> bool {
+    pub fn is_fully_replicated_without(&self, dead: &BTreeSet<SocketAddr>) -> bool {
         let living =
             |chain: &Chain| chain.members.iter().filter(|member| !dead.contains(&member.address)).count();
         self.chains.values().all(|chain| living(chain) >= COPIES)

@@ -17,7 +17,7 @@ pub struct Cluster {
 }
 
 pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
-    Authority::found(&scratch("credentials")).unwrap();
+    Authority::create_cluster(&scratch("credentials")).unwrap();
     let [server, client] = [Role::Server, Role::Client].map(|role| role.file_in(&scratch("credentials")));
     let addresses =
         [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap());

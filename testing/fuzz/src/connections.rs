@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_types::{Chain, ChainId, Operation, block_pieces};
 use catena_wire::fuzzing::{Depth, connect};
 use catena_wire::{manager, meta, runtime, storage};
@@ -14,7 +14,7 @@ use crate::cluster::CLUSTER;
 use crate::source::{Edit, Source};
 
 /// A request may rightly wait for much longer, so not every answer is awaited.
-const PATIENCE: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize)]
 enum Script {
@@ -28,7 +28,7 @@ enum Script {
 pub fn run(input: &[u8]) {
     static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
         let chunks = ChunkClient::new(&CLUSTER.endpoint, &CLUSTER.addresses[..1]);
-        chunks.wait_for_table(Patience::within(Duration::from_secs(10))).unwrap();
+        chunks.wait_for_table(Deadline::within(Duration::from_secs(10))).unwrap();
         Chain::clone(&chunks.chain(ChainId(0)).unwrap())
     });
     let mut source = Source::new(input);
@@ -64,7 +64,7 @@ pub fn run(input: &[u8]) {
             requests.shutdown().await?;
             copy(&mut answers, &mut sink()).await
         };
-        drop(tokio::time::timeout(PATIENCE, talk).await);
+        drop(tokio::time::timeout(TIMEOUT, talk).await);
     });
 }
 

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use catena_chunks::fuzzing::{Cargo, Change, Directory, Engine, HostDisk, Index, Key, Log, Record};
+use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, HostDisk, Index, Key, Log, Record};
 use catena_chunks::{Drive, Options};
 use catena_types::heartbeat::Lineage;
 use catena_types::*;
@@ -25,7 +25,7 @@ const SMALL_FILES: [&str; 4] = ["identity", "lineage", "chains", "log"];
 enum Step {
     File(u8, Edit),
     Row(u8, Edit),
-    Batch(Cargo, Vec<(Key, Change)>),
+    Batch(BatchData, Vec<(Key, Change)>),
 }
 
 struct Template {
@@ -74,7 +74,7 @@ pub fn run(input: &[u8]) {
     append_batches(&path, &steps);
     steps.iter().for_each(|step| tamper(&path, step));
     let Ok(drive) = open(&path) else { return };
-    drop((drive.lineage(), drive.chains(), drive.holdings(), drive.space()));
+    drop((drive.lineage(), drive.chains(), drive.inventory(), drive.space()));
     let staged = drive.staged().into_iter().map(|(_, chunk, state)| (chunk, state));
     for (chunk, state) in drive.list(CHAIN, None, 8).unwrap_or_default().into_iter().chain(staged) {
         if let Ok(Some(pinned)) = drive.pin(CHAIN, chunk, state.version) {
@@ -94,8 +94,8 @@ fn append_batches(path: &Path, steps: &[Step]) {
     // The summary begins with the place that the index has reached.
     let mut end = postcard::from_bytes(&TEMPLATE.rows[3]).unwrap();
     for step in steps {
-        if let Step::Batch(cargo, changes) = step {
-            end = log.append(end, cargo, changes).unwrap().1;
+        if let Step::Batch(batch_data, changes) = step {
+            end = log.append(end, batch_data, changes).unwrap().1;
         }
     }
 }
@@ -146,7 +146,11 @@ fn write(drive: &Drive, chunk: ChunkId, offset: u32) -> catena_chunks::Result<()
     let (before, patch) = (drive.state(CHAIN, chunk)?.unwrap_or_default(), Patch::overwrite(offset, 300));
     let version = Version { chain: ChainVersion(77), sequence: u64::from(offset) + 1 };
     let state = ChunkState { version, length: patch.length_after(before.length), ..ChunkState::default() };
-    drive.stage(drive.reserve(CHAIN, chunk, patch)?, state, &Payload::seal(offset, vec![7; 300].into()))?;
+    drive.stage(
+        drive.reserve(CHAIN, chunk, patch)?,
+        state,
+        &Payload::checksummed(offset, vec![7; 300].into()),
+    )?;
     drive.commit(CHAIN, chunk, version);
     Ok(())
 }

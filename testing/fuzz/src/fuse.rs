@@ -14,8 +14,8 @@ const RELEASE: u32 = 18;
 const OPENERS: [u32; 3] = [14, 27, 35];
 const NODE_AT: usize = 16;
 const FIRST_VOLUME: u64 = (1 << 48) - 1;
-const REQUESTS_MAX: usize = 12;
-const DATA_BYTES_MAX: u32 = 1 << 16;
+const MAX_REQUESTS: usize = 12;
+const MAX_DATA_BYTES: u32 = 1 << 16;
 
 /// The arguments of each opcode: `Node`, `Handle`, `Long` and `word`; `name` and `xattr` name; and `size`, of the `data`.
 #[rustfmt::skip]
@@ -43,7 +43,7 @@ pub fn run(input: &[u8]) {
     for (kind, number) in [("Node", ROOT.0), ("Node", file.inode.0), ("Handle", handle.0)] {
         source.learn(kind, number);
     }
-    for _ in 0..REQUESTS_MAX {
+    for _ in 0..MAX_REQUESTS {
         let Some((opcode, request)) = draw(&mut source) else { break };
         let answer = KERNEL.send(&request);
         let (words, _) = answer.as_chunks::<8>();
@@ -82,7 +82,7 @@ fn draw(source: &mut Source) -> Option<(u32, Vec<u8>)> {
                 size = source.next()?;
                 request.extend(u32::to_ne_bytes(size));
             }
-            _ => request.resize(request.len() + size.min(DATA_BYTES_MAX) as usize, 7),
+            _ => request.resize(request.len() + size.min(MAX_DATA_BYTES) as usize, 7),
         }
     }
     edit.flatten().inspect(|edit| edit.apply(&mut request));

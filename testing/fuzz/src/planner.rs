@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use catena_manager::planner::{Key, Planner, Record, Recount, Settings};
+use catena_manager::planner::{Key, Planner, Record, Settings, TableRebuild};
 use catena_types::heartbeat::{GrantId, Heartbeat, Lineage, ReplicaNote, TargetReport};
 use catena_types::{ChainId, Moment, TargetId};
 use catena_wire::manager::{Admin, Response};
@@ -39,11 +39,11 @@ struct Rig {
 }
 
 static FORMED: LazyLock<Rig> = LazyLock::new(|| {
-    let (records, now) = (BTreeMap::from([(Key::Founding, Record::Founding(1))]), Moment::ZERO);
+    let (records, now) = (BTreeMap::from([(Key::LineageId, Record::LineageId(1))]), Moment::ZERO);
     let planner = Planner::new(settings(), 1, records.values().cloned(), now);
     let mut rig = Rig { planner, records, servers: std::array::from_fn(server), term: 1, now };
     (0..8).for_each(|_| rig.take(&mut Source::new(&[]), Step::Pass(15, u8::MAX)));
-    assert!(rig.planner.status(rig.now).is_whole());
+    assert!(rig.planner.status(rig.now).is_fully_replicated());
     rig
 });
 
@@ -54,9 +54,9 @@ fn settings() -> Settings {
 
 fn server(number: usize) -> Heartbeat {
     let (id, capacity_bytes) = (TargetId(number as u64), 1 << 40);
-    let holdings = Some(Vec::new());
+    let inventory = Some(Vec::new());
     let target =
-        TargetReport { id, capacity_bytes, free_bytes: capacity_bytes, holdings, ..Default::default() };
+        TargetReport { id, capacity_bytes, free_bytes: capacity_bytes, inventory, ..Default::default() };
     let (server, address) = ("s".repeat(number + 1), ([127, 0, 0, 1], number as u16).into());
     let domain = server.clone();
     Heartbeat {
@@ -88,9 +88,9 @@ pub fn records(input: &[u8]) {
         edit.inspect(|edit| edit.apply(&mut stored[which]));
     }
     let Ok(records) = catena_manager::decode(&stored) else { return };
-    let mut recount = Recount::new(records.clone());
-    rig.servers.iter().for_each(|heartbeat| _ = recount.hear(heartbeat));
-    drop(recount.into_records());
+    let mut table_rebuild = TableRebuild::new(records.clone());
+    rig.servers.iter().for_each(|heartbeat| _ = table_rebuild.hear(heartbeat));
+    drop(table_rebuild.into_records());
     rig.planner = Planner::new(settings(), 2, records, rig.now);
     rig.take(&mut source, Step::Pass(8, u8::MAX));
     drop((rig.planner.status(rig.now), rig.planner.table(0)));
@@ -110,7 +110,7 @@ impl Rig {
             Step::Anything(heartbeat) => drop(planner.heartbeat(&heartbeat, now, now)),
             Step::Report(server, report) => {
                 let target = &mut self.servers[usize::from(server) % SERVERS].targets[0];
-                *target = TargetReport { id: target.id, slot: 0, lineage: None, ..report };
+                *target = TargetReport { id: target.id, drive_number: 0, lineage: None, ..report };
             }
             Step::Note(server, note) => {
                 self.servers[usize::from(server) % SERVERS].targets[0].notes = vec![note]
@@ -121,7 +121,7 @@ impl Rig {
             }
             Step::Pass(count, heard) => (0..count % 16).for_each(|_| self.beat(source, heard)),
             Step::Order(order) => drop(planner.admin(&order, now)),
-            Step::Volume(volume, lineage) => drop(planner.note_volume(volume, lineage)),
+            Step::Volume(volume, lineage) => drop(planner.record_volume(volume, lineage)),
             Step::Ask(since, chains) => {
                 drop((planner.table(since), planner.chains(&chains), planner.status(now)))
             }

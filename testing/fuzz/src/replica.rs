@@ -10,7 +10,7 @@ use serde::Deserialize;
 use crate::source::Source;
 
 const TARGETS: u8 = 4;
-const PAYLOAD_BYTES_MAX: u32 = 1 << 17;
+const MAX_PAYLOAD_BYTES: u32 = 1 << 17;
 
 #[derive(Deserialize)]
 enum Step {
@@ -78,7 +78,7 @@ pub fn run(input: &[u8]) {
 }
 
 fn zeros(offset: u32, length: u32) -> Payload {
-    Payload::seal(offset, vec![0; length.min(PAYLOAD_BYTES_MAX) as usize].into())
+    Payload::checksummed(offset, vec![0; length.min(MAX_PAYLOAD_BYTES) as usize].into())
 }
 
 /// As long as the storage server would have taken from the lane.

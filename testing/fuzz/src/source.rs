@@ -8,7 +8,7 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visit
 
 const CHUNK: u64 = catena_types::CHUNK_BYTES as u64;
 const EDGES: [u64; 8] = [255, 4096, 1 << 16, CHUNK, 1 << 31, 1 << 32, 1 << 63, 0];
-const LONGEST_SEQUENCE: u8 = 4;
+const MAX_SEQUENCE: u8 = 4;
 
 pub struct Source<'a> {
     bytes: &'a [u8],
@@ -144,12 +144,12 @@ impl<'de> de::Deserializer<'de> for &mut Source<'_> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        let length = self.byte() % (LONGEST_SEQUENCE + 1);
+        let length = self.byte() % (MAX_SEQUENCE + 1);
         self.deserialize_tuple(length.into(), visitor)
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        let length = self.byte() % (LONGEST_SEQUENCE + 1);
+        let length = self.byte() % (MAX_SEQUENCE + 1);
         visitor.visit_map(Items(self, length.into()))
     }
 

@@ -26,16 +26,16 @@ enum Step {
     CallReleasing(u8, Release, Operation),
     Retry(u8, u64, Operation),
     Acquire(u8, InodeId, Want),
-    Commit(u8, InodeId, Epoch, Range<u64>, Tenure),
+    Commit(u8, InodeId, Epoch, Range<u64>, AfterCommit),
     /// Orders a record that the client writes to the chains itself, of this many times 64 KiB and one byte.
     OrderDirect(u8, InodeId, u8),
     /// Asks where the client's oldest unfinished direct record goes, and may report on the last answer.
-    PlaceDirect(u8, Option<Filled>),
+    PlaceDirect(u8, Option<PlacementOutcome>),
     /// Opens a file for shared writes, and leases chunks: the first, how many are needed, and how many more are wanted.
     LeaseRange(u8, InodeId, u8, u8, u8),
     /// Returns the client's newest range lease, having written this many of its chunks.
     Publish(u8, u8),
-    Rejoin(u8, Vec<Claim>, Vec<Unwritten>),
+    Rejoin(u8, Vec<Claim>, Vec<PendingAppend>),
     /// Rejoins with the client's unfinished direct records, as a real client does after a failover.
     Reclaim(u8),
     /// Gives up whatever has been recalled.
@@ -54,7 +54,7 @@ struct Peer {
     /// The epoch of the newest grant on each file.
     epochs: BTreeMap<InodeId, Epoch>,
     /// Direct records that are ordered and have no final answer, each with its newest placement.
-    direct: Vec<(Unwritten, Option<Serial>)>,
+    direct: Vec<(PendingAppend, Option<Serial>)>,
     ranges: Vec<(InodeId, Epoch, Range<u64>)>,
 }
 
@@ -108,8 +108,10 @@ impl Peer {
         match (call.operation, response) {
             (Operation::OrderDirect { inode, length, .. }, Ok(Reply::OrderedDirect { ordered, .. })) => {
                 let (sequence, serial, bytes) = (call.sequence, ordered.serial, Default::default());
-                self.direct
-                    .push((Unwritten { inode, sequence, serial, bytes, direct_length: Some(length) }, None));
+                self.direct.push((
+                    PendingAppend { inode, sequence, serial, bytes, direct_length: Some(length) },
+                    None,
+                ));
             }
             (Operation::PlaceDirect { ordered_by, .. }, Ok(Reply::Placed(placement))) => {
                 let record = self.direct.iter_mut().find(|(record, _)| record.sequence == ordered_by);
@@ -241,7 +243,7 @@ impl Rig<'_> {
             .unwrap_or(client)
     }
 
-    fn place_direct(&mut self, client: u8, filled: Option<Filled>) {
+    fn place_direct(&mut self, client: u8, filled: Option<PlacementOutcome>) {
         let client = self.first_that(client, |peer| !peer.direct.is_empty());
         let Some((record, placement)) = self.peer(client).direct.first() else { return };
         let (inode, ordered_by, report) = (record.inode, record.sequence, placement.zip(filled));
@@ -272,7 +274,7 @@ impl Rig<'_> {
         self.call(client, None, vec![], Operation::Publish(publication));
     }
 
-    fn rejoin(&mut self, client: u8, claims: Vec<Claim>, appends: Vec<Unwritten>) {
+    fn rejoin(&mut self, client: u8, claims: Vec<Claim>, appends: Vec<PendingAppend>) {
         self.call(client, None, vec![], Operation::Release);
         self.settle();
         let floor = Some(self.peer(client).joined);
@@ -340,12 +342,12 @@ impl Rig<'_> {
         }
     }
 
-    fn learn_node(&mut self, client: u8, node: &Node) {
-        self.source.learn("InodeId", node.inode.0);
-        self.source.learn("Serial", node.serial.0);
-        if let Some(epoch) = node.grant.as_ref().and_then(|(mode, _)| mode.epoch()) {
+    fn learn_node(&mut self, client: u8, info: &InodeInfo) {
+        self.source.learn("InodeId", info.inode.0);
+        self.source.learn("Serial", info.serial.0);
+        if let Some(epoch) = info.grant.as_ref().and_then(|(mode, _)| mode.epoch()) {
             self.source.learn("Epoch", epoch.0);
-            self.peer(client).epochs.insert(node.inode, epoch);
+            self.peer(client).epochs.insert(info.inode, epoch);
         }
     }
 
@@ -354,9 +356,9 @@ impl Rig<'_> {
             &Ok(Reply::Joined(Joined { joined, .. })) | &Err(Error::Rejoin { floor: joined }) => {
                 self.peer(client).joined = joined;
             }
-            Ok(Reply::Node(node)) => self.learn_node(client, node),
-            Ok(Reply::Created(created)) => self.learn_node(client, &created.node),
-            Ok(Reply::Found(found)) => self.learn_node(client, &found.node),
+            Ok(Reply::InodeInfo(info)) => self.learn_node(client, info),
+            Ok(Reply::Created(created)) => self.learn_node(client, &created.info),
+            Ok(Reply::Found(found)) => self.learn_node(client, &found.info),
             Ok(Reply::Ordered(ordered) | Reply::OrderedDirect { ordered, .. }) => {
                 self.source.learn("Serial", ordered.serial.0);
             }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use catena_chunk_client::{ChunkClient, Outcome, Patience, Piece};
+use catena_chunk_client::{ChunkClient, Deadline, Outcome, Piece};
 use catena_lab::Lab;
 use catena_types::{Buffer, ChainId, ChunkId, Epoch, InodeId, Operation, Patch, Payload};
 use catena_wire::Role;
@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments, binary: &Path) -> Result<()> {
     )?;
     let connect = |_| {
         let client = ChunkClient::new(&lab.endpoint(Role::Client)?, &lab.plan().managers());
-        client.wait_for_table(Patience::default())?;
+        client.wait_for_table(Deadline::default())?;
         Ok(client)
     };
     let clients: Vec<_> = (0..arguments.writers + arguments.readers).map(connect).collect::<Result<_>>()?;
@@ -135,7 +135,7 @@ impl Job {
     fn open_lanes(&self, client: &ChunkClient) -> Result<u64> {
         for register in &self.registers {
             client
-                .read(&mut [Piece::new(register.chain, register.chunk, 0, &mut [])], Patience::default())?;
+                .read(&mut [Piece::new(register.chain, register.chunk, 0, &mut [])], Deadline::default())?;
         }
         Ok(0)
     }
@@ -157,8 +157,8 @@ impl Job {
         let words = buffer.as_chunks_mut().0.iter_mut();
         words.zip(0..).for_each(|(word, position)| *word = register.word(stamp, position));
         let operation = Operation::Patch { patch: Patch::overwrite(0, buffer.len() as u32), create: true };
-        let payload = Payload::seal(0, buffer.freeze());
-        client.write(register.chain, register.chunk, Epoch(1), operation, &payload, Patience::default())?;
+        let payload = Payload::checksummed(0, buffer.freeze());
+        client.write(register.chain, register.chunk, Epoch(1), operation, &payload, Deadline::default())?;
         register.seen.fetch_max(stamp, SeqCst);
         Ok(())
     }
@@ -171,15 +171,14 @@ impl Job {
             let (least, chunk) = (register.seen.load(SeqCst), register.chunk);
             // As the file layer says of a range of a shared file that is read again.
             let piece = Piece { is_hot: true, ..Piece::new(register.chain, chunk, 0, &mut buffer) };
-            let outcome = client.read(&mut [piece], Patience::default())?[0];
+            let outcome = client.read(&mut [piece], Deadline::default())?[0];
             ensure!(matches!(outcome, Outcome::Filled { bytes, .. } if bytes == buffer.len()), "{outcome:?}");
             let (most, words) = (register.begun.load(SeqCst), buffer.as_chunks().0);
             let stamp = u64::from_le_bytes(words[0]) >> 32;
-            let is_whole = words
-                .iter()
-                .zip(0..)
-                .fold(true, |is_whole, (word, at)| is_whole & (*word == register.word(stamp, at)));
-            ensure!(is_whole, "torn read of {chunk}");
+            let is_fully_replicated = words.iter().zip(0..).fold(true, |is_fully_replicated, (word, at)| {
+                is_fully_replicated & (*word == register.word(stamp, at))
+            });
+            ensure!(is_fully_replicated, "torn read of {chunk}");
             ensure!((least..=most).contains(&stamp), "read write {stamp} of {chunk}, not {least} to {most}");
             register.seen.fetch_max(stamp, SeqCst);
             done += 1;

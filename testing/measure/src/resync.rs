@@ -136,7 +136,7 @@ impl Rig<'_> {
             let missed = (3 * self.arguments.files * 3 * writes * bytes)
                 .saturating_sub(self.written_by_others()? - before);
             self.lab.start(self.victim)?;
-            self.lab.wait(Goal::Whole, LIMIT)?;
+            self.lab.wait(Goal::FullyReplicated, LIMIT)?;
             let copied = self.total(true, |target| target.counters.copied_bytes)?;
             let ratio = copied as f64 / missed as f64;
             println!("outage, {what}: missed {} KiB, copied {} KiB, {ratio:.2}x", missed >> 10, copied >> 10);
@@ -149,7 +149,7 @@ impl Rig<'_> {
         self.fill()?;
         self.lab.kill(self.victim)?;
         poll(LIMIT, || Ok(self.total(false, |target| target.joining.into())? > 0))?;
-        let seconds = self.time_until_whole(Instant::now())?;
+        let seconds = self.time_until_replicated(Instant::now())?;
         let mib = self.total(false, |target| target.counters.copied_bytes)? / MIB;
         let (servers, rate) = (self.arguments.servers, mib as f64 / seconds);
         println!("rebuild on {servers} servers: {mib} MiB in {seconds:.1} s, {rate:.0} MiB/s");
@@ -163,7 +163,7 @@ impl Rig<'_> {
         self.await_eviction()?;
         let began = Instant::now();
         self.lab.start(self.victim)?;
-        let seconds = self.time_until_whole(began)?;
+        let seconds = self.time_until_replicated(began)?;
         Ok((self.total(true, |target| target.counters.copied_bytes)? as f64 / MIB as f64, seconds))
     }
 
@@ -171,10 +171,10 @@ impl Rig<'_> {
         poll(LIMIT, || Ok(self.total(true, |target| target.chains.into())? == 0)).map(drop)
     }
 
-    fn time_until_whole(&self, began: Instant) -> Result<f64> {
+    fn time_until_replicated(&self, began: Instant) -> Result<f64> {
         let mut last_short = Duration::ZERO;
-        self.lab.watch(Goal::Whole, LIMIT, |status| {
-            last_short = if status.is_whole() { last_short } else { began.elapsed() };
+        self.lab.watch(Goal::FullyReplicated, LIMIT, |status| {
+            last_short = if status.is_fully_replicated() { last_short } else { began.elapsed() };
         })?;
         Ok(last_short.as_secs_f64())
     }

@@ -25,7 +25,7 @@ pub enum Fault {
     /// A storage server is killed, frozen, or cut off from all but its clients
     Storage,
     /// One more host takes part, and is cut off until its lease has run out
-    Lapse,
+    Expiry,
     /// The last mount takes the place of that host, and is frozen until its lease has run out
     Pause,
 }
@@ -58,9 +58,9 @@ impl Injector<'_> {
                     0 => self.silence(server, &[Kind::Manager, Kind::Storage], 1500..5000),
                     _ => self.fail(server)?,
                 }
-                self.lab.wait(Goal::Whole, RECOVERY)
+                self.lab.wait(Goal::FullyReplicated, RECOVERY)
             }
-            Fault::Lapse => {
+            Fault::Expiry => {
                 let kinds = if self.random.random() { &[Kind::Meta][..] } else { &Kind::ALL };
                 self.silence(self.frail, kinds, 10_500..14_000);
                 Ok(())

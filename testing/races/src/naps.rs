@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-const LONGEST_NAP: Duration = Duration::from_millis(10);
+const MAX_NAP: Duration = Duration::from_millis(10);
 
 /// The profiling timer signals whichever thread is running when it expires.
 pub fn begin() -> io::Result<()> {
@@ -19,5 +19,5 @@ pub fn begin() -> io::Result<()> {
 
 extern "C" fn nap(_signal: libc::c_int) {
     let noise = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).tv_nsec % 997;
-    std::thread::sleep(LONGEST_NAP.mul_f64((noise as f64 / 997.0).powi(3)));
+    std::thread::sleep(MAX_NAP.mul_f64((noise as f64 / 997.0).powi(3)));
 }

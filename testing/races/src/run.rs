@@ -87,7 +87,7 @@ enum News {
 }
 
 #[derive(Default)]
-struct Tally {
+struct Stats {
     rounds: u64,
     calls: usize,
     faults: u64,
@@ -133,7 +133,7 @@ fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
         });
     }
     drop(reporter);
-    let Tally { rounds, calls, faults, with_failures, undecided, wrong } = listen(config, &stage, &news)?;
+    let Stats { rounds, calls, faults, with_failures, undecided, wrong } = listen(config, &stage, &news)?;
     println!(
         "{rounds} rounds, {calls} calls, {faults} faults. {with_failures} rounds in which a lapsed host got \
          errors, {undecided} with too many orders to search, {wrong} with a wrong answer"
@@ -151,28 +151,28 @@ fn repeat(
     std::thread::spawn(move || while Instant::now() < stage.until && reporter.send(work(&stage)).is_ok() {});
 }
 
-fn listen(config: &Config, stage: &Stage, news: &Receiver<Result<News>>) -> Result<Tally> {
-    let (mut tally, began) = (Tally::default(), Instant::now());
-    while tally.wrong == 0 || config.keep_going {
+fn listen(config: &Config, stage: &Stage, news: &Receiver<Result<News>>) -> Result<Stats> {
+    let (mut stats, began) = (Stats::default(), Instant::now());
+    while stats.wrong == 0 || config.keep_going {
         match news.recv_timeout((stage.until + HANG).saturating_duration_since(Instant::now())) {
             Err(RecvTimeoutError::Disconnected) => break,
             Err(RecvTimeoutError::Timeout) => {
                 bail!("a call hangs; see {}", stage.lab.directory().logs().display())
             }
             Ok(Err(error)) => return Err(error),
-            Ok(Ok(News::Fault)) => tally.faults += 1,
+            Ok(Ok(News::Fault)) => stats.faults += 1,
             Ok(Ok(News::Round { calls, had_failures, is_undecided, counterexample })) => {
-                tally.rounds += 1;
-                tally.calls += calls;
-                tally.with_failures += u64::from(had_failures);
-                tally.undecided += u64::from(is_undecided);
-                tally.wrong += u64::from(counterexample.is_some());
+                stats.rounds += 1;
+                stats.calls += calls;
+                stats.with_failures += u64::from(had_failures);
+                stats.undecided += u64::from(is_undecided);
+                stats.wrong += u64::from(counterexample.is_some());
                 counterexample
                     .inspect(|text| println!("After {:.1} s: {text}", began.elapsed().as_secs_f64()));
             }
         }
     }
-    Ok(tally)
+    Ok(stats)
 }
 
 impl Stage {
@@ -209,8 +209,8 @@ impl Stage {
                 sturdy.push(Host { name, access, is_frail: false });
             }
         }
-        let lapses = config.faults.contains(&Fault::Lapse);
-        let frail = paused.or_else(|| lapses.then(|| library("frail".into(), frail_address, true)));
+        let expiries = config.faults.contains(&Fault::Expiry);
+        let frail = paused.or_else(|| expiries.then(|| library("frail".into(), frail_address, true)));
         let (next_seed, until) =
             (AtomicU64::new(seed << 32), Instant::now() + Duration::from_secs(config.seconds));
         Ok(Self {

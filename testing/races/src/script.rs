@@ -78,9 +78,9 @@ const NAMINGS: &[(Kind, u32)] = &[
 const CELL_BYTES: &[(u64, u32)] =
     &[(8, 80), (1000, 40), (4096, 40), (5000, 40), (65_536, 6), (262_144, 2), (1 << 20, 1)];
 const LARGE_BYTES: u64 = 65_536;
-const LONGEST_WRITE: usize = 5;
+const MAX_WRITE: usize = 5;
 /// With a write's length on top, the 16 MiB up to which a call is atomic.
-const LONGEST_READ: usize = 11;
+const MAX_READ: usize = 11;
 
 /// What all rounds keep to.
 #[derive(Clone, Debug, clap::Args)]
@@ -165,12 +165,12 @@ impl Setting {
 
     /// Reads all of the open file, and past its end.
     pub fn audit(&self) -> impl Iterator<Item = Request> {
-        let starts = (0..=self.end.load(Relaxed) + LONGEST_WRITE).step_by(LONGEST_READ);
-        starts.map(|start| Request::Read(start..start + LONGEST_READ)).chain([Request::Stat, Request::GetTag])
+        let starts = (0..=self.end.load(Relaxed) + MAX_WRITE).step_by(MAX_READ);
+        starts.map(|start| Request::Read(start..start + MAX_READ)).chain([Request::Stat, Request::GetTag])
     }
 
     fn cells(&self, random: &mut Random) -> Range<Cell> {
-        let length = if random.random_bool(0.6) { 1 } else { random.random_range(2..=LONGEST_WRITE as Cell) };
+        let length = if random.random_bool(0.6) { 1 } else { random.random_range(2..=MAX_WRITE as Cell) };
         let first = self.last_cell.fetch_add(length, Relaxed) + 1;
         first..first + length
     }
@@ -205,7 +205,7 @@ impl<'a> Script<'a> {
             let is_look = |kind: &Kind| LOOKS.iter().any(|look| look.0 == *kind);
             kinds = setting.kinds.iter().copied().filter(|kind| is_look(kind) != is_first_host).collect();
         }
-        // A host that lapses loses its locks, and is not told when.
+        // A host that expires loses its locks, and is not told when.
         kinds.retain(|&kind| !(is_frail && kind == Kind::Lock));
         Self { setting, random, kinds, is_frail, read_up_to: 0 }
     }
@@ -245,9 +245,9 @@ impl<'a> Script<'a> {
         let (setting, end) = (self.setting, self.setting.end.load(Relaxed));
         let near_end = end.saturating_sub(self.random.random_range(0..8));
         let inside = if self.random.random_bool(0.8) { near_end } else { self.random.random_range(0..=end) };
-        let length = self.random.random_range(1..=LONGEST_WRITE);
+        let length = self.random.random_range(1..=MAX_WRITE);
         match *self.kinds.choose(&mut self.random).unwrap_or(&Kind::ReadEnd) {
-            Kind::Overwrite => setting.write(inside.saturating_sub(LONGEST_WRITE), &mut self.random),
+            Kind::Overwrite => setting.write(inside.saturating_sub(MAX_WRITE), &mut self.random),
             Kind::Extend => {
                 setting.write((end + self.random.random_range(0..4)).saturating_sub(1), &mut self.random)
             }
@@ -256,8 +256,8 @@ impl<'a> Script<'a> {
                 setting.end.fetch_add(cells.len(), Relaxed);
                 Request::Append { cells, asks_where: self.random.random_bool(0.1) }
             }
-            Kind::ReadInside => self.read(inside.saturating_sub(LONGEST_WRITE), length),
-            Kind::ReadEnd => self.read(near_end.saturating_sub(LONGEST_WRITE), LONGEST_READ + length),
+            Kind::ReadInside => self.read(inside.saturating_sub(MAX_WRITE), length),
+            Kind::ReadEnd => self.read(near_end.saturating_sub(MAX_WRITE), MAX_READ + length),
             Kind::ReadOn => self.read(if self.read_up_to > end { 0 } else { self.read_up_to }, 1),
             // Readers of one range share their fetches.
             Kind::ReadStart => self.read(0, 2),

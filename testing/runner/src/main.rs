@@ -30,7 +30,7 @@ enum Command {
     /// Inject random faults under load, record every call, and check the record against the promises
     Chaos(catena_chaos::Config),
     /// Record and check as chaos does, against a cluster elsewhere whose faults you inject (needs root)
-    Witness(catena_chaos::WitnessConfig),
+    RecordRemote(catena_chaos::RemoteConfig),
     /// Check again the history that a round of chaos has left
     Recheck {
         /// Such as DIR/chaos/1
@@ -73,7 +73,7 @@ fn main() -> ExitCode {
 fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
     match command {
         Command::Chaos(config) => catena_chaos::run(&config, &locate(catena)?),
-        Command::Witness(config) => catena_chaos::witness(&config, &locate(catena)?),
+        Command::RecordRemote(config) => catena_chaos::record_remote(&config, &locate(catena)?),
         Command::Recheck { round, json } => catena_chaos::recheck(&round, json),
         Command::Races(config) => catena_races::run(&config, &locate(catena)?),
         Command::Fleet(config) => catena_fleet::run(&config, &locate(catena)?),

@@ -15,7 +15,7 @@ use crate::config::Sizes;
 use crate::job::{CACHE_LIMIT, Job, On, POLL};
 use crate::pattern::Pattern;
 use crate::report::Report;
-use crate::tally::Tally;
+use crate::stats::Stats;
 
 const HEADER_BYTES: usize = 8;
 const READ_BYTES: usize = 1 << 20;
@@ -50,7 +50,7 @@ pub struct Log<'job> {
 }
 
 /// What each writer of this rank did.
-pub type Appended = Vec<(u32, Tally)>;
+pub type Appended = Vec<(u32, Stats)>;
 
 impl<'job> Log<'job> {
     pub fn create(job: &'job Job, name: String, writers: usize, sizes: Sizes) -> Result<Self> {
@@ -86,11 +86,11 @@ impl<'job> Log<'job> {
     }
 
     /// Waits for the writers of every rank, and notes what the file must hold.
-    pub fn seal(&self, appended: Appended) -> Result<Tally> {
-        let (counts, tallies): (Vec<_>, Vec<_>) = appended.into_iter().unzip();
+    pub fn seal(&self, appended: Appended) -> Result<Stats> {
+        let (counts, all_stats): (Vec<_>, Vec<_>) = appended.into_iter().unzip();
         let totals = self.job.group.concatenate(counts)?;
         self.totals.get_or_init(|| totals);
-        self.job.group.combine(Tally::sum(tallies), Tally::merge)
+        self.job.group.combine(Stats::sum(all_stats), Stats::merge)
     }
 
     /// On rank 0, follows the file until it is sealed and every record has been seen.

@@ -17,7 +17,7 @@ use crate::group::Group;
 use crate::job::{Job, On, Worker};
 use crate::pattern::{Pattern, hash};
 use crate::report::{Cost, Report};
-use crate::tally::{Meter, Tally, gibps};
+use crate::stats::{Meter, Stats, gibps};
 
 const RESTORE_READ_BYTES: usize = 4 << 20;
 
@@ -54,9 +54,9 @@ pub fn run(job: &Job) -> Result<Report> {
 pub struct Times {
     /// From the first mkdir until the rename returned, for each checkpoint.
     durable: Vec<Duration>,
-    writes: Tally,
-    reads: Tally,
-    deletes: Tally,
+    writes: Stats,
+    reads: Stats,
+    deletes: Stats,
 }
 
 impl Times {

@@ -16,7 +16,7 @@ use crate::corpus::{Direct, Popularity, read_whole};
 use crate::job::{Job, On, Worker};
 use crate::pattern::Pattern;
 use crate::report::Report;
-use crate::tally::{Meter, Tally};
+use crate::stats::{Meter, Stats};
 
 const NAME: &str = "hot";
 /// Gives each piece a chunk of its own, in file systems with chunks up to this size.
@@ -58,7 +58,7 @@ pub fn run(job: &Job) -> Result<Report> {
     Ok(report)
 }
 
-fn percent_kept(both: &Tally, alone: &Tally) -> f64 {
+fn percent_kept(both: &Stats, alone: &Stats) -> f64 {
     100.0 * both.per_second() / alone.per_second()
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::job::{Job, On, Worker};
 use crate::pattern::Pattern;
 use crate::report::Report;
-use crate::tally::{Meter, Tally};
+use crate::stats::{Meter, Stats};
 
 pub fn run(job: &Job) -> Result<Report> {
     let mut files = Files { job, counts: Vec::new() };
@@ -59,11 +59,11 @@ impl Files<'_> {
     }
 
     /// Takes a third of the time; the other phases take what these files need.
-    fn create(&mut self) -> Result<Tally> {
+    fn create(&mut self) -> Result<Stats> {
         let job = self.job;
         job.progress.phase("measuring create");
         let counts = Mutex::new(vec![0; job.plan.writers]);
-        let tally = job.measure(&job.group, job.plan.writers, |worker, meter| {
+        let stats = job.measure(&job.group, job.plan.writers, |worker, meter| {
             let mut count = 0;
             while count < job.plan.options.files && job.before(meter.start + job.plan.duration / 3)? {
                 create(&self.file(worker, worker.number, count), meter)?;
@@ -73,7 +73,7 @@ impl Files<'_> {
             Ok(())
         })?;
         self.counts = job.group.concatenate(counts.into_inner())?;
-        Ok(tally)
+        Ok(stats)
     }
 
     /// Every worker acts once on each file of the writer that `whose` names.
@@ -82,7 +82,7 @@ impl Files<'_> {
         name: &str,
         whose: fn(&Worker) -> usize,
         act: fn(&SmallFile, &mut Meter) -> Result<()>,
-    ) -> Result<Tally> {
+    ) -> Result<Stats> {
         self.job.progress.phase(format!("measuring {name}"));
         self.job.measure(&self.job.group, self.job.plan.writers, |worker, meter| {
             let writer = whose(&worker);
@@ -93,7 +93,7 @@ impl Files<'_> {
         })
     }
 
-    fn list(&self) -> Result<Tally> {
+    fn list(&self) -> Result<Stats> {
         let shared = self.job.plan.options.one_directory;
         self.job.progress.phase("measuring list");
         self.job.measure(&self.job.group, self.job.plan.writers, |worker, meter| {

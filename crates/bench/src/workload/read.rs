@@ -9,7 +9,7 @@ use crate::corpus::Corpus;
 use crate::job::Job;
 use crate::report::{Cost, Report};
 use crate::sampler::Sampler;
-use crate::tally::Tally;
+use crate::stats::Stats;
 
 pub fn run(job: &Job) -> Result<Report> {
     let (corpus, plan) = (Corpus::write(job)?, &job.plan);
@@ -51,7 +51,7 @@ pub fn report_each_method(corpus: &Corpus, readers: usize, report: &mut Report) 
     Ok(())
 }
 
-fn read(corpus: &Corpus, methods: &[Method], readers: usize, duration: Duration) -> Result<Tally> {
+fn read(corpus: &Corpus, methods: &[Method], readers: usize, duration: Duration) -> Result<Stats> {
     let job = corpus.job;
     job.measure(&job.group, readers, |worker, meter| {
         let mut sampler = Sampler::new(corpus, worker.mount, methods);

@@ -12,7 +12,7 @@ use tempfile::NamedTempFile;
 
 const FORMAT: &[u8] = b"catena-backup 1\n";
 /// Well above any one answer of a server.
-const PART_BYTES_MAX: u32 = 64 << 20;
+const MAX_PART_BYTES: u32 = 64 << 20;
 
 /// A stored format: add variants at the end, and change none.
 #[derive(Serialize, Deserialize)]
@@ -77,7 +77,7 @@ fn read_part(file: &mut impl Read) -> Result<Part> {
     let mut head = [[0; 4]; 2];
     file.read_exact(head.as_flattened_mut())?;
     let [length, expected] = head.map(u32::from_le_bytes);
-    ensure!(length <= PART_BYTES_MAX, "a part is too long");
+    ensure!(length <= MAX_PART_BYTES, "a part is too long");
     let mut bytes = vec![0; length as usize];
     file.read_exact(&mut bytes)?;
     ensure!(checksum(&bytes) == expected, "a part fails its checksum");

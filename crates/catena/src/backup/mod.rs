@@ -18,7 +18,7 @@ use crate::terminal::{Output, Step, bytes, plural};
 
 /// For one page, of up to 8 MiB.
 const ATTEMPT: Duration = Duration::from_secs(10);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -67,7 +67,7 @@ pub fn read_log(
 ) -> Result<()> {
     let (leader, mut next) = (cluster.meta(&cluster.status()?, volume)?, Some(0));
     while let Some(from) = next {
-        let reply = leader.call_blocking(&Request::Backup { from }, ATTEMPT, Instant::now() + PATIENCE)??;
+        let reply = leader.call_blocking(&Request::Backup { from }, ATTEMPT, Instant::now() + TIMEOUT)??;
         let Reply::Backup(page) = reply else { bail!("the meta server answered {reply:?}") };
         next = page.next;
         take(page)?;

@@ -12,7 +12,7 @@ use catena_wire::{Credentials, Endpoint, runtime};
 use serde_json::json;
 
 use super::file::{self, Part};
-use crate::cluster::{ATTEMPT, Address, PATIENCE};
+use crate::cluster::{ATTEMPT, Address, TIMEOUT};
 use crate::terminal::{Output, Step, plural, say};
 
 #[derive(clap::Subcommand)]
@@ -122,7 +122,7 @@ fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Re
 fn finish(subject: &Subject) -> Result<()> {
     let (cluster, volume) = (subject.address.connect()?, subject.volume);
     let leader = cluster.meta(&cluster.status()?, volume.into())?;
-    leader.call_blocking(&Request::FinishRestore, ATTEMPT, Instant::now() + PATIENCE)??;
+    leader.call_blocking(&Request::FinishRestore, ATTEMPT, Instant::now() + TIMEOUT)??;
     let text = format!("Volume {volume} will now delete the data that was written after its backup.");
     subject.output.report(&json!({ "volume": volume }), text)
 }

@@ -13,7 +13,7 @@ use super::Findings;
 const SETTINGS: &str = "/proc/sys";
 const PAGE_LIMIT: &str = "fs/fuse/max_pages_limit";
 /// A server has a few sockets for each client, and a mount for each server.
-const LEAST_OPEN_FILES: u64 = 65_536;
+const MIN_OPEN_FILES: u64 = 65_536;
 
 impl Findings {
     pub(super) fn fuse(&mut self) {
@@ -47,9 +47,9 @@ impl Findings {
 
     pub(super) fn limits(&mut self) {
         match getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) {
-            files @ ..LEAST_OPEN_FILES => self.warning(
+            files @ ..MIN_OPEN_FILES => self.warning(
                 "limits",
-                format!("this user may open only {files} files; raise `ulimit -Hn` to {LEAST_OPEN_FILES}, as the packaged units do"),
+                format!("this user may open only {files} files; raise `ulimit -Hn` to {MIN_OPEN_FILES}, as the packaged units do"),
             ),
             files => self.ok("limits", format!("a process may open {files} files")),
         }

@@ -74,7 +74,7 @@ impl Findings {
         status.warnings.iter().for_each(|warning| self.warning("cluster", warning));
         if !status.metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) {
             self.problem("cluster", "no meta server leads the root volume; start one, or read its log");
-        } else if status.is_whole() {
+        } else if status.is_fully_replicated() {
             self.ok("cluster", "every chain has all its copies");
         } else {
             self.warning("cluster", "some chains are short of copies; see `catena status`");

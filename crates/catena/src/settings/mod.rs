@@ -17,7 +17,7 @@ use clap::{Arg, ArgAction, Command};
 use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
 
-pub const USUAL_PATH: &str = "/etc/catena/catena.toml";
+pub const DEFAULT_PATH: &str = "/etc/catena/catena.toml";
 
 /// Each of these commands has a section of its name, which may set any of its flags.
 pub const NODES: [&str; 4] = ["storage", "manager", "meta", "mount"];
@@ -45,7 +45,7 @@ struct Entry {
 impl Settings {
     /// The usual file may be missing; one that was named may not.
     pub fn load(named: Option<&Path>, program: &Command) -> Result<Self> {
-        let path = named.unwrap_or(USUAL_PATH.as_ref());
+        let path = named.unwrap_or(DEFAULT_PATH.as_ref());
         match std::fs::read_to_string(path) {
             Err(error) if named.is_none() && error.kind() == std::io::ErrorKind::NotFound => {
                 Ok(Self { path: path.into(), entries: Vec::new() })

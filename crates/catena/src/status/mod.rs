@@ -13,7 +13,7 @@ use catena_wire::runtime;
 pub use render::{losses, progress};
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, Cluster, PATIENCE, volumes};
+use crate::cluster::{ATTEMPT, Address, Cluster, TIMEOUT, volumes};
 use crate::terminal::{Output, Step};
 
 /// Longer than a lease, since a server that has only just stopped still looks healthy.
@@ -83,9 +83,9 @@ fn await_health(cluster: &Cluster) {
     while since.elapsed() < STEADY {
         let status = cluster.status();
         step.report(status.as_ref().map_or_else(|error| format!("{error:#}"), progress));
-        if !status
-            .is_ok_and(|status| status.is_whole() && status.metas.iter().any(|meta| meta.term.is_some()))
-        {
+        if !status.is_ok_and(|status| {
+            status.is_fully_replicated() && status.metas.iter().any(|meta| meta.term.is_some())
+        }) {
             since = Instant::now();
         }
         std::thread::sleep(Duration::from_millis(250));
@@ -132,9 +132,9 @@ fn search(
         let mut page = Some(None);
         while let Some(after) = page {
             ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());
-            let request = Request::Survey { chains: chains.into(), after };
-            let reply = leader.call_blocking(&request, ATTEMPT, Instant::now() + PATIENCE)??;
-            let Reply::Survey { paths, next } = reply else { bail!("the meta answered {reply:?}") };
+            let request = Request::FilesOnChains { chains: chains.into(), after };
+            let reply = leader.call_blocking(&request, ATTEMPT, Instant::now() + TIMEOUT)??;
+            let Reply::FilesOnChains { paths, next } = reply else { bail!("the meta answered {reply:?}") };
             paths.iter().try_for_each(|path| found(VolumeId(volume as u16).show_path(path)))?;
             page = next.map(Some);
         }

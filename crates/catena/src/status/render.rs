@@ -41,7 +41,7 @@ pub fn losses(status: &Status, files: &FilesAtRisk) -> String {
 
 /// One line, for beside a spinner.
 pub fn progress(status: &Status) -> String {
-    let chains = format!("{} of {} chains whole", status.chains.whole, status.chains.total);
+    let chains = format!("{} of {} chains fully replicated", status.chains.healthy, status.chains.total);
     [chains].into_iter().chain(status.activities.iter().map(activity)).collect::<Vec<_>>().join("; ")
 }
 
@@ -97,7 +97,7 @@ pub fn hot_files(files: &[HotFile]) -> String {
 
 fn chains(status: &Status) -> String {
     let chains = status.chains;
-    let whole = format!("{} of {} have all {} copies", chains.whole, chains.total, status.copies);
+    let healthy = format!("{} of {} have all {} copies", chains.healthy, chains.total, status.copies);
     let others = [
         (chains.degraded, "short of copies"),
         (chains.read_only, "read-only"),
@@ -105,7 +105,7 @@ fn chains(status: &Status) -> String {
         (status.abandoned.len() as u32, "more abandoned (see --lost-files)"),
     ];
     let others = others.into_iter().filter(|(count, _)| *count > 0);
-    others.fold(whole, |text, (count, state)| format!("{text}, {count} {state}"))
+    others.fold(healthy, |text, (count, state)| format!("{text}, {count} {state}"))
 }
 
 fn metas(status: &Status) -> String {
@@ -152,7 +152,7 @@ pub fn troubled_drives(status: &Status) -> Vec<String> {
             server.targets.iter().filter(|target| target.state != TargetState::Up || target.reason.is_some());
         let line = |target: &TargetStatus| {
             let reason = target.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
-            format!("{} drive {}: {}{reason}", server.name, target.slot, target.state)
+            format!("{} drive {}: {}{reason}", server.name, target.drive_number, target.state)
         };
         troubled.map(line).collect()
     });
@@ -172,7 +172,8 @@ fn unavailable_chains(status: &Status) -> Vec<String> {
 }
 
 pub fn drive_name(status: &Status, id: TargetId) -> String {
-    let name = status.drive(id).map(|(server, target)| format!("{} drive {}", server.name, target.slot));
+    let name =
+        status.drive(id).map(|(server, target)| format!("{} drive {}", server.name, target.drive_number));
     name.unwrap_or_else(|| format!("the drive that was target {id}"))
 }
 
@@ -243,7 +244,7 @@ fn drives(status: &Status) -> String {
         server.targets.iter().map(|target| {
             let names = [
                 server.name.clone(),
-                target.slot.to_string(),
+                target.drive_number.to_string(),
                 target.id.to_string(),
                 target.state.to_string(),
             ];
@@ -271,11 +272,11 @@ pub fn list(title: &str, lines: Vec<String>) -> String {
     if lines.is_empty() {
         String::new()
     } else {
-        format!("{title}\n  {}", cut(lines, LIST_LINES).join("\n  "))
+        format!("{title}\n  {}", truncate(lines, LIST_LINES).join("\n  "))
     }
 }
 
-pub fn cut(mut lines: Vec<String>, most: usize) -> Vec<String> {
+pub fn truncate(mut lines: Vec<String>, most: usize) -> Vec<String> {
     if lines.len() > most {
         let more = lines.drain(most - 1..).count();
         lines.push(format!("and {more} more: see --json"));

@@ -47,7 +47,7 @@ impl Row<'_> {
         self.targets.iter().any(|target| target.state != TargetState::Up)
     }
 
-    /// Of its slowest drive, so that one laggard is not averaged away.
+    /// Of its slowest drive, so that one straggler is not averaged away.
     fn write_us(&self) -> Option<u64> {
         self.targets.iter().filter_map(|target| target.rates.write_us.checked_div(target.rates.writes)).max()
     }
@@ -100,7 +100,7 @@ impl Frame {
         frame.add_summary(view);
         frame.add(status.activities.iter().map(render::activity), Style::new().cyan());
         let attention = [status.warnings.clone(), render::troubled_drives(status)].concat();
-        frame.add(render::cut(attention, share), Style::new().yellow());
+        frame.add(render::truncate(attention, share), Style::new().yellow());
         let hot_files = &view.report.hot_files;
         frame.add_table(&render::hot_files(&hot_files[..hot_files.len().min(share)]), |_| false);
         frame.add_rows(view);
@@ -175,7 +175,7 @@ fn rows(view: &View) -> Vec<Row<'_>> {
     for server in render::in_order(&view.report.status) {
         if view.shows_drives {
             rows.extend(server.targets.iter().map(|target| Row {
-                name: format!("{} drive {}", server.name, target.slot),
+                name: format!("{} drive {}", server.name, target.drive_number),
                 state: target.state.to_string(),
                 targets: std::slice::from_ref(target),
             }));

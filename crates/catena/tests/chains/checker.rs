@@ -63,7 +63,7 @@ impl Model for Chunk {
     type Step = Action;
 
     /// Every history must be decided.
-    const SITUATIONS_MAX: usize = usize::MAX;
+    const MAX_SITUATIONS: usize = usize::MAX;
 
     fn apply(&mut self, action: &Action) -> bool {
         action.apply(&self.0).map(|contents| self.0 = contents).is_some()

@@ -11,10 +11,10 @@ use catena_types::{
 };
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Read, Request, Response, Route};
-use catena_wire::{Lane, LanePool, Leader, Role};
+use catena_wire::{Lane, LanePool, LeaderClient, Role};
 
 /// For anything that should take seconds. It only keeps a broken test from hanging.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The chain that the tests aim at.
 pub const CHAIN: ChainId = ChainId(0);
@@ -49,8 +49,8 @@ impl Cluster {
     }
 
     pub fn ask_manager(&self, role: Role, request: &manager::Request) -> manager::Response {
-        let leader = Leader::<Manager>::new(&self.endpoint(role).unwrap(), &self.plan().managers());
-        leader.call_blocking(request, Duration::from_secs(1), Instant::now() + PATIENCE).unwrap()
+        let leader = LeaderClient::<Manager>::new(&self.endpoint(role).unwrap(), &self.plan().managers());
+        leader.call_blocking(request, Duration::from_secs(1), Instant::now() + TIMEOUT).unwrap()
     }
 
     /// [`CHAIN`], as the manager has it now.
@@ -71,7 +71,7 @@ impl Cluster {
 
     /// Waits until nothing is left to repair, and checks that no node has died on the way.
     pub fn settle(&self) {
-        self.wait(Goal::Settled, PATIENCE).unwrap();
+        self.wait(Goal::Settled, TIMEOUT).unwrap();
         self.plan().all_nodes().into_iter().for_each(|node| self.check_alive(node).unwrap());
     }
 
@@ -125,7 +125,7 @@ impl Cluster {
     }
 
     pub fn lane(&self, role: Role, member: Member) -> Lane {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         let mut lane = LanePool::new(&self.endpoint(role).unwrap()).get(member.address, deadline).unwrap();
         lane.set_deadline(deadline);
         lane
@@ -184,7 +184,7 @@ pub fn first_write(chunk: ChunkId, patch: Patch) -> Write {
 /// Replaces a chunk through the head of `chain`, with one attempt.
 pub fn write_head(lane: &mut Lane, chain: &Chain, chunk: ChunkId, bytes: &[u8]) -> Result<Version, Refusal> {
     let write = first_write(chunk, Patch::replace(bytes.len() as u32));
-    let checksums = Payload::seal(0, bytes.to_vec().into()).checksums().to_vec();
+    let checksums = Payload::checksummed(0, bytes.to_vec().into()).checksums().to_vec();
     lane.queue(&Request::Write { route: route(chain, chain.members[0]), write, checksums }).unwrap();
     lane.send_bytes(bytes).unwrap();
     match lane.receive().unwrap() {
@@ -195,7 +195,7 @@ pub fn write_head(lane: &mut Lane, chain: &Chain, chunk: ChunkId, bytes: &[u8]) 
 }
 
 pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
-    assert!(catena_lab::poll(PATIENCE, || Ok(done())).unwrap(), "gave up waiting until {what}");
+    assert!(catena_lab::poll(TIMEOUT, || Ok(done())).unwrap(), "gave up waiting until {what}");
 }
 
 /// Prints a finding even if the test passes.

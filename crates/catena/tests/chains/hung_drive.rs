@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, chunk, eventually, read_replica, route, whole_chun
 static BYTES: [u8; 1 << 20] = [7; 1 << 20];
 const READERS: usize = 100;
 /// The reads that fit the device's queue stay there until the drive recovers.
-const MOST_KEPT: usize = 64;
+const MAX_KEPT: usize = 64;
 
 #[test]
 fn a_hung_drive_refuses_most_of_its_readers_as_busy_and_serves_again_once_it_recovers() {
@@ -30,7 +30,7 @@ fn a_hung_drive_refuses_most_of_its_readers_as_busy_and_serves_again_once_it_rec
     eventually("the readers are sent away", || {
         let answered = lanes.extract_if(.., |lane| lane.readable_within(Duration::ZERO));
         answers.extend(answered.map(|mut lane: Lane| lane.receive::<Response>().unwrap()));
-        lanes.len() <= MOST_KEPT
+        lanes.len() <= MAX_KEPT
     });
     assert!(answers.contains(&Response::Refused(Refusal::Busy)), "{answers:?}");
 

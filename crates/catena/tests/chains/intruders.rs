@@ -14,7 +14,7 @@ use catena_wire::{Caller, Credentials, Endpoint, Error, LanePool, Role, Service}
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-use crate::cluster::{Cluster, PATIENCE, chunk, eventually, first_write, route};
+use crate::cluster::{Cluster, TIMEOUT, chunk, eventually, first_write, route};
 
 const PRECIOUS: &[u8] = b"a week of training";
 
@@ -49,7 +49,7 @@ fn noise(random: &mut StdRng, length: usize) -> Vec<u8> {
 /// Says `bytes`, never hangs up, and expects the server to.
 fn assert_thrown_out(address: SocketAddr, bytes: &[u8]) {
     let mut socket = TcpStream::connect(address).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     let _ = socket.write_all(bytes);
     if let Err(error) = socket.read_to_end(&mut Vec::new()) {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset, "{address} kept listening");
@@ -76,9 +76,9 @@ fn strangers_are_thrown_out() {
         assert_thrown_out(address, &greeting);
         drop(idlers);
     }
-    let call = Caller::<Manager>::new(&foreigner, manager).call_blocking(&manager::Request::Status, PATIENCE);
+    let call = Caller::<Manager>::new(&foreigner, manager).call_blocking(&manager::Request::Status, TIMEOUT);
     assert!(matches!(call, Err(Error::Rejected { .. })), "{call:?}");
-    let lane = LanePool::new(&foreigner).get(head, Instant::now() + PATIENCE);
+    let lane = LanePool::new(&foreigner).get(head, Instant::now() + TIMEOUT);
     assert!(matches!(lane, Err(Error::Rejected { .. })));
     victim.assert_unharmed();
 }
@@ -131,7 +131,7 @@ fn nonsense_from_a_client_with_credentials_gets_an_error() {
     let manager = cluster.plan().address(cluster.leader(Kind::Manager).unwrap());
     for length in [100, Manager::MAX_FRAME_BYTES + 1] {
         let caller = Caller::<Babble>::new(&cluster.endpoint(Role::Client).unwrap(), manager);
-        let call = caller.call_blocking(&(u32::MAX, vec![0; length]), PATIENCE);
+        let call = caller.call_blocking(&(u32::MAX, vec![0; length]), TIMEOUT);
         assert!(matches!(call, Err(Error::Lost { .. })), "{call:?}");
     }
     victim.assert_unharmed();
@@ -154,12 +154,12 @@ fn forge_delete(victim: &Victim, role: Role, chunk: ChunkId, base: Version) {
     let state = ChunkState { version, deleted: true, ..ChunkState::default() };
     let stage = Stage { chunk, state, base: Some(base), patch: Patch::EMPTY, settled_below: base };
     let caller = Caller::<Neighbour>::new(&victim.cluster.endpoint(role).unwrap(), tail.address);
-    caller.call_blocking(&(), PATIENCE).unwrap();
+    caller.call_blocking(&(), TIMEOUT).unwrap();
     for message in [Message::Stage(stage), Message::Commit { chunk, version }] {
         let (chain, version) = (victim.chain.id, victim.chain.version);
         assert!(caller.send(&Envelope { chain, version, from: middle.target, to: tail.target, message }));
     }
-    caller.call_blocking(&(), PATIENCE).unwrap();
+    caller.call_blocking(&(), TIMEOUT).unwrap();
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
         probes: Vec::new(),
         targets: Vec::new(),
     };
-    let drives = Drives { server, slot: None };
+    let drives = Drives { server, drive_number: None };
     let requests = [
         manager::Request::Heartbeat(restart),
         manager::Request::Admin(Admin::Drain(drives.clone())),

@@ -55,7 +55,7 @@ fn a_write_whose_sender_pauses_is_kept_while_nobody_waits_for_its_memory() {
     let chain = cluster.chain();
     let (route, mut lane) = (route(&chain, chain.members[0]), cluster.lane(Role::Client, chain.members[0]));
     let write = first_write(chunk(1), Patch::replace(BYTES.len() as u32));
-    let checksums = Payload::seal(0, BYTES.to_vec().into()).checksums().to_vec();
+    let checksums = Payload::checksummed(0, BYTES.to_vec().into()).checksums().to_vec();
     lane.queue(&Request::Write { route, write, checksums }).unwrap();
     lane.send_bytes(&BYTES[..100]).unwrap();
     // As after a few losses in a row.

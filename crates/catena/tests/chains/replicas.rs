@@ -1,13 +1,13 @@
 //! Any replica answers a read, but only while it is sure to be one.
 
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_lab::{Cut, Kind, Node};
 use catena_types::{Epoch, Operation, Patch, Payload, Refusal};
 use catena_wire::Role;
 use catena_wire::storage::Response;
 
 use crate::cluster::{
-    Cluster, PATIENCE, chunk, eventually, read_replica, report, route, whole_chunk, write_head,
+    Cluster, TIMEOUT, chunk, eventually, read_replica, report, route, whole_chunk, write_head,
 };
 use crate::workload::{connect, read_bytes};
 
@@ -110,8 +110,8 @@ fn a_writer_cut_off_from_the_head_alone_gets_through_by_another_member() {
 
     let bytes = vec![7; 1 << 20];
     let operation = Operation::Patch { patch: Patch::replace(1 << 20), create: true };
-    let payload = Payload::seal(0, bytes.clone().into());
-    client.write(chain.id, chunk(0), Epoch(1), operation, &payload, Patience::within(PATIENCE)).unwrap();
+    let payload = Payload::checksummed(0, bytes.clone().into());
+    client.write(chain.id, chunk(0), Epoch(1), operation, &payload, Deadline::within(TIMEOUT)).unwrap();
     assert_eq!(cluster.chain(), chain, "the head was not removed");
     assert_eq!(cluster.copies(chunk(0)), vec![Some(bytes); 3]);
 }

@@ -23,7 +23,7 @@ fn a_reader_that_pauses_for_longer_than_its_server_waits_still_gets_its_own_byte
     (0..20).for_each(|_| assert!(read_replica(&mut paused, route, chunk(0)).unwrap() == own));
 
     paused.send(&whole_chunk(route, chunk(0))).unwrap();
-    assert!(matches!(paused.receive().unwrap(), Response::Data(data) if data.wants_receipt));
+    assert!(matches!(paused.receive().unwrap(), Response::Data(data) if data.wants_ack));
     std::thread::sleep(Duration::from_millis(1500));
     // These send no receipts either, so each takes another of the server's free buffers.
     later.iter_mut().for_each(|lane| assert!(read_replica(lane, route, chunk(1)).unwrap() == others));

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::{ChunkClient, Outcome, Patience, Piece};
+use catena_chunk_client::{ChunkClient, Deadline, Outcome, Piece};
 use catena_types::{CHUNK_BYTES, ChunkId, Epoch, Operation, Patch, Payload};
 use catena_wire::Role;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::checker::{self, Action, Call, Contents, Tag};
-use crate::cluster::{CHAIN, Cluster, PATIENCE, chunk, eventually};
+use crate::cluster::{CHAIN, Cluster, TIMEOUT, chunk, eventually};
 
 const CELLS: usize = 8;
 /// One for each contested chunk: inside one block, straddling blocks in two ways, and filling the chunk.
@@ -165,7 +165,7 @@ fn choose_write(random: &mut StdRng, cells: Range<usize>, tag: Tag) -> Action {
 
 fn write(client: &ChunkClient, target: usize, action: &Action) {
     let Action::Write { keep, cells, tag } = action else {
-        client.delete(CHAIN, chunk(target as u64), Epoch(1), Patience::within(PATIENCE)).unwrap();
+        client.delete(CHAIN, chunk(target as u64), Epoch(1), Deadline::within(TIMEOUT)).unwrap();
         return;
     };
     let [keep, offset, length] =
@@ -176,14 +176,14 @@ fn write(client: &ChunkClient, target: usize, action: &Action) {
 
 fn patch(client: &ChunkClient, chunk: ChunkId, patch: Patch, bytes: Vec<u8>) {
     let (operation, payload) =
-        (Operation::Patch { patch, create: true }, Payload::seal(patch.offset, bytes.into()));
-    client.write(CHAIN, chunk, Epoch(1), operation, &payload, Patience::within(PATIENCE)).unwrap();
+        (Operation::Patch { patch, create: true }, Payload::checksummed(patch.offset, bytes.into()));
+    client.write(CHAIN, chunk, Epoch(1), operation, &payload, Deadline::within(TIMEOUT)).unwrap();
 }
 
 pub fn read_bytes(client: &ChunkClient, chunk: ChunkId, span: Range<usize>) -> Option<Vec<u8>> {
     let mut buffer = vec![0xee; span.len()];
     let piece = Piece::new(CHAIN, chunk, span.start as u32, &mut buffer);
-    match client.read(&mut [piece], Patience::within(PATIENCE)).unwrap()[0] {
+    match client.read(&mut [piece], Deadline::within(TIMEOUT)).unwrap()[0] {
         Outcome::Filled { bytes, .. } => buffer.truncate(bytes),
         Outcome::Absent => return None,
         Outcome::Unchanged => panic!("no version was offered"),

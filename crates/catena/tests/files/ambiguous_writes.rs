@@ -4,7 +4,7 @@ use std::sync::Barrier;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use catena_client::{Aim, Meaning, Shortcuts};
+use catena_client::{KernelOffset, WriteKind, WriteOptions};
 use catena_lab::{Kind, Options};
 
 use crate::cluster::{Cluster, File, errno};
@@ -15,8 +15,9 @@ fn cluster() -> Cluster {
 
 /// Returns the error number, if the write was refused.
 fn write_ambiguously(file: &File, offset: u64, bytes: &[u8]) -> Option<i32> {
-    let aim = Aim { offset, expected_size: Some(offset), meaning: &|| Meaning::Unknown };
-    errno(file.client.write_for_kernel(file.handle, aim, bytes, Shortcuts::default()))
+    let kernel_offset =
+        KernelOffset { offset, expected_size: Some(offset), write_kind: &|| WriteKind::Unknown };
+    errno(file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default()))
 }
 
 #[test]

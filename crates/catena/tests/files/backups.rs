@@ -46,7 +46,7 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
         Cluster::with(Options { servers: Some(4), drives: Some(1), etcd: true, ..Options::default() });
     let (client, chains, bytes) = (cluster.client(), Chains::of(&cluster), pattern(1, SIZE));
     let emptied = client.mkdir(ROOT, b"emptied", CREATOR).unwrap().inode;
-    // With the directory's lease in hand, so that the client keeps a roster of its names.
+    // With the directory's lease in hand, so that the client keeps a name filter of its names.
     let fill = |client: &Client, name: &[u8]| {
         client.getattr(emptied).unwrap();
         client.mkdir(emptied, name, CREATOR).unwrap();
@@ -94,7 +94,7 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     let volume = cluster.restore_part(&["volume", cluster.directory().root().to_str().unwrap()]);
     assert_eq!(String::from_utf8_lossy(&volume.stdout), "/deleted\n/shortened\n", "{volume:?}");
     cluster.for_all(Kind::Meta, |lab, node| lab.start(node));
-    cluster.wait(Goal::Whole, Duration::from_secs(120)).unwrap();
+    cluster.wait(Goal::FullyReplicated, Duration::from_secs(120)).unwrap();
     assert!(cluster.status().unwrap().revision > revision);
 
     fill(&client, b"after the restore");

@@ -1,6 +1,6 @@
 //! The host's cache of file data: what it shares, and that it is never stale.
 
-use catena_client::{AttributeChanges, Client, Config, Consumer};
+use catena_client::{AttributeChanges, Client, Config, ReadKind};
 use catena_lab::{Cut, Kind};
 
 use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, pattern, store};
@@ -13,7 +13,7 @@ fn caching_client(config: Config) -> Client {
 fn read_in_calls(file: &File, call_bytes: usize) -> Vec<u8> {
     let mut bytes = Vec::new();
     loop {
-        let parts = file.client.read_parts(file.handle, bytes.len() as u64, call_bytes, Consumer::Buffered);
+        let parts = file.client.read_parts(file.handle, bytes.len() as u64, call_bytes, ReadKind::Buffered);
         let before = bytes.len();
         parts.unwrap().iter().for_each(|part| bytes.extend_from_slice(part));
         if bytes.len() - before < call_bytes {
@@ -52,13 +52,13 @@ fn a_truncate_ends_what_was_cached_even_if_the_size_comes_back() {
         store(&writer, name, &pattern(1, MIB));
         let file = File::open(&reader, name);
         assert_same(&read_in_calls(&file, MIB), &pattern(1, MIB));
-        assert!(reader.condition().cached_bytes >= MIB);
+        assert!(reader.health().cached_bytes >= MIB);
         for size in [0, MIB as u64] {
             changer
                 .setattr(file.inode, None, AttributeChanges { size: Some(size), ..Default::default() })
                 .unwrap();
         }
-        assert_eq!(reader.condition().cached_bytes, 0);
+        assert_eq!(reader.health().cached_bytes, 0);
         assert_same(&read_in_calls(&file, MIB), &vec![0; MIB]);
         reader.release(file.handle).unwrap();
         writer.unlink(catena_client::ROOT, name.as_bytes()).unwrap();
@@ -79,7 +79,7 @@ fn a_host_that_missed_its_recall_does_not_answer_from_its_cache() {
     store(&writer, "file", b"old");
     let file = File::open(&reader, "file");
     assert_eq!(file.read(0, 3), b"old");
-    assert!(reader.condition().cached_bytes > 0);
+    assert!(reader.health().cached_bytes > 0);
 
     cluster.cut(Cut::between(neighbour, Kind::Meta.node(0))).unwrap();
     File::open(&writer, "file").write(0, b"new");

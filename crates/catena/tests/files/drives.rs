@@ -9,7 +9,7 @@ use catena_wire::Role;
 use catena_wire::manager::{Health, TargetState};
 
 use crate::cluster::{Cluster, File, MIB, eventually, pattern, store};
-use crate::repair::{PATIENCE, populate, server, under_load};
+use crate::repair::{TIMEOUT, populate, server, under_load};
 
 impl Cluster {
     fn inject(&self, index: u16, fault: Option<DriveFault>) {
@@ -32,7 +32,7 @@ fn media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_read
         cluster.assert_holds(&files);
         assert!(cluster.run("fsck", &["--data"]).status.success());
     }
-    eventually("each has repaired its copy", || (0..3).all(|index| cluster.has_mended(index)));
+    eventually("each has repaired its copy", || (0..3).all(|index| cluster.has_repaired(index)));
     assert!(cluster.status_says("storage-1 drive 0: up: ") && cluster.status_says("media errors"));
 
     (0..3).for_each(|index| cluster.inject(index, Some(DriveFault::unreadable_data())));
@@ -89,7 +89,7 @@ fn a_drive_that_dies_in_use_or_is_missing_at_the_start_returns_without_a_restart
     let client = cluster.client();
     let mut files = populate(&client, 1);
     let is_back = || cluster.drives(0).iter().all(|drive| drive.state == TargetState::Up && drive.chains > 0);
-    let ids = || Vec::from_iter(cluster.drives(0).iter().map(|drive| (drive.slot, drive.id)));
+    let ids = || Vec::from_iter(cluster.drives(0).iter().map(|drive| (drive.drive_number, drive.id)));
     let (before, path) = (ids(), |drive| cluster.directory().drive(server(0), drive));
     under_load(&client, &mut files, || {
         cluster.inject(0, Some(DriveFault::Dead));
@@ -134,9 +134,9 @@ fn an_operator_adds_and_removes_drives_while_their_server_runs() {
         eventually("the manager has it", || cluster.drives(0).len() == 2);
         assert!(drive("remove", &["--drive", "0"]) && !drive("remove", &["--drive", "7"]));
         assert!(!catena_chunks::Drive::is_locked(&cluster.directory().drive(server(0), 0)));
-        cluster.wait(Goal::Settled, PATIENCE).unwrap();
+        cluster.wait(Goal::Settled, TIMEOUT).unwrap();
     });
-    assert_eq!(Vec::from_iter(cluster.drives(0).iter().map(|drive| drive.slot)), [1]);
+    assert_eq!(Vec::from_iter(cluster.drives(0).iter().map(|drive| drive.drive_number)), [1]);
     assert_eq!(cluster.process_id(server(0)), process);
     cluster.wipe_all(&[1, 2]);
     cluster.assert_holds(&files);

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread::spawn;
 
 use catena_client::{
-    Aim, Client, Config, Kind as FileKind, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT,
-    RenameMode, Shortcuts,
+    Client, Config, KernelOffset, Kind as FileKind, Lock, LockFamily, LockKind, OpenOptions, ROOT,
+    RenameMode, WriteKind, WriteOptions,
 };
 use catena_lab::{Cut, Flag, Kind, Options};
 
@@ -192,11 +192,11 @@ fn appends_return_while_no_disk_answers_and_keep_their_order_through_a_new_leade
     let cluster = Cluster::up();
     let files = cluster.clients::<2>().map(|client| File::open(&client, "log"));
     let append = |number: u8| {
-        let (file, aim) = (
+        let (file, kernel_offset) = (
             &files[usize::from(number % 2)],
-            Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append },
+            KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append },
         );
-        file.client.write_for_kernel(file.handle, aim, &[number], Shortcuts::default()).unwrap();
+        file.client.write_for_kernel(file.handle, kernel_offset, &[number], WriteOptions::default()).unwrap();
     };
     // Taking turns makes the file shared.
     (0..10).for_each(append);
@@ -389,9 +389,9 @@ fn a_lock_outlasts_a_close_whose_answer_died_with_the_leader() {
         scope.spawn(|| written.close());
         eventually("the commit is durable", || {
             // A new host has nothing cached, and its lookup asks no owner.
-            let witness = cluster.client();
-            let size = witness.lookup(ROOT, b"file").unwrap().size;
-            witness.shutdown().unwrap();
+            let observer = cluster.client();
+            let size = observer.lookup(ROOT, b"file").unwrap().size;
+            observer.shutdown().unwrap();
             size > 0
         });
         cluster.kill(meta).unwrap();

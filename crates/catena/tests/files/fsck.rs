@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_chunks::Drive;
 use catena_client::{AttributeChanges, Client, InodeId, ROOT};
 use catena_lab::{Goal, Kind, Options};
@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use crate::cluster::*;
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 impl Cluster {
     /// Whether it passed, and each finding as its flaw, its path and how many of its copies are blamed.
@@ -34,7 +34,7 @@ impl Cluster {
 
     fn chunk_client(&self) -> ChunkClient {
         let chunks = ChunkClient::new(&self.endpoint(Role::Admin).unwrap(), &self.plan().managers());
-        chunks.wait_for_table(Patience::within(PATIENCE)).unwrap();
+        chunks.wait_for_table(Deadline::within(TIMEOUT)).unwrap();
         chunks
     }
 }
@@ -44,7 +44,7 @@ fn plant(client: &Client, chunks: &ChunkClient, name: &str, bytes: &[u8]) -> (Ch
     store(client, name, bytes);
     let inode = client.lookup(ROOT, name.as_bytes()).unwrap().inode;
     let find = |chain| {
-        let listed = chunks.list(chain, None, 100, Patience::within(PATIENCE)).unwrap();
+        let listed = chunks.list(chain, None, 100, Deadline::within(TIMEOUT)).unwrap();
         Some((chain, listed.into_iter().find(|chunk| chunk.inode == inode)?))
     };
     (0..chunks.chain_count()).map(ChainId).find_map(find).unwrap()
@@ -52,7 +52,7 @@ fn plant(client: &Client, chunks: &ChunkClient, name: &str, bytes: &[u8]) -> (Ch
 
 fn create_chunk(chunks: &ChunkClient, chain: ChainId, chunk: ChunkId) {
     let (operation, payload) = (Operation::Patch { patch: Patch::EMPTY, create: true }, Payload::default());
-    chunks.write(chain, chunk, Epoch(u64::MAX), operation, &payload, Patience::within(PATIENCE)).unwrap();
+    chunks.write(chain, chunk, Epoch(u64::MAX), operation, &payload, Deadline::within(TIMEOUT)).unwrap();
 }
 
 /// Gives one stopped server other bytes for the same version, with checksums that match them.
@@ -62,7 +62,7 @@ fn forge(cluster: &Cluster, (chain, chunk): (ChainId, ChunkId), bytes: Vec<u8>) 
         Drive::open(cluster.directory().drive(Kind::Storage.node(1), 0), id, Default::default()).unwrap();
     drive.staged().into_iter().for_each(|(chain, chunk, state)| drive.commit(chain, chunk, state.version));
     let state = drive.state(chain, chunk).unwrap().unwrap();
-    drive.install(chain, chunk, Some((state, &Payload::seal(0, bytes.into())))).unwrap();
+    drive.install(chain, chunk, Some((state, &Payload::checksummed(0, bytes.into())))).unwrap();
 }
 
 #[test]
@@ -80,10 +80,10 @@ fn each_kind_of_damage_to_chunks_is_found_and_named() {
     eventually("it finds what is harmless", || {
         create_chunk(&chunks, sound.0, ChunkId { index: 9, ..sound.1 });
         cluster.flip(0, &bytes(4));
-        cluster.fsck(&["--data"]) == (true, vec!["orphaned /sound 0".into(), "mended /bruised 1".into()])
+        cluster.fsck(&["--data"]) == (true, vec!["orphaned /sound 0".into(), "repaired /bruised 1".into()])
     });
     let delete =
-        |chain, chunk| chunks.delete(chain, chunk, Epoch(u64::MAX), Patience::within(PATIENCE)).unwrap();
+        |chain, chunk| chunks.delete(chain, chunk, Epoch(u64::MAX), Deadline::within(TIMEOUT)).unwrap();
     delete(sound.0, ChunkId { index: 9, ..sound.1 });
 
     delete(missing.0, missing.1);
@@ -92,7 +92,7 @@ fn each_kind_of_damage_to_chunks_is_found_and_named() {
     (0..3).for_each(|server| cluster.flip(server, &bytes(2)));
     forge(&cluster, forged, bytes(6));
     cluster.up().unwrap();
-    cluster.wait(Goal::Whole, PATIENCE).unwrap();
+    cluster.wait(Goal::FullyReplicated, TIMEOUT).unwrap();
     let expected = ["missing /missing 0", "corrupt /rotten 3", "divergent /forged 1", "stray - 0"];
     assert_eq!(cluster.fsck(&["--data"]), (false, expected.map(String::from).into()));
     let text = String::from_utf8(cluster.run("fsck", &[]).stdout).unwrap();
@@ -151,7 +151,7 @@ fn read_log(cluster: &Cluster) -> anyhow::Result<Image> {
         Caller::<Meta>::new(&cluster.endpoint(Role::Admin)?, cluster.plan().address(Kind::Meta.node(0)));
     let (mut image, mut next) = (Image::default(), Some(0));
     while let Some(from) = next {
-        let Reply::Backup(page) = meta.call_blocking(&Request::Backup { from }, PATIENCE)?? else {
+        let Reply::Backup(page) = meta.call_blocking(&Request::Backup { from }, TIMEOUT)?? else {
             panic!("no page")
         };
         image.add(&page)?;
@@ -168,7 +168,7 @@ fn files_that_come_and_go_between_its_steps_raise_no_alarm() {
     let remove = |name: &str, (chain, chunk)| {
         client.unlink(ROOT, name.as_bytes()).unwrap();
         eventually("its chunk is collected", || {
-            let versions = chunks.versions(chain, chunk, Patience::within(PATIENCE)).unwrap();
+            let versions = chunks.versions(chain, chunk, Deadline::within(TIMEOUT)).unwrap();
             let meta = cluster.status().unwrap().volumes()[&0];
             versions.iter().all(|(_, version)| version.is_none()) && meta.garbage_chunks == 0
         });

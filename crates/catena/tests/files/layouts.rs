@@ -18,7 +18,7 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
     let Reply::Joined(joined) = ask(Request::Join(join)) else { panic!("not joined") };
     let operation = Operation::Acquire { inode, want: Want::Read };
     let call = Call { client, joined: joined.joined, sequence: 1, settled: 0, releases: vec![], operation };
-    let Reply::Node(node) = ask(Request::Call(call)) else { panic!("no node") };
+    let Reply::InodeInfo(node) = ask(Request::Call(call)) else { panic!("no node") };
     let (_, layout) = node.grant.unwrap();
     let bytes = postcard::to_stdvec(&layout).unwrap().len();
     println!("{} chunks in {} runs take {bytes} bytes", layout.chunk_count(), layout.runs().len());

@@ -2,10 +2,10 @@
 
 use std::process::{Child, Command, Stdio};
 
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_client::{
-    Aim, Client, Interrupt, Lock, LockFamily, LockKind, Meaning, OpenOptions, ROOT, RenameMode, Shortcuts,
-    VolumeId,
+    Client, Interrupt, KernelOffset, Lock, LockFamily, LockKind, OpenOptions, ROOT, RenameMode, VolumeId,
+    WriteKind, WriteOptions,
 };
 use catena_types::{ChainId, ChunkId, Epoch, InodeId};
 use catena_wire::Role;
@@ -22,7 +22,7 @@ pub struct Chains(ChunkClient);
 impl Chains {
     pub fn of(cluster: &Cluster) -> Self {
         let chunks = ChunkClient::new(&cluster.endpoint(Role::Admin).unwrap(), &cluster.plan().managers());
-        chunks.wait_for_table(Patience::default()).unwrap();
+        chunks.wait_for_table(Deadline::default()).unwrap();
         Self(chunks)
     }
 
@@ -32,7 +32,7 @@ impl Chains {
 
     pub fn chunks_of(&self, inode: InodeId) -> Vec<(ChainId, ChunkId)> {
         let on_chain = |chain| {
-            let chunks = self.0.list(chain, None, 10_000, Patience::default()).unwrap();
+            let chunks = self.0.list(chain, None, 10_000, Deadline::default()).unwrap();
             chunks
                 .into_iter()
                 .filter(|chunk| chunk.inode == inode && !chunk.is_fence())
@@ -67,10 +67,11 @@ fn an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_ma
     appender.sync();
     let chains = Chains::of(&cluster);
     let (chain, last) = chains.chunks_of(appender.inode).into_iter().find(|(_, it)| it.index == 1).unwrap();
-    chains.0.delete(chain, last, Epoch(u64::MAX), Patience::default()).unwrap();
+    chains.0.delete(chain, last, Epoch(u64::MAX), Deadline::default()).unwrap();
     let append = |bytes: &[u8]| {
-        let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
-        appender.client.write_for_kernel(appender.handle, aim, bytes, Shortcuts::default())
+        let kernel_offset =
+            KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
+        appender.client.write_for_kernel(appender.handle, kernel_offset, bytes, WriteOptions::default())
     };
     // These two keep the file shared.
     let overwrite = |file: &File| file.write(0, b"taking turns");
@@ -113,7 +114,7 @@ fn a_hole_is_zeros_but_a_missing_chunk_is_an_error() {
     assert_same(&file.read(5 << 40, CHUNK), &vec![0; CHUNK]);
 
     let [(chain, chunk)] = chains.chunks_of(file.inode)[..] else { panic!("a hole takes no chunks") };
-    chains.0.delete(chain, chunk, Epoch(u64::MAX), Patience::default()).unwrap();
+    chains.0.delete(chain, chunk, Epoch(u64::MAX), Deadline::default()).unwrap();
     assert_eq!(file.try_read(10 << 40, 3), Err(libc::EIO));
     file.write(10 << 40, b"F");
     assert_eq!(errno(client.fsync(file.handle)), Some(libc::EIO));

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{CHUNK, CREATOR, Cluster, File, assert_same, errno, pattern};
 
-const FILE_BYTES_MAX: usize = 3 * CHUNK;
+const MAX_FILE_BYTES: usize = 3 * CHUNK;
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
@@ -22,9 +22,9 @@ fn setting(name: &str, default: u64) -> u64 {
 /// Favours the places where mistakes are made: the ends of chunks and of the file.
 fn offset(random: &mut StdRng, size: usize) -> usize {
     let landmark =
-        *[0, CHUNK, 2 * CHUNK, size, size, random.random_range(0..FILE_BYTES_MAX)].choose(random).unwrap();
+        *[0, CHUNK, 2 * CHUNK, size, size, random.random_range(0..MAX_FILE_BYTES)].choose(random).unwrap();
     let reach = *[0, 0, 3, 5000, 100_000].choose(random).unwrap();
-    (landmark + random.random_range(0..=2 * reach)).saturating_sub(reach).min(FILE_BYTES_MAX)
+    (landmark + random.random_range(0..=2 * reach)).saturating_sub(reach).min(MAX_FILE_BYTES)
 }
 
 fn length(random: &mut StdRng) -> usize {
@@ -41,7 +41,7 @@ fn change_contents(random: &mut StdRng, file: &File, model: &mut Vec<u8>, step: 
             model.resize(size.max(at + length), 0);
             model[at..at + length].copy_from_slice(&pattern(step, length));
         }
-        7..9 if size < FILE_BYTES_MAX => {
+        7..9 if size < MAX_FILE_BYTES => {
             assert_eq!(client.append(*handle, &pattern(step, length)).unwrap(), size as u64);
             model.extend(pattern(step, length));
         }
@@ -228,7 +228,7 @@ fn names_and_attributes_match_the_model_on_every_host() {
             [(); 2].map(|()| (*directories.choose(&mut random).unwrap(), random.random_range(b'a'..=b'f')));
         let client = clients.choose(&mut random).unwrap();
         tree.step(&mut random, client, entry, other);
-        let witness = clients.choose(&mut random).unwrap();
-        [entry, other].into_iter().for_each(|entry| tree.check_entry(witness, entry));
+        let observer = clients.choose(&mut random).unwrap();
+        [entry, other].into_iter().for_each(|entry| tree.check_entry(observer, entry));
     }
 }

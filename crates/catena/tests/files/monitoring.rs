@@ -42,7 +42,7 @@ fn metrics_count_what_was_done_and_show_a_dead_server() {
     eventually("the manager's metrics say so", || {
         cluster.metric(manager, r#"catena_cluster_server_up{server="storage-1",domain="rack-1"}"#)
             == Some(0.0)
-            && cluster.metric(manager, r#"catena_cluster_chains{state="whole"}"#) == Some(0.0)
+            && cluster.metric(manager, r#"catena_cluster_chains{state="healthy"}"#) == Some(0.0)
     });
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use catena_client::ROOT;
 use catena_lab::Kind;
-use catena_wire::meta::{Error, Limit, Meta, Request};
+use catena_wire::meta::{Error, Meta, QuotaLimit, Request};
 use catena_wire::{Caller, Role};
 use serde_json::{Value, json};
 
@@ -55,6 +55,6 @@ fn a_client_cannot_set_a_quota() {
     let meta = cluster.plan().address(cluster.leader(Kind::Meta).unwrap());
     let caller = Caller::<Meta>::new(&cluster.endpoint(Role::Client).unwrap(), meta);
     let response =
-        caller.call_blocking(&Request::SetQuota(vec![Limit::Files(Some(1))]), Duration::from_secs(60));
+        caller.call_blocking(&Request::SetQuota(vec![QuotaLimit::Files(Some(1))]), Duration::from_secs(60));
     assert_eq!(response.unwrap(), Err(Error::NeedsAdmin));
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{JoinHandle, scope, spawn};
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_client::{Client, ROOT};
 use catena_lab::{Goal, Kind, Node, Options};
 use catena_types::{BLOCK_BYTES, ChainId};
@@ -19,7 +19,7 @@ use catena_wire::manager::{ActivityKind, Status, TargetState, TargetStatus};
 use crate::cluster::{CHUNK, Cluster, File, MIB, assert_same, eventually, load, pattern, store};
 use crate::sharing::{Tail, record, while_watching};
 
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a call that must not finish is watched.
 const WATCH: Duration = Duration::from_secs(1);
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -42,7 +42,7 @@ impl Cluster {
     }
 
     pub fn whole(&self) {
-        self.wait(Goal::Whole, PATIENCE).unwrap();
+        self.wait(Goal::FullyReplicated, TIMEOUT).unwrap();
     }
 
     pub fn start_all(&self, servers: &[u16]) {
@@ -78,12 +78,12 @@ impl Cluster {
     fn members_of_a_chain_in_use(&self) -> Vec<u16> {
         let chunks = ChunkClient::new(&self.endpoint(Role::Admin).unwrap(), &self.plan().managers());
         let has_data =
-            |chain: &ChainId| !chunks.list(*chain, None, 1, Patience::default()).unwrap().is_empty();
+            |chain: &ChainId| !chunks.list(*chain, None, 1, Deadline::default()).unwrap().is_empty();
         let chain = chunks.chain((0..).map(ChainId).find(has_data).unwrap()).unwrap();
         chain.members.iter().map(|member| self.plan().node_at(member.address).unwrap().index).collect()
     }
 
-    pub fn has_mended(&self, index: u16) -> bool {
+    pub fn has_repaired(&self, index: u16) -> bool {
         self.drives(index)[0].counters.repaired_chunks > 0
     }
 }
@@ -203,7 +203,7 @@ fn files_on_lost_chains_are_named_and_stall_until_the_operator_gives_them_up() {
         let Status { chains, servers, .. } = cluster.now();
         servers.iter().all(|server| server.up)
             && chains.unavailable > 0
-            && chains.unavailable + chains.whole == chains.total
+            && chains.unavailable + chains.healthy == chains.total
     });
 
     let status: serde_json::Value =
@@ -347,8 +347,9 @@ fn a_copy_with_lost_writes_is_kept_for_the_operator_if_its_chain_has_been_writte
     eventually("the status warns", || warns_of_data_loss(&cluster));
     eventually("only diverged chains are short of a copy", || {
         let status = cluster.now();
-        let diverged = status.rolled_back.iter().filter(|chain| !chain.kept_on.is_empty()).count() as u32;
-        diverged > 0 && status.chains.whole + diverged == status.chains.total
+        let diverged =
+            status.rolled_back.iter().filter(|chain| !chain.preserved_on.is_empty()).count() as u32;
+        diverged > 0 && status.chains.healthy + diverged == status.chains.total
     });
     cluster.restart(Kind::Manager.node(0)).unwrap();
     eventually("the next manager warns too", || cluster.status().is_ok_and(|it| !it.rolled_back.is_empty()));
@@ -405,7 +406,7 @@ fn a_short_outage_costs_only_the_bytes_that_were_missed() {
 }
 
 #[test]
-fn readers_and_the_scrubber_mend_chunks_of_which_every_copy_has_a_bad_block() {
+fn readers_and_the_scrubber_repair_chunks_of_which_every_copy_has_a_bad_block() {
     let cluster = Cluster::up_without_cache();
     let (client, files) = (cluster.client(), [pattern(1, 3 * BLOCK), pattern(2, 3 * BLOCK)]);
     store(&client, "0", &files[0]);
@@ -414,7 +415,7 @@ fn readers_and_the_scrubber_mend_chunks_of_which_every_copy_has_a_bad_block() {
         files.iter().for_each(|bytes| cluster.flip(index, &bytes[usize::from(index) * BLOCK..]));
     }
     cluster.assert_holds(&files[..1]);
-    eventually("all six are mended", || {
+    eventually("all six are repaired", || {
         (0..3).all(|index| cluster.drives(index)[0].counters.repaired_chunks >= 2)
     });
     cluster.wipe_all(&[0, 1]);
@@ -437,7 +438,7 @@ fn a_block_that_was_copied_as_lost_is_an_error_until_a_good_copy_turns_up() {
 
     cluster.start_all(&[0]);
     cluster.whole();
-    eventually("the new copy is mended", || read(BLOCK).is_ok() && cluster.has_mended(2));
+    eventually("the new copy is repaired", || read(BLOCK).is_ok() && cluster.has_repaired(2));
     cluster.wipe_all(&[0, 1]);
     cluster.assert_holds(&[bytes]);
 }
@@ -463,12 +464,12 @@ fn a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it
 fn a_drive_with_flipped_bits_in_its_index_or_log_is_refilled_and_its_neighbour_is_not() {
     let cluster = Cluster::of(3, 2);
     let files = populate(&cluster.client(), 1);
-    for (slot, names) in [(0, &["index"][..]), (1, &["log", "log-mirror"])] {
+    for (drive_number, names) in [(0, &["index"][..]), (1, &["log", "log-mirror"])] {
         let ids = || cluster.drives(0).iter().map(|drive| drive.id).collect::<BTreeSet<_>>();
-        let (damaged, intact) = (cluster.drives(0)[slot].id, cluster.drives(0)[1 - slot].id);
+        let (damaged, intact) = (cluster.drives(0)[drive_number].id, cluster.drives(0)[1 - drive_number].id);
         cluster.kill(server(0)).unwrap();
         for name in names {
-            let path = cluster.directory().drive(server(0), slot as u16).join(name);
+            let path = cluster.directory().drive(server(0), drive_number as u16).join(name);
             let mut bytes = fs::read(&path).unwrap();
             bytes.iter_mut().skip(100).step_by(4096).for_each(|byte| *byte ^= 4);
             fs::write(path, bytes).unwrap();
@@ -483,7 +484,7 @@ fn a_drive_with_flipped_bits_in_its_index_or_log_is_refilled_and_its_neighbour_i
 }
 
 #[test]
-fn a_running_drive_mends_one_flipped_bit_in_its_index_and_is_refilled_after_more() {
+fn a_running_drive_repairs_one_flipped_bit_in_its_index_and_is_refilled_after_more() {
     let cluster = Cluster::up();
     for (index, bits) in [(0, 1), (1, 7)] {
         let path = cluster.directory().drive(server(index), 0).join("index");
@@ -493,7 +494,7 @@ fn a_running_drive_mends_one_flipped_bit_in_its_index_and_is_refilled_after_more
     }
     let ids = || [0, 1].map(|index| cluster.drives(index)[0].id);
     let before = ids();
-    eventually("the scrubber has found both", || cluster.has_mended(0) && ids()[1] != before[1]);
+    eventually("the scrubber has found both", || cluster.has_repaired(0) && ids()[1] != before[1]);
     assert_eq!(ids()[0], before[0]);
 }
 
@@ -528,10 +529,10 @@ fn a_cluster_grows_drains_and_restarts_under_load() {
         eventually("it shows the rebalancing", || shows(ActivityKind::Rebalance));
         stall(3, None);
         eventually("it has its share", || cluster.drives(3)[0].chains >= 21);
-        cluster.wait(Goal::Settled, PATIENCE).unwrap();
+        cluster.wait(Goal::Settled, TIMEOUT).unwrap();
 
         assert!(cluster.run("drain", &["storage-0", "--wait"]).status.success());
-        cluster.roll(PATIENCE, |_, _, _| ()).unwrap();
+        cluster.roll(TIMEOUT, |_, _, _| ()).unwrap();
     });
     assert_eq!(cluster.drives(0)[0].state, TargetState::Drained);
     cluster.wipe_all(&[0, 1, 2]);

@@ -11,11 +11,11 @@ use catena_types::{
 };
 use catena_wire::manager::{self, Manager};
 use catena_wire::meta::{self, Error, Meta, Operation, Reply, Serial, VolumeId, Want};
-use catena_wire::{Caller, Credentials, Endpoint, Lane, LanePool, Leader, storage};
+use catena_wire::{Caller, Credentials, Endpoint, Lane, LanePool, LeaderClient, storage};
 
 use crate::cluster::*;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const CONTENTS: &[u8] = b"precious";
 
 /// Three volumes with a file in each. The last is also at `/teams/ours`.
@@ -65,7 +65,7 @@ impl Site {
 
     fn raw(&self, limits: &[&str]) -> Raw {
         let endpoint = Endpoint::new(Credentials::load(&self.issue(limits)).unwrap());
-        Raw { manager: Leader::new(&endpoint, &self.cluster.plan().managers()), endpoint }
+        Raw { manager: LeaderClient::new(&endpoint, &self.cluster.plan().managers()), endpoint }
     }
 
     /// Where each file's bytes are, which is no secret worth relying on.
@@ -73,11 +73,12 @@ impl Site {
         let raw = self.raw(&["--write=all"]);
         self.files.map(|inode| {
             let mut session = raw.join(VolumeId::of(inode));
-            let Ok(Reply::Node(node)) = session.call(Operation::Acquire { inode, want: Want::Read }) else {
+            let Ok(Reply::InodeInfo(info)) = session.call(Operation::Acquire { inode, want: Want::Read })
+            else {
                 panic!()
             };
             session.call(Operation::Leave).unwrap();
-            let place = node.grant.unwrap().1.place(0).unwrap();
+            let place = info.grant.unwrap().1.place(0).unwrap();
             let manager::Response::Chains(chains) = raw.ask(&manager::Request::Chains(vec![place.chain]))
             else {
                 panic!()
@@ -89,7 +90,7 @@ impl Site {
 
 struct Raw {
     endpoint: Endpoint,
-    manager: Leader<Manager>,
+    manager: LeaderClient<Manager>,
 }
 
 struct Session {
@@ -101,7 +102,7 @@ struct Session {
 
 impl Raw {
     fn ask(&self, request: &manager::Request) -> manager::Response {
-        self.manager.call_blocking(request, PATIENCE, Instant::now() + PATIENCE).unwrap()
+        self.manager.call_blocking(request, TIMEOUT, Instant::now() + TIMEOUT).unwrap()
     }
 
     fn metas(&self) -> Vec<manager::MetaServer> {
@@ -120,7 +121,7 @@ impl Raw {
     }
 
     fn lane(&self, chain: &Chain, member: usize) -> (Lane, storage::Route) {
-        let (member, deadline) = (chain.members[member], Instant::now() + PATIENCE);
+        let (member, deadline) = (chain.members[member], Instant::now() + TIMEOUT);
         let mut lane = LanePool::new(&self.endpoint).get(member.address, deadline).unwrap();
         lane.set_deadline(deadline);
         (lane, storage::Route { chain: chain.id, version: chain.version, target: member.target })
@@ -129,7 +130,7 @@ impl Raw {
 
 impl Session {
     fn ask(&self, request: meta::Request) -> meta::Response {
-        self.caller.call_blocking(&request, PATIENCE).unwrap()
+        self.caller.call_blocking(&request, TIMEOUT).unwrap()
     }
 
     fn call(&mut self, operation: Operation) -> meta::Response {
@@ -181,7 +182,7 @@ fn is_written(lane: &mut Lane, rest: &[u8]) -> bool {
 fn a_client_that_trickles_its_writes_holds_up_no_other_volume_and_commits_nothing_once_revoked() {
     let site = Site::up();
     let (attacker, chunks) = (site.raw(&["--write=2"]), site.chunks());
-    let payloads = [4 << 20, 128 << 10].map(|bytes| Payload::seal(0, vec![9; bytes].into()));
+    let payloads = [4 << 20, 128 << 10].map(|bytes| Payload::checksummed(0, vec![9; bytes].into()));
     let (chain, chunk) = (&chunks[2].0, |volume: usize, index| ChunkId { index, ..chunks[volume].1 });
     let begin = |index| {
         let payload = &payloads[usize::from(index >= 30)];
@@ -212,7 +213,7 @@ fn a_client_that_trickles_its_writes_holds_up_no_other_volume_and_commits_nothin
     site.credentials("revoke", &[&attacker.endpoint.credentials.claims().id.to_string()]);
     eventually("the head knows of the revocation", || {
         trickle();
-        LanePool::new(&attacker.endpoint).get(chain.members[0].address, Instant::now() + PATIENCE).is_err()
+        LanePool::new(&attacker.endpoint).get(chain.members[0].address, Instant::now() + TIMEOUT).is_err()
     });
     assert!(!open.iter_mut().any(|(lane, rest)| is_written(lane, rest)));
 }
@@ -227,9 +228,10 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
         // The middle and the tail would relay a write to the head, under their own credentials.
         for (mut lane, route) in [0, 1, 2].map(|member| raw.lane(&chain, member)) {
             let read = whole(route, chunk);
-            for request in
-                [storage::Request::Read(read), storage::Request::ReadUnlessCrowded { read, most: 99 }]
-            {
+            for request in [
+                storage::Request::Read(read),
+                storage::Request::ReadUnlessOverloaded { read, max_readers: 99 },
+            ] {
                 assert_eq!(is_allowed(&mut lane, &request, b"").unwrap(), volume > 0, "{request:?}");
             }
             let list = storage::Request::List { route, after: None, limit: 9 };
@@ -241,7 +243,7 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
                 let request = RequestId { client: ClientId(rand::random()), sequence: 1 };
                 let write =
                     Write { request, chunk, epoch: Epoch(u64::MAX), floor: Version::default(), operation };
-                let checksums = Payload::seal(0, bytes.into()).checksums().into();
+                let checksums = Payload::checksummed(0, bytes.into()).checksums().into();
                 let request = storage::Request::Write { route, write, checksums };
                 assert_eq!(is_allowed(&mut lane, &request, bytes).unwrap(), volume == 2, "{request:?}");
             }
@@ -261,7 +263,7 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
     let read = storage::Request::Read(whole(route, chunks[1].1));
     eventually("an open lane is cut", || is_allowed(&mut lane, &read, b"").is_err());
     eventually("meta turns it away", || {
-        let outcome = session.caller.call_blocking(&meta::Request::Usage, PATIENCE);
+        let outcome = session.caller.call_blocking(&meta::Request::Usage, TIMEOUT);
         outcome.is_err_and(|error| error.to_string().contains("have been revoked"))
     });
     store(&site.owner, "later", CONTENTS);
@@ -272,7 +274,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
     let (parent, name, epoch) = (VolumeId::of(inode).root(), || b"file".to_vec(), Epoch(1));
     let (kind, target, own, renew_parent) = (meta::Kind::File, None, true, false);
     let new = meta::NewInode { kind, permissions: 0, uid: 0, gid: 0, device: 0, target, own, renew_parent };
-    let (bound, discarded, then) = (Default::default(), vec![], meta::Tenure::Abandon);
+    let (bound, discarded, then) = (Default::default(), vec![], meta::AfterCommit::Abandon);
     vec![
         Operation::Acquire { inode, want: Want::Own },
         Operation::Acquire { inode, want: Want::Write },
@@ -311,7 +313,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             discarded,
             then,
         }),
-        Operation::Allow { inode, epoch, allocated_bytes: 9 },
+        Operation::RequestQuota { inode, epoch, allocated_bytes: 9 },
         Operation::Reserve { inode, epoch, bytes: 0..9 },
         Operation::Wrote { inode, reserved: None },
         Operation::Append { inode, bytes: "x".into() },
@@ -331,7 +333,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
             assert_eq!(session.call(operation.clone()), Err(refusal), "{operation:?}");
         }
         // A join is another way to append.
-        let appends = vec![meta::Unwritten {
+        let appends = vec![meta::PendingAppend {
             inode,
             sequence: 1,
             serial: Serial(1),
@@ -364,7 +366,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
     ] {
         assert_eq!(passer.call(operation.clone()), Err(Error::Forbidden), "{operation:?}");
     }
-    for request in [meta::Request::Usage, meta::Request::Survey { chains: vec![], after: None }] {
+    for request in [meta::Request::Usage, meta::Request::FilesOnChains { chains: vec![], after: None }] {
         assert_eq!(passer.ask(request), Err(Error::Forbidden));
     }
     site.owner.mkdir(ROOT, b"follows teams", CREATOR).unwrap();
@@ -374,12 +376,12 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
     };
     let names = Vec::from_iter(listing.entries.iter().map(|entry| str::from_utf8(&entry.name).unwrap()));
     assert_eq!(names, ["volume-1", "volume-2", "teams"]);
-    let walk = Operation::Walk {
+    let walk = Operation::LookupWithPrefetch {
         parent: ROOT,
         name: b"teams".into(),
         expected: listing.entries[2].cookie,
         ahead: 9,
-        sweep: Some(0),
+        scan_cursor: Some(0),
     };
     assert!(matches!(passer.call(walk), Ok(Reply::Found(found)) if found.following.is_empty()));
 

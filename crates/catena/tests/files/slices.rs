@@ -2,7 +2,7 @@
 
 use std::thread::scope;
 
-use catena_client::{Aim, Meaning, Shortcuts};
+use catena_client::{KernelOffset, WriteKind, WriteOptions};
 use catena_lab::{Kind, Options};
 
 use crate::cluster::*;
@@ -90,9 +90,12 @@ fn a_write_that_may_be_an_append_replaces_nothing_that_is_buffered() {
     let cluster = Cluster::up();
     let [one, other] = share(&cluster, "file");
     let write = |file: &File, offset: usize, bytes: &[u8]| {
-        let aim =
-            Aim { offset: offset as u64, expected_size: Some(offset as u64), meaning: &|| Meaning::Unknown };
-        errno(file.client.write_for_kernel(file.handle, aim, bytes, Shortcuts::default()))
+        let kernel_offset = KernelOffset {
+            offset: offset as u64,
+            expected_size: Some(offset as u64),
+            write_kind: &|| WriteKind::Unknown,
+        };
+        errno(file.client.write_for_kernel(file.handle, kernel_offset, bytes, WriteOptions::default()))
     };
     let (first, second) = (pattern(1, 3 * MIB), pattern(2, 3 * MIB));
     for (start, rival) in [(2 * CHUNK, &one), (4 * CHUNK, &other)] {

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use catena_client::{Aim, Client, Config, Meaning, ROOT, Shortcuts};
+use catena_client::{Client, Config, KernelOffset, ROOT, WriteKind, WriteOptions};
 use catena_lab::{Kind, Options};
 use catena_wire::manager::TargetState;
 
@@ -38,7 +38,7 @@ fn a_stalled_drive_is_written_around_demoted_named_and_let_back() {
     assert_same(&load(&cluster.client(), "old"), &old);
 
     cluster.slow(server, 0, None).unwrap();
-    eventually("the drive is back", || drive().chains > 0 && cluster.status().unwrap().is_whole());
+    eventually("the drive is back", || drive().chains > 0 && cluster.status().unwrap().is_fully_replicated());
     assert_same(&load(&cluster.client(), "old"), &old);
     assert_same(&load(&cluster.client(), "new"), &new);
     let inode = client.lookup(ROOT, b"new").unwrap().inode;
@@ -52,8 +52,9 @@ fn appends_and_small_writes_return_while_a_checkpoint_is_stuck_on_slow_chains() 
     let logs = [&host, &cluster.client()].map(|client| File::open(client, "log"));
     let append = |number: u8| {
         let file = &logs[usize::from(number % 2)];
-        let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
-        file.client.write_for_kernel(file.handle, aim, &[number], Shortcuts::default()).unwrap();
+        let kernel_offset =
+            KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
+        file.client.write_for_kernel(file.handle, kernel_offset, &[number], WriteOptions::default()).unwrap();
     };
     let bytes = pattern(3, 12 * CHUNK);
     let [checkpoint, small] = ["checkpoint", "small"].map(|name| File::open(&host, name));

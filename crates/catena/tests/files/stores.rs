@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use catena_lab::{Kind, Lab, Node};
 use catena_wire::manager::{Manager, Request, Response};
-use catena_wire::{Leader, Role};
+use catena_wire::{LeaderClient, Role};
 
 use crate::cluster::{Cluster, assert_same, eventually, load, pattern, store};
 use crate::repair::copy_directory;
@@ -39,7 +39,8 @@ impl Cluster {
     }
 
     fn noted_revision(&self) -> u64 {
-        let manager = Leader::<Manager>::new(&self.endpoint(Role::Client).unwrap(), &self.plan().managers());
+        let manager =
+            LeaderClient::<Manager>::new(&self.endpoint(Role::Client).unwrap(), &self.plan().managers());
         let limit = Duration::from_secs(60);
         match manager.call_blocking(&Request::Volume(0), limit, Instant::now() + limit).unwrap() {
             Response::Volume(lineage) => lineage.map_or(0, |lineage| lineage.revision),

@@ -1,18 +1,19 @@
 //! Chunks that are sent from the memory that their write arrived in.
 
 use bytes::Bytes;
-use catena_client::{Aim, Gift, Meaning, Shortcuts};
+use catena_client::{KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
 use catena_lab::{Kind, Options};
 
 use crate::cluster::*;
 
 /// Returns the gift's bytes, which are unique again once the client has let go of them.
 fn give(file: &File, offset: usize, bytes: &[u8], memory_bytes: usize) -> Bytes {
-    let gift = Gift { bytes: [b"header", bytes].concat().into(), memory_bytes };
-    let aim = Aim { offset: offset as u64, expected_size: None, meaning: &|| Meaning::Offset };
-    let shortcuts = Shortcuts { accepted: None, gift: Some(&gift) };
-    file.client.write_for_kernel(file.handle, aim, &gift.bytes[6..], shortcuts).unwrap();
-    gift.bytes
+    let zero_copy = ZeroCopyBuffer { bytes: [b"header", bytes].concat().into(), memory_bytes };
+    let kernel_offset =
+        KernelOffset { offset: offset as u64, expected_size: None, write_kind: &|| WriteKind::Offset };
+    let shortcuts = WriteOptions { accepted: None, zero_copy: Some(&zero_copy) };
+    file.client.write_for_kernel(file.handle, kernel_offset, &zero_copy.bytes[6..], shortcuts).unwrap();
+    zero_copy.bytes
 }
 
 #[test]
@@ -26,7 +27,7 @@ fn a_gift_is_kept_and_paid_for_only_while_new_chunks_in_it_are_being_sent() {
     file.write(0, &expected[..100]);
     let kept = give(&file, 100, &expected[100..], 4 * CHUNK);
     assert!(!kept.is_unique());
-    assert_eq!(writer.condition().write_behind_bytes, 5 * CHUNK);
+    assert_eq!(writer.health().write_behind_bytes, 5 * CHUNK);
 
     expected[CHUNK..2 * CHUNK].copy_from_slice(&pattern(2, CHUNK));
     assert!(give(&file, CHUNK, &expected[CHUNK..2 * CHUNK], CHUNK).is_unique(), "an overwrite is copied");
@@ -36,6 +37,6 @@ fn a_gift_is_kept_and_paid_for_only_while_new_chunks_in_it_are_being_sent() {
 
     cluster.slow(Kind::Storage.node(0), 0, None).unwrap();
     file.close();
-    eventually("the gift is let go", || kept.is_unique() && writer.condition().write_behind_bytes == 0);
+    eventually("the gift is let go", || kept.is_unique() && writer.health().write_behind_bytes == 0);
     assert_same(&load(&reader, "file"), &expected);
 }

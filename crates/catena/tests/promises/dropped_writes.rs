@@ -7,10 +7,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use catena_lab::{Kind, Lab, Options};
-use catena_wire::meta::{Limit, Meta, Request};
+use catena_wire::meta::{Meta, QuotaLimit, Request};
 use catena_wire::{Caller, Role};
 
-use crate::{MIB, PATIENCE, assert_fails, assert_holds, close, create, on_lab};
+use crate::{MIB, TIMEOUT, assert_fails, assert_holds, close, create, on_lab};
 
 /// Long enough for the client to evict an inode that it neither uses nor holds.
 const EVICTION: Duration = Duration::from_secs(1);
@@ -80,8 +80,8 @@ fn writes_lost_with_a_lease_are_reported_through_new_descriptors() {
 fn set_quota(lab: &Lab, bytes: usize) {
     let leader = lab.plan().address(lab.leader(Kind::Meta).unwrap());
     let caller = Caller::<Meta>::new(&lab.endpoint(Role::Admin).unwrap(), leader);
-    let request = Request::SetQuota(vec![Limit::Bytes(Some(bytes as u64))]);
-    caller.call_blocking(&request, PATIENCE).unwrap().unwrap();
+    let request = Request::SetQuota(vec![QuotaLimit::Bytes(Some(bytes as u64))]);
+    caller.call_blocking(&request, TIMEOUT).unwrap().unwrap();
 }
 
 #[test]

@@ -16,7 +16,7 @@ const AWAKE: Duration = Duration::from_secs(2);
 
 /// The victim has overwritten part of one file, extended it, and holds writes to a second that nobody wants.
 fn outlasts_its_lease(silence: impl FnOnce(&Lab)) {
-    on_lab(Options::default(), |lab, [victim, rival, witness]| {
+    on_lab(Options::default(), |lab, [victim, rival, observer]| {
         let (old, stale, new, private) = (noise(5 * MIB), noise(100_000), noise(6 * MIB), noise(100_000));
         let (wanted, unwanted) =
             (create(&victim.join("wanted")).unwrap(), create(&victim.join("unwanted")).unwrap());
@@ -32,7 +32,7 @@ fn outlasts_its_lease(silence: impl FnOnce(&Lab)) {
         let rewriter = create(&rival.join("wanted")).unwrap();
         rewriter.write_all_at(&new, 0).unwrap();
         close(rewriter).unwrap();
-        let rewritten = fs::read(witness.join("wanted")).unwrap();
+        let rewritten = fs::read(observer.join("wanted")).unwrap();
         assert!(rewritten.starts_with(&new));
 
         lab.end_faults().unwrap();
@@ -43,7 +43,7 @@ fn outlasts_its_lease(silence: impl FnOnce(&Lab)) {
         assert_fails(close(wanted), libc::EIO);
         close(unwanted).unwrap();
         std::thread::sleep(AWAKE);
-        for mount in [witness, rival, victim] {
+        for mount in [observer, rival, victim] {
             assert_holds(&mount.join("wanted"), &rewritten);
             assert_holds(&mount.join("unwanted"), &private);
         }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use catena_lab::{Lab, Options, ScratchLab};
 
 const MIB: usize = 1 << 20;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Runs `test` on three servers and three mounts. Stopping the lab is what ends a call that hangs.
 fn on_lab(options: Options, test: impl FnOnce(&Lab, [PathBuf; 3])) {
@@ -28,7 +28,7 @@ fn on_lab(options: Options, test: impl FnOnce(&Lab, [PathBuf; 3])) {
     std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
-            if ended.recv_timeout(3 * PATIENCE) == Err(RecvTimeoutError::Timeout) {
+            if ended.recv_timeout(3 * TIMEOUT) == Err(RecvTimeoutError::Timeout) {
                 lab.down().unwrap();
                 panic!("the test hung");
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use catena_lab::{Options, poll};
 
 use crate::dropped_writes::{assert_cannot_be_published, assert_sync_reports_and_clears};
-use crate::{MIB, PATIENCE, assert_fails, assert_holds, close, create, noise, on_lab};
+use crate::{MIB, TIMEOUT, assert_fails, assert_holds, close, create, noise, on_lab};
 
 const FILE_BYTES: usize = 32 * MIB;
 /// Twice as many as fit.
@@ -95,7 +95,7 @@ fn full_drives_refuse_loudly_lose_nothing_and_can_be_emptied() {
             let path = writer.join(format!("again-{number}"));
             let stored = || Ok(store(&path, content(&noise, number)).inspect_err(assert_no_space).is_ok());
             assert!(
-                poll(PATIENCE, stored).unwrap(),
+                poll(TIMEOUT, stored).unwrap(),
                 "there is room for only {number} files, of {fitted} before"
             );
         }

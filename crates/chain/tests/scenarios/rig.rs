@@ -176,7 +176,7 @@ impl Rig {
 
     pub fn submit_write(&mut self, write: Write, text: &str) -> Ticket {
         let offset = if let Operation::Patch { patch, .. } = write.operation { patch.offset } else { 0 };
-        let payload = Payload::seal(offset, text.as_bytes().to_vec().into());
+        let payload = Payload::checksummed(offset, text.as_bytes().to_vec().into());
         let (ticket, head) = (self.ticket(), self.chain.members[0].target.0 as usize);
         self.step(head, Event::Write { ticket, chain_version: self.chain.version, write, payload });
         self.run();
@@ -263,7 +263,7 @@ impl Rig {
                 Action::SendCopy { envelope, chunk, version, .. } => {
                     let bytes = drive.bytes(chunk, version);
                     let copied = envelope.copied_ranges().into_iter().flatten().map(|at| bytes[at as usize]);
-                    self.network.push_back((envelope, Payload::seal(0, copied.collect())));
+                    self.network.push_back((envelope, Payload::checksummed(0, copied.collect())));
                 }
                 for_disk => drive.work.push_back(for_disk),
             }

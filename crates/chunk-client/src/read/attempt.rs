@@ -17,29 +17,29 @@ const BUSY_COUNTS_AS: Duration = Duration::from_millis(500);
 pub enum Verdict {
     Answered(Outcome),
     Refused(Refusal),
-    Crowded(u32),
+    Overloaded(u32),
     Mismatch,
     /// The lane failed, or the server made no sense.
     Broken,
 }
 
 /// A read's share of a target's load, held for as long as the read lasts.
-pub struct Claim<'a> {
+pub struct LoadGuard<'a> {
     pub shared: &'a Shared,
     pub member: Member,
     pub bytes: usize,
     /// The chunk has a home, and this is not it.
-    pub is_detour: bool,
+    pub is_fallback: bool,
 }
 
-impl Drop for Claim<'_> {
+impl Drop for LoadGuard<'_> {
     fn drop(&mut self) {
         self.shared.load.lock().end_read(self.member.target, self.bytes);
     }
 }
 
 pub struct Attempt<'a> {
-    claim: Claim<'a>,
+    load_guard: LoadGuard<'a>,
     pub read: Read,
     pub call: Call<'a>,
     body: Option<Body>,
@@ -49,18 +49,18 @@ pub struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    /// The server may turn it away if it has more than `most_readers`.
-    pub fn start(claim: Claim<'a>, read: Read, most_readers: Option<u32>) -> io::Result<Self> {
-        let request =
-            most_readers.map_or(Request::Read(read), |most| Request::ReadUnlessCrowded { read, most });
-        let mut call = Call::start(claim.shared, claim.member.address, request, &[])?;
+    /// The server may turn it away if it has more than `max_readers`.
+    pub fn start(load_guard: LoadGuard<'a>, read: Read, max_readers: Option<u32>) -> io::Result<Self> {
+        let request = max_readers
+            .map_or(Request::Read(read), |max_readers| Request::ReadUnlessOverloaded { read, max_readers });
+        let mut call = Call::start(load_guard.shared, load_guard.member.address, request, &[])?;
         // This only sends: it takes another turn to receive.
-        call.try_response().inspect_err(|_| call.cast_doubt())?;
-        Ok(Self { claim, read, call, body: None, waited: Duration::ZERO, ready: false })
+        call.try_response().inspect_err(|_| call.request_probe())?;
+        Ok(Self { load_guard, read, call, body: None, waited: Duration::ZERO, ready: false })
     }
 
     pub fn member(&self) -> Member {
-        self.claim.member
+        self.load_guard.member
     }
 
     pub fn uses_destination(&self) -> bool {
@@ -96,41 +96,41 @@ impl<'a> Attempt<'a> {
             Response::Unchanged if self.read.known.is_some() => Verdict::Answered(Outcome::Unchanged),
             Response::Refused(Refusal::Absent) => Verdict::Answered(Outcome::Absent),
             Response::Refused(refusal) => Verdict::Refused(refusal),
-            Response::Crowded(readers) => Verdict::Crowded(readers),
+            Response::Overloaded(readers) => Verdict::Overloaded(readers),
             _ => Verdict::Broken,
         }
     }
 
     /// Records how the replica did, and keeps the lane if it is fit for another request.
     pub fn end(self, verdict: &Verdict) {
-        let Claim { shared, member, bytes, is_detour } = self.claim;
+        let LoadGuard { shared, member, bytes, is_fallback } = self.load_guard;
         match (verdict, &self.body) {
             (Verdict::Answered(_), Some(body)) => {
                 let (queue, now) = (body.queue_depth(), Instant::now());
                 let mut load = shared.load.lock();
                 load.read_answered(member.target, bytes, self.waited, queue, now);
-                load.note_cache(is_detour, body.was_cached());
+                load.note_cache(is_fallback, body.was_cached());
                 drop(load);
-                if body.wants_receipt() { self.call.finish_with_receipt() } else { self.call.finish() }
+                if body.wants_ack() { self.call.finish_with_ack() } else { self.call.finish() }
             }
             (Verdict::Refused(Refusal::Busy), _) => {
                 shared.load.lock().read_overtaken(member.target, bytes, BUSY_COUNTS_AS, Instant::now());
                 self.call.finish();
             }
-            (Verdict::Answered(_) | Verdict::Refused(_) | Verdict::Crowded(_), _) => self.call.finish(),
+            (Verdict::Answered(_) | Verdict::Refused(_) | Verdict::Overloaded(_), _) => self.call.finish(),
             (Verdict::Mismatch, _) => {}
-            (Verdict::Broken, _) => self.call.cast_doubt(),
+            (Verdict::Broken, _) => self.call.request_probe(),
         }
     }
 
     /// Ends an attempt that a later one has beaten.
     pub fn overtaken(self) {
-        let Claim { shared, member, bytes, .. } = self.claim;
+        let LoadGuard { shared, member, bytes, .. } = self.load_guard;
         // A handshake loses to any open lane, which says nothing against its server. One that never ends
         // is found out when the hedges have run out, and a read waits on it long enough to have it probed.
         if self.call.has_begun() {
             shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
-            self.call.cast_doubt();
+            self.call.request_probe();
         }
     }
 }
@@ -145,7 +145,7 @@ mod tests {
     use super::*;
     use crate::ChunkClient;
     use crate::call::route;
-    use crate::liveness::Standing;
+    use crate::liveness::LivenessState;
 
     #[test]
     fn losing_a_race_during_the_handshake_counts_against_neither_the_drive_nor_the_server() {
@@ -169,11 +169,11 @@ mod tests {
                 verify: false,
                 is_hot: false,
             };
-            let claim = Claim { shared, member, bytes, is_detour: false };
-            Attempt { waited: Duration::from_secs(1), ..Attempt::start(claim, read, None).unwrap() }
+            let load_guard = LoadGuard { shared, member, bytes, is_fallback: false };
+            Attempt { waited: Duration::from_secs(1), ..Attempt::start(load_guard, read, None).unwrap() }
                 .overtaken();
         }
-        assert_eq!(shared.liveness.standing(member.address, Instant::now()), Standing::Answering);
+        assert_eq!(shared.liveness.state(member.address, Instant::now()), LivenessState::Answering);
         let targets = [TargetId(2), member.target];
         assert_eq!([choose(&targets), choose(&targets)], targets);
     }

@@ -62,8 +62,8 @@ impl Body {
         self.data.was_cached
     }
 
-    pub fn wants_receipt(&self) -> bool {
-        self.data.wants_receipt
+    pub fn wants_ack(&self) -> bool {
+        self.data.wants_ack
     }
 
     pub fn queue_depth(&self) -> u32 {
@@ -147,7 +147,7 @@ mod tests {
         let chunk_length = chunk.len() as u32;
         let (offset, length) = read.span(chunk_length);
         let bytes: Vec<_> = chunk.iter().copied().skip(offset as usize).take(length as usize).collect();
-        let checksums = Payload::seal(offset, bytes.clone().into()).checksums().into();
+        let checksums = Payload::checksummed(offset, bytes.clone().into()).checksums().into();
         (
             Data {
                 version: Version::default(),
@@ -157,7 +157,7 @@ mod tests {
                 checksums,
                 queue_depth: 0,
                 was_cached: false,
-                wants_receipt: false,
+                wants_ack: false,
             },
             bytes,
         )

@@ -11,11 +11,11 @@ use catena_types::{CHUNK_BYTES, Chain, ChainId, Member, Refusal};
 use catena_wire::storage::Read;
 use rustix::event::PollFd;
 
-use super::attempt::{Attempt, Claim, Verdict};
+use super::attempt::{Attempt, LoadGuard, Verdict};
 use super::{Outcome, Piece};
 use crate::call::route;
-use crate::liveness::{QUIET, Standing};
-use crate::patience::{Backoff, TICK};
+use crate::deadline::{Backoff, TICK};
+use crate::liveness::{LivenessState, QUIET};
 use crate::{Error, Shared};
 
 /// An attempt this many hedge delays late, which has brought nothing for this long, is hedged whatever the budget
@@ -36,9 +36,9 @@ pub struct Fetch<'a, 'p> {
     failed: Vec<Member>,
     corrupt: Vec<Member>,
     /// Members that sent bad bytes, and have not yet been asked to check their copies.
-    accused: Vec<Member>,
+    suspected: Vec<Member>,
     /// Members that turned the read away, and how many readers each had.
-    crowded: Vec<(u32, Member)>,
+    overloaded: Vec<(u32, Member)>,
     mismatches: usize,
     next_round: Option<Instant>,
     backoff: Backoff,
@@ -55,8 +55,8 @@ impl<'a, 'p> Fetch<'a, 'p> {
             attempts: Vec::new(),
             failed: Vec::new(),
             corrupt: Vec::new(),
-            accused: Vec::new(),
-            crowded: Vec::new(),
+            suspected: Vec::new(),
+            overloaded: Vec::new(),
             mismatches: 0,
             next_round: None,
             backoff: Backoff::default(),
@@ -106,17 +106,17 @@ impl<'a, 'p> Fetch<'a, 'p> {
                 self.conclude(index, outcome);
                 return Ok(Some(outcome));
             }
-            Verdict::Crowded(readers) => {
+            Verdict::Overloaded(readers) => {
                 self.shared.load.lock().turned_away(readers);
-                self.crowded.push((readers, member));
+                self.overloaded.push((readers, member));
                 return Ok(None);
             }
-            Verdict::Mismatch => self.accuse(member, read.verify),
+            Verdict::Mismatch => self.suspect(member, read.verify),
             Verdict::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
                 return Err(Error::Refused { chain: self.chain.id, refusal });
             }
             Verdict::Refused(Refusal::Corrupt) => {
-                self.accused.retain(|accused| *accused != member);
+                self.suspected.retain(|suspected| *suspected != member);
                 self.corrupt.push(member);
                 self.failed.push(member);
             }
@@ -131,12 +131,12 @@ impl<'a, 'p> Fetch<'a, 'p> {
     }
 
     /// Bad bytes do not prove a bad copy: they may have been damaged, or overwritten, on their way out.
-    fn accuse(&mut self, member: Member, had_checked: bool) {
+    fn suspect(&mut self, member: Member, had_checked: bool) {
         tracing::warn!(chunk = %self.piece.chunk, address = %member.address, "bytes failed their checksums");
         self.shared.counters.lock().checksum_mismatches += 1;
         self.mismatches += 1;
         if !had_checked {
-            self.accused.push(member);
+            self.suspected.push(member);
             return;
         }
         self.failed.push(member);
@@ -147,7 +147,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
 
     fn conclude(&mut self, older_attempts: usize, outcome: Outcome) {
         self.attempts.drain(..older_attempts).for_each(Attempt::overtaken);
-        for &member in &self.accused {
+        for &member in &self.suspected {
             self.shared.repairs.request(&self.shared.lanes, member.address, self.request(member));
         }
         let mut counters = self.shared.counters.lock();
@@ -214,15 +214,15 @@ impl<'a, 'p> Fetch<'a, 'p> {
     fn least_wait_of_hopeful_attempts(&mut self, now: Instant) -> Option<Duration> {
         let mut least = None;
         self.attempts.retain(|attempt| {
-            let standing = attempt.call.examine(now);
-            match standing {
-                Ok(Standing::Answering | Standing::Questioned) => {
+            let state = attempt.call.examine(now);
+            match state {
+                Ok(LivenessState::Answering | LivenessState::Probing) => {
                     least = Some(attempt.waited.min(least.unwrap_or(Duration::MAX)))
                 }
                 Ok(_) => {}
                 Err(_) => self.failed.push(attempt.member()),
             }
-            standing.is_ok()
+            state.is_ok()
         });
         least
     }
@@ -246,41 +246,45 @@ impl<'a, 'p> Fetch<'a, 'p> {
         let is_asked = |member: &Member| self.attempts.iter().any(|attempt| attempt.member() == *member);
         let rated: Vec<_> = (self.chain.members.iter())
             .filter(|member| !self.failed.contains(member) && !is_asked(member))
-            .map(|&member| (self.shared.liveness.standing(member.address, now), member))
-            .filter(|(standing, _)| *standing < Standing::Silent || self.attempts.is_empty())
-            .map(|(standing, member)| ((standing.max(self.trust_in(member)), standing), member))
+            .map(|&member| (self.shared.liveness.state(member.address, now), member))
+            .filter(|(state, _)| *state < LivenessState::Silent || self.attempts.is_empty())
+            .map(|(state, member)| ((state.max(self.trust_in(member)), state), member))
             .collect();
         let best = rated.iter().map(|(rating, _)| *rating).min();
         rated.into_iter().filter(|(rating, _)| Some(*rating) == best).map(|(_, member)| member).collect()
     }
 
-    fn trust_in(&self, member: Member) -> Standing {
+    fn trust_in(&self, member: Member) -> LivenessState {
         let is_slow = self.shared.table.view().slow.contains(&member.target);
-        if is_slow || self.accused.contains(&member) { Standing::Questioned } else { Standing::Answering }
+        if is_slow || self.suspected.contains(&member) {
+            LivenessState::Probing
+        } else {
+            LivenessState::Answering
+        }
     }
 
     /// How many readers a member said that it had. Nothing, if it has not turned this read away.
-    fn crowd_at(&self, member: Member) -> Option<u32> {
-        self.crowded.iter().find(|(_, crowded)| *crowded == member).map(|&(readers, _)| readers)
+    fn readers_at(&self, member: Member) -> Option<u32> {
+        self.overloaded.iter().find(|(_, overloaded)| *overloaded == member).map(|&(readers, _)| readers)
     }
 
     /// Each member may turn the read away once. When all have, the least crowded must take it.
     fn launch(&mut self, candidates: &[Member]) {
-        let least_crowd = candidates.iter().map(|&member| self.crowd_at(member)).min().flatten();
-        let roomiest = candidates.iter().filter(|&&member| self.crowd_at(member) == least_crowd);
+        let fewest_readers = candidates.iter().map(|&member| self.readers_at(member)).min().flatten();
+        let roomiest = candidates.iter().filter(|&&member| self.readers_at(member) == fewest_readers);
         let targets: Vec<_> = roomiest.map(|member| member.target).collect();
         let bytes = self.piece.into.len();
-        let has_choice = least_crowd.is_none() && candidates.len() > 1 && self.attempts.is_empty();
-        let most_readers = has_choice.then(|| self.shared.load.lock().tolerable_crowd(bytes)).flatten();
+        let has_choice = fewest_readers.is_none() && candidates.len() > 1 && self.attempts.is_empty();
+        let max_readers = has_choice.then(|| self.shared.load.lock().tolerable_readers(bytes)).flatten();
         let home = self.piece.chunk.home(targets.iter().copied()).filter(|_| !self.is_hot);
         let chosen = self.shared.load.lock().begin_read(&targets, home, bytes, Instant::now());
         let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };
         if !self.attempts.is_empty() {
             self.shared.counters.lock().hedges += 1;
         }
-        let is_detour = home.is_some_and(|home| home != member.target || !self.crowded.is_empty());
-        let claim = Claim { shared: self.shared, member, bytes, is_detour };
-        match Attempt::start(claim, self.request(member), most_readers) {
+        let is_fallback = home.is_some_and(|home| home != member.target || !self.overloaded.is_empty());
+        let load_guard = LoadGuard { shared: self.shared, member, bytes, is_fallback };
+        match Attempt::start(load_guard, self.request(member), max_readers) {
             Ok(attempt) => self.attempts.push(attempt),
             Err(_) => self.failed.push(member),
         }
@@ -289,7 +293,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
     fn request(&self, member: Member) -> Read {
         let Piece { chunk, offset, known, is_hot, .. } = *self.piece;
         let length = self.piece.into.len().min(CHUNK_BYTES.saturating_sub(offset) as usize) as u32;
-        let verify = self.accused.contains(&member);
+        let verify = self.suspected.contains(&member);
         let known = known.filter(|_| !verify);
         Read { route: route(&self.chain, member), chunk, offset, length, known, verify, is_hot }
     }

@@ -5,23 +5,22 @@
 
 mod attempt;
 mod body;
-mod crowd;
+pub(crate) mod coalesce;
 mod fetch;
-mod gang;
 mod home;
+mod parallel;
 mod repair;
-pub mod sharing;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use catena_types::{ChainId, ChunkId, Version};
-pub use crowd::Crowds;
+pub use coalesce::CoalescedRanges;
 use fetch::Fetch;
 pub use home::Recent;
 pub use repair::Repairs;
 
-use crate::{Error, Patience, Shared, call};
+use crate::{Deadline, Error, Shared, call};
 
 /// One thread cannot copy from more lanes than this fast enough for more to help.
 const PARALLEL_PIECES: usize = 16;
@@ -61,16 +60,16 @@ pub enum Outcome {
     Absent,
 }
 
-pub fn read_together(
+pub fn read_coalesced(
     shared: &Shared,
     piece: &mut Piece<'_>,
-    patience: Patience<'_>,
+    deadline: Deadline<'_>,
 ) -> Result<Outcome, Error> {
-    let fetch = |piece: &mut Piece<'_>| Ok(read(shared, std::slice::from_mut(piece), patience)?[0]);
+    let fetch = |piece: &mut Piece<'_>| Ok(read(shared, std::slice::from_mut(piece), deadline)?[0]);
     let piece = &mut Piece::new(piece.chain, piece.chunk, piece.offset, piece.into);
-    let crowd = shared.crowds.lock().join(piece);
-    match crowd {
-        Some(crowd) => crowd.read(piece, patience, fetch),
+    let coalesced = shared.coalesced_ranges.lock().join(piece);
+    match coalesced {
+        Some(coalesced) => coalesced.read(piece, deadline, fetch),
         None => fetch(piece),
     }
 }
@@ -78,7 +77,7 @@ pub fn read_together(
 pub fn read(
     shared: &Shared,
     pieces: &mut [Piece<'_>],
-    patience: Patience<'_>,
+    deadline: Deadline<'_>,
 ) -> Result<Vec<Outcome>, Error> {
     let hot: Vec<_> = pieces
         .iter()
@@ -86,8 +85,8 @@ pub fn read(
         .collect();
     let reads = shared.reads.fetch_add(1, Relaxed) + 1;
     // A hot chunk may well be changing, and then its parts would not match.
-    let helped = if hot.contains(&true) { None } else { gang::try_read(shared, pieces, reads) };
-    let outcomes = helped.map_or_else(|| fetch_all(shared, pieces, &hot, patience), Ok);
+    let helped = if hot.contains(&true) { None } else { parallel::try_read(shared, pieces, reads) };
+    let outcomes = helped.map_or_else(|| fetch_all(shared, pieces, &hot, deadline), Ok);
     shared.reads.fetch_sub(1, Relaxed);
     outcomes
 }
@@ -96,14 +95,14 @@ fn fetch_all(
     shared: &Shared,
     pieces: &mut [Piece<'_>],
     hot: &[bool],
-    patience: Patience<'_>,
+    deadline: Deadline<'_>,
 ) -> Result<Vec<Outcome>, Error> {
     let mut outcomes = vec![Outcome::Absent; pieces.len()];
     let mut waiting = pieces.iter_mut().zip(hot).zip(&mut outcomes);
     let mut active = Vec::new();
     loop {
         for ((piece, &is_hot), outcome) in waiting.by_ref().take(PARALLEL_PIECES - active.len()) {
-            let chain = shared.table.wait_for_chain(piece.chain, patience)?;
+            let chain = shared.table.wait_for_chain(piece.chain, deadline)?;
             active.push((Fetch::new(shared, chain, piece, is_hot), outcome));
         }
         let before = active.len();
@@ -116,11 +115,11 @@ fn fetch_all(
             continue;
         }
         let Some((stalled, _)) = active.first() else { break };
-        patience.check(format_args!("chain {}", stalled.chain_id()))?;
+        deadline.check(format_args!("chain {}", stalled.chain_id()))?;
 
         let mut interests: Vec<_> = active.iter().flat_map(|(fetch, _)| fetch.interests()).collect();
         let began = Instant::now();
-        call::wait(&mut interests, crate::patience::TICK);
+        call::wait(&mut interests, crate::deadline::TICK);
         let waited = began.elapsed();
         let ready: Vec<_> = interests.iter().map(|interest| !interest.revents().is_empty()).collect();
         let mut ready = ready.into_iter();

@@ -12,39 +12,39 @@ use catena_types::BLOCK_BYTES;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
 use super::{Outcome, Piece, fetch_all};
-use crate::{Patience, Shared};
+use crate::{Deadline, Shared};
 
 const PARTS: usize = 4;
-const LEAST_PART_BYTES: usize = 512 << 10;
+const MIN_PART_BYTES: usize = 512 << 10;
 /// A reader gets help if there are this many cores for each read in progress.
 const CORES_FOR_EACH_READ: usize = 8;
-const MOST_READS: usize = 3;
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
+const MAX_READS: usize = 3;
+const MAX_WAIT: Duration = Duration::from_millis(100);
 
-static MOST_HELPED: LazyLock<usize> = LazyLock::new(|| {
-    MOST_READS.min(std::thread::available_parallelism().map_or(1, usize::from) / CORES_FOR_EACH_READ)
+static MAX_HELPED: LazyLock<usize> = LazyLock::new(|| {
+    MAX_READS.min(std::thread::available_parallelism().map_or(1, usize::from) / CORES_FOR_EACH_READ)
 });
 
 static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    ThreadPoolBuilder::new().num_threads(*MOST_HELPED * PARTS).thread_name(|_| "gang".into()).build().ok()
+    ThreadPoolBuilder::new()
+        .num_threads(*MAX_HELPED * PARTS)
+        .thread_name(|_| "parallel-read".into())
+        .build()
+        .ok()
 });
 
 /// `reads` counts those in progress, this one included.
 pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Option<Vec<Outcome>> {
     let bytes: usize = pieces.iter().map(|piece| piece.into.len()).sum();
     let is_plain = pieces.len() <= PARTS && pieces.iter().all(|piece| piece.known.is_none());
-    if reads > *MOST_HELPED
-        || bytes < 2 * LEAST_PART_BYTES
-        || !is_plain
-        || !shared.load.lock().reads_are_quick()
+    if reads > *MAX_HELPED || bytes < 2 * MIN_PART_BYTES || !is_plain || !shared.load.lock().reads_are_quick()
     {
         return None;
     }
-    let part_bytes = LEAST_PART_BYTES.max(bytes / PARTS);
-    let mut parts: Vec<Vec<_>> = pieces.iter_mut().map(|piece| cut(piece, part_bytes)).collect();
+    let part_bytes = MIN_PART_BYTES.max(bytes / PARTS);
+    let mut parts: Vec<Vec<_>> = pieces.iter_mut().map(|piece| split(piece, part_bytes)).collect();
     let fetch = |(part, outcome): &mut (Piece<'_>, Option<Outcome>)| {
-        let outcomes =
-            fetch_all(shared, std::slice::from_mut(part), &[false], Patience::within(LONGEST_WAIT));
+        let outcomes = fetch_all(shared, std::slice::from_mut(part), &[false], Deadline::within(MAX_WAIT));
         *outcome = outcomes.ok().and_then(|mut outcomes| outcomes.pop());
     };
     HELPERS.as_ref()?.in_place_scope(|scope| {
@@ -57,7 +57,7 @@ pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Opti
 }
 
 /// Cuts at block boundaries, so that no block is sent twice.
-fn cut<'a>(piece: &'a mut Piece<'_>, part_bytes: usize) -> Vec<(Piece<'a>, Option<Outcome>)> {
+fn split<'a>(piece: &'a mut Piece<'_>, part_bytes: usize) -> Vec<(Piece<'a>, Option<Outcome>)> {
     let (mut offset, mut rest) = (piece.offset as usize, &mut *piece.into);
     let mut parts = Vec::new();
     for left in (1..=((rest.len() + part_bytes / 2) / part_bytes).max(1)).rev() {
@@ -91,7 +91,7 @@ mod tests {
             let mut bytes = vec![0; length];
             let mut piece = Piece::new(ChainId(0), ChunkId::default(), offset, &mut bytes);
             let mut reached = offset;
-            for (part, _) in cut(&mut piece, LEAST_PART_BYTES) {
+            for (part, _) in split(&mut piece, MIN_PART_BYTES) {
                 assert!(part.offset == reached && (reached == offset || reached % BLOCK_BYTES == 0));
                 reached += part.into.len() as u32;
             }

@@ -24,10 +24,10 @@ impl Repairs {
     /// Sends a verifying read in the background. If too many are out, the damage is left for the next
     /// reader or the scrubber to find.
     pub fn request(&self, lanes: &LanePool, address: SocketAddr, read: Read) {
-        let Ok(slot) = self.0.clone().try_acquire_owned() else { return };
+        let Ok(permit) = self.0.clone().try_acquire_owned() else { return };
         let lanes = lanes.clone();
         let _ = std::thread::Builder::new().name("repair".into()).spawn(move || {
-            let _slot = slot;
+            let _permit = permit;
             if let Err(error) = ask(&lanes, address, read) {
                 tracing::debug!(%error, %address, "cannot ask a replica to check its copy");
             }

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::{ChunkClient, Patience};
+use catena_chunk_client::{ChunkClient, Deadline};
 use catena_types::*;
 use catena_wire::manager::{self, Manager};
 use catena_wire::storage::{Data, Read, Request, Response, Route};
@@ -92,7 +92,7 @@ impl Cluster {
         for (id, members) in chains.iter().enumerate() {
             cluster.change(ChainId(id as u32), members);
         }
-        cluster.client.wait_for_table(patient()).unwrap();
+        cluster.client.wait_for_table(deadline()).unwrap();
         eventually(|| cluster.client.chain(ChainId(chains.len() as u32 - 1)).is_some());
         cluster
     }
@@ -129,8 +129,8 @@ impl Drop for Cluster {
     }
 }
 
-pub fn patient() -> Patience<'static> {
-    Patience::within(Duration::from_secs(45))
+pub fn deadline() -> Deadline<'static> {
+    Deadline::within(Duration::from_secs(45))
 }
 
 pub fn eventually(mut condition: impl FnMut() -> bool) {
@@ -178,9 +178,13 @@ impl LaneHandler for Node {
         match request {
             Request::Ping => lane.send(&Response::Pong),
             Request::Read(read) => self.read(lane, read),
-            Request::ReadUnlessCrowded { read, most } => {
+            Request::ReadUnlessOverloaded { read, max_readers } => {
                 let readers = self.world.lock().drives[self.index].other_readers;
-                if readers > most { lane.send(&Response::Crowded(readers)) } else { self.read(lane, read) }
+                if readers > max_readers {
+                    lane.send(&Response::Overloaded(readers))
+                } else {
+                    self.read(lane, read)
+                }
             }
             Request::Write { route, write, checksums } => self.write(lane, route, write, &checksums),
             Request::List { route, after, limit } => {
@@ -191,7 +195,7 @@ impl LaneHandler for Node {
             }
             Request::Peer
             | Request::Probe { .. }
-            | Request::Receipt
+            | Request::Ack
             | Request::Inspect { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {
@@ -264,7 +268,7 @@ impl Node {
             checksums,
             queue_depth: 0,
             was_cached: false,
-            wants_receipt: false,
+            wants_ack: false,
         }))?;
         if mood == Mood::FreezesMidStream {
             lane.send_bytes(&bytes[..bytes.len() / 2])?;

@@ -7,9 +7,9 @@ mod writes;
 
 use std::time::Duration;
 
-use catena_chunk_client::{Error, Outcome, Patience, Piece};
+use catena_chunk_client::{Deadline, Error, Outcome, Piece};
 use catena_types::*;
-use cluster::{CHAIN, Cluster, Mood, eventually, patient};
+use cluster::{CHAIN, Cluster, Mood, deadline, eventually};
 
 const BYTES: usize = 300_000;
 
@@ -21,33 +21,33 @@ fn contents(index: u64) -> Vec<u8> {
     (0..BYTES as u64).map(|position| ((position + index) % 251) as u8).collect()
 }
 
-fn briefly() -> Patience<'static> {
-    Patience::within(Duration::from_millis(400))
+fn briefly() -> Deadline<'static> {
+    Deadline::within(Duration::from_millis(400))
 }
 
 impl Cluster {
     fn with_a_chunk() -> Self {
         let cluster = Self::new();
-        cluster.write(0, patient()).unwrap();
+        cluster.write(0, deadline()).unwrap();
         cluster
     }
 
-    fn write(&self, index: u64, patience: Patience<'_>) -> Result<Version, Error> {
+    fn write(&self, index: u64, deadline: Deadline<'_>) -> Result<Version, Error> {
         let operation = Operation::Patch { patch: Patch::replace(BYTES as u32), create: true };
-        let payload = Payload::seal(0, contents(index).into());
-        self.client.write(CHAIN, chunk(index), Epoch(1), operation, &payload, patience)
+        let payload = Payload::checksummed(0, contents(index).into());
+        self.client.write(CHAIN, chunk(index), Epoch(1), operation, &payload, deadline)
     }
 
     /// Reads most of the first chunk, and checks every byte.
-    fn read(&self, patience: Patience<'_>) -> Result<(), Error> {
+    fn read(&self, deadline: Deadline<'_>) -> Result<(), Error> {
         let mut bytes = vec![0; BYTES - 2000];
-        let outcomes = self.client.read(&mut [Piece::new(CHAIN, chunk(0), 1000, &mut bytes)], patience)?;
+        let outcomes = self.client.read(&mut [Piece::new(CHAIN, chunk(0), 1000, &mut bytes)], deadline)?;
         assert!(matches!(outcomes[..], [Outcome::Filled { bytes, .. }] if bytes == BYTES - 2000));
         assert!(bytes == self.world().chunks[&chunk(0)].1.bytes()[1000..BYTES - 1000]);
         Ok(())
     }
 
     fn read_many(&self, count: usize) {
-        (0..count).for_each(|_| self.read(patient()).unwrap());
+        (0..count).for_each(|_| self.read(deadline()).unwrap());
     }
 }

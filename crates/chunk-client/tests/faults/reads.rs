@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn a_batch_gives_each_piece_its_own_outcome() {
     let cluster = Cluster::new();
-    let versions: Vec<_> = (0..40).map(|index| cluster.write(index, patient()).unwrap()).collect();
+    let versions: Vec<_> = (0..40).map(|index| cluster.write(index, deadline()).unwrap()).collect();
     let mut buffers = vec![vec![0; 100_000]; 41];
     let offset = |index: usize| index * 8000;
     let mut pieces: Vec<_> = (buffers.iter_mut().enumerate())
@@ -13,7 +13,7 @@ fn a_batch_gives_each_piece_its_own_outcome() {
         .collect();
     pieces[0].known = Some(versions[0]);
     pieces[1].known = Some(versions[0]);
-    let outcomes = cluster.client.read(&mut pieces, patient()).unwrap();
+    let outcomes = cluster.client.read(&mut pieces, deadline()).unwrap();
 
     assert_eq!((outcomes[0], outcomes[40]), (Outcome::Unchanged, Outcome::Absent));
     for index in 1..40 {
@@ -45,7 +45,7 @@ fn a_server_that_stops_is_left_out_until_it_returns() {
 
         cluster.set(&[1], Mood::Well);
         let before = cluster.reads()[1];
-        eventually(|| cluster.read(patient()).is_ok() && cluster.reads()[1] > before + 50);
+        eventually(|| cluster.read(deadline()).is_ok() && cluster.reads()[1] > before + 50);
     }
 }
 
@@ -89,11 +89,11 @@ fn slow_reads_leave_a_crowded_server_but_are_served_when_all_are_crowded() {
 #[test]
 fn a_stuck_read_hears_of_its_chain_ahead_of_the_table() {
     let mut cluster = Cluster::with_chains(4, &[[0, 1, 2]]);
-    cluster.write(0, patient()).unwrap();
+    cluster.write(0, deadline()).unwrap();
     cluster.world().pages_are_late = true;
     cluster.servers.drain(..3);
     cluster.change(CHAIN, &[3]);
-    cluster.read(patient()).unwrap();
+    cluster.read(deadline()).unwrap();
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn a_rotten_copy_is_bypassed_and_reported() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0, 1], Mood::Rotten);
     eventually(|| {
-        cluster.read(patient()).unwrap();
+        cluster.read(deadline()).unwrap();
         cluster.world().drives[..2].iter().all(|drive| drive.verifying_reads > 0)
     });
 }
@@ -110,12 +110,12 @@ fn a_rotten_copy_is_bypassed_and_reported() {
 fn a_chunk_is_corrupt_only_if_every_copy_says_so() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0, 1, 2], Mood::Garbles);
-    cluster.read(patient()).unwrap();
+    cluster.read(deadline()).unwrap();
     cluster.set(&[0, 1], Mood::Rotten);
     cluster.set(&[2], Mood::Refuses(Refusal::Unavailable));
     assert!(matches!(cluster.read(briefly()), Err(Error::TimedOut(_))));
     cluster.set(&[2], Mood::Rotten);
-    assert_eq!(cluster.read(patient()), Err(Error::Corrupt { chain: CHAIN, chunk: chunk(0) }));
+    assert_eq!(cluster.read(deadline()), Err(Error::Corrupt { chain: CHAIN, chunk: chunk(0) }));
 }
 
 #[test]
@@ -125,30 +125,30 @@ fn refusals_teach_new_versions_when_there_is_no_manager() {
     cluster.change(CHAIN, &[1, 2]);
     cluster.read_many(3);
     cluster.change(CHAIN, &[1, 2, 0]);
-    cluster.write(1, patient()).unwrap();
+    cluster.write(1, deadline()).unwrap();
     assert_eq!(cluster.client.chain(CHAIN).unwrap().version, ChainVersion(3));
 }
 
 #[test]
 fn a_read_waits_for_a_chain_to_come_back_on_other_servers() {
     let mut cluster = Cluster::with_chains(4, &[[0, 1, 2]]);
-    cluster.write(0, patient()).unwrap();
+    cluster.write(0, deadline()).unwrap();
     cluster.servers.drain(..3);
     cluster.change(CHAIN, &[]);
     eventually(|| cluster.client.chain(CHAIN).unwrap().members.is_empty());
     assert!(matches!(cluster.read(briefly()), Err(Error::TimedOut(_))));
-    assert_eq!(cluster.read(patient().unless(&|| true)), Err(Error::Cancelled));
+    assert_eq!(cluster.read(deadline().unless(&|| true)), Err(Error::Cancelled));
     cluster.change(CHAIN, &[3]);
-    cluster.read(patient()).unwrap();
+    cluster.read(deadline()).unwrap();
 }
 
 #[test]
 fn a_listing_pages_past_a_member_that_refuses() {
     let cluster = Cluster::new();
-    (0..5).for_each(|index| _ = cluster.write(index, patient()).unwrap());
-    cluster.client.delete(CHAIN, chunk(1), Epoch(1), patient()).unwrap();
+    (0..5).for_each(|index| _ = cluster.write(index, deadline()).unwrap());
+    cluster.client.delete(CHAIN, chunk(1), Epoch(1), deadline()).unwrap();
     cluster.set(&[0, 2], Mood::Refuses(Refusal::Unavailable));
-    let page = |after| cluster.client.list(CHAIN, after, 3, patient()).unwrap();
+    let page = |after| cluster.client.list(CHAIN, after, 3, deadline()).unwrap();
     assert_eq!(page(None), [0, 2, 3].map(chunk));
     assert_eq!(page(Some(chunk(3))), [chunk(4)]);
     assert_eq!(page(Some(chunk(4))), []);

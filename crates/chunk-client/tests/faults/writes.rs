@@ -5,7 +5,7 @@ fn a_write_in_doubt_reaches_the_new_head_unchanged() {
     let cluster = Cluster::new();
     cluster.set(&[0], Mood::HangsUpOnce);
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| cluster.write(0, patient()));
+        let writer = scope.spawn(|| cluster.write(0, deadline()));
         eventually(|| !cluster.world().chunks.is_empty());
         cluster.change(CHAIN, &[1, 2]);
         writer.join().unwrap().unwrap();
@@ -19,7 +19,7 @@ fn a_write_leaves_a_frozen_head_when_the_manager_does() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0], Mood::Frozen);
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| cluster.write(1, patient()));
+        let writer = scope.spawn(|| cluster.write(1, deadline()));
         eventually(|| !cluster.client.looks_healthy(CHAIN));
         cluster.change(CHAIN, &[1, 2]);
         assert_eq!(writer.join().unwrap().unwrap().chain, ChainVersion(2));
@@ -30,7 +30,7 @@ fn a_write_leaves_a_frozen_head_when_the_manager_does() {
 #[test]
 fn writes_to_one_chunk_arrive_in_the_order_of_their_numbers() {
     let cluster = Cluster::new();
-    let write_often = || (0..20).for_each(|_| _ = cluster.write(0, patient()).unwrap());
+    let write_often = || (0..20).for_each(|_| _ = cluster.write(0, deadline()).unwrap());
     std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(write_often))));
     assert!(cluster.world().drives[0].writes.iter().map(|write| write.request.sequence).eq(1..=160));
 }
@@ -40,12 +40,12 @@ fn a_forgotten_history_is_an_error_only_for_a_write_in_doubt() {
     let cluster = Cluster::new();
     let version = |sequence| Version { chain: ChainVersion(1), sequence };
     cluster.world().forgotten = version(500);
-    cluster.write(0, patient()).unwrap();
+    cluster.write(0, deadline()).unwrap();
 
     cluster.set(&[0], Mood::HangsUpOnce);
     cluster.world().forgotten = Version::default();
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| cluster.write(1, patient()));
+        let writer = scope.spawn(|| cluster.write(1, deadline()));
         eventually(|| cluster.world().chunks.len() == 2);
         cluster.world().forgotten = version(900);
         cluster.set(&[0], Mood::Well);
@@ -58,7 +58,7 @@ fn bytes_are_not_sent_again_until_they_can_be_taken() {
     let cluster = Cluster::new();
     cluster.set(&[0], Mood::Refuses(Refusal::Unavailable));
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| cluster.write(0, patient()));
+        let writer = scope.spawn(|| cluster.write(0, deadline()));
         eventually(|| cluster.reads()[0] >= 5);
         cluster.set(&[0], Mood::Well);
         writer.join().unwrap().unwrap();
@@ -68,7 +68,7 @@ fn bytes_are_not_sent_again_until_they_can_be_taken() {
     cluster.change(CHAIN, &[0]);
     eventually(|| cluster.client.chain(CHAIN).unwrap().members.len() == 1);
     assert!(matches!(cluster.write(1, briefly()), Err(Error::TimedOut(_))));
-    let error = cluster.write(1, patient().without_waiting_for_copies()).unwrap_err();
+    let error = cluster.write(1, deadline().without_waiting_for_copies()).unwrap_err();
     assert_eq!(error.refusal(), Some(&Refusal::TooFewCopies));
     assert_eq!(cluster.world().drives[0].writes.len(), 2);
 }
@@ -78,7 +78,7 @@ fn final_refusals_are_not_retried() {
     let cluster = Cluster::new();
     for refusal in [Refusal::Fenced, Refusal::Absent, Refusal::NoSpace] {
         cluster.set(&[0], Mood::Refuses(refusal.clone()));
-        assert_eq!(cluster.write(0, patient()), Err(Error::Refused { chain: CHAIN, refusal }));
+        assert_eq!(cluster.write(0, deadline()), Err(Error::Refused { chain: CHAIN, refusal }));
     }
     assert_eq!(cluster.world().drives[0].writes.len(), 3);
     assert!(!cluster.client.looks_healthy(CHAIN));
@@ -89,7 +89,7 @@ fn a_cancelled_write_gives_up_its_turn() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0], Mood::Frozen);
     let is_silent = || !cluster.client.looks_healthy(CHAIN);
-    assert_eq!(cluster.write(0, patient().unless(&is_silent)), Err(Error::Cancelled));
+    assert_eq!(cluster.write(0, deadline().unless(&is_silent)), Err(Error::Cancelled));
     cluster.set(&[0], Mood::Well);
-    cluster.write(0, patient()).unwrap();
+    cluster.write(0, deadline()).unwrap();
 }

@@ -13,7 +13,7 @@ const PAGE_COUNTERS: usize = 4096;
 const COUNTERS_FOR_EACH_BLOCK: usize = 128;
 /// Each read of a block ages this many counters, so all are halved once in 32 times the cache's size of reads.
 const AGED_FOR_EACH_READ: usize = 4;
-const LEAST_PAGES: usize = 16;
+const MIN_PAGES: usize = 16;
 
 /// Names a block of a chunk. Every version has the same name, so a block stays popular when it is rewritten.
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ pub struct Frequencies {
 
 impl Frequencies {
     pub fn new(cached_blocks: usize) -> Self {
-        let pages = (cached_blocks * COUNTERS_FOR_EACH_BLOCK / PAGE_COUNTERS).max(LEAST_PAGES);
+        let pages = (cached_blocks * COUNTERS_FOR_EACH_BLOCK / PAGE_COUNTERS).max(MIN_PAGES);
         Self { counters: vec![0; pages * PAGE_COUNTERS], reads_since_aging: 0, next_to_age: 0 }
     }
 

@@ -34,15 +34,15 @@ pub use memory::Block;
 use memory::{Memory, footprint};
 use parking_lot::{Condvar, Mutex};
 
+use crate::disk::runs::Run;
 use crate::record::Record;
-use crate::runs::Run;
 
 /// How long a reader waits for a block that another reader is loading, before it goes to the device itself.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(1);
 /// A written block counts as popular if its earlier versions were read this often.
 const POPULAR_READS: u8 = 2;
 /// A search for room looks at this many blocks, and at two more for each block that needs room.
-const LEAST_SEARCHED: usize = 32;
+const MIN_SEARCHED: usize = 32;
 
 /// A bounded cache for any number of drives. Clones share it. The default one holds nothing.
 #[derive(Clone)]
@@ -186,21 +186,21 @@ impl DriveCache {
         places.iter().for_each(|place| frequencies.note_read(place.name));
     }
 
-    /// The cached blocks at the start of `places`, or else up to `most_missing` that are not cached. If another reader
+    /// The cached blocks at the start of `places`, or else up to `max_missing` that are not cached. If another reader
     /// is loading the first block, this waits for it, so that a crowd costs the device one read.
-    pub fn look_up(&self, places: &[Place], most_missing: usize) -> Lookup<'_> {
+    pub fn look_up(&self, places: &[Place], max_missing: usize) -> Lookup<'_> {
         let mut state = self.shared.state.lock();
         let is_loading =
             |state: &mut State| self.entry(state, &places[0]).is_some_and(|it| it.block.is_none());
         if is_loading(&mut state) {
-            self.shared.loaded.wait_while_until(&mut state, is_loading, Instant::now() + LONGEST_WAIT);
+            self.shared.loaded.wait_while_until(&mut state, is_loading, Instant::now() + MAX_WAIT);
         }
         let found = self.leading_blocks(&mut state, places);
         if !found.is_empty() {
             self.shared.hit_bytes.fetch_add(length_of(&places[..found.len()]), Relaxed);
             return Lookup::Hit(found);
         }
-        let later = places.iter().take(most_missing).skip(1);
+        let later = places.iter().take(max_missing).skip(1);
         let missing = &places[..1 + later.take_while(|it| self.entry(&mut state, it).is_none()).count()];
         let frequency = state.least_frequency(missing).max(1);
         Lookup::Miss { blocks: missing.len(), fill: self.admit(&mut state, missing, frequency) }
@@ -260,7 +260,7 @@ impl DriveCache {
         let needed: usize = stored.clone().map(|(.., place)| footprint(place.shape.length as usize)).sum();
         let shortage = (memory.used_bytes() + needed).saturating_sub(memory.limit_bytes());
         let mut fill = Fill { shared: &self.shared, pending: Vec::new() };
-        if shortage > 0 && !state.evict(shortage, frequency, LEAST_SEARCHED + 2 * places.len()) {
+        if shortage > 0 && !state.evict(shortage, frequency, MIN_SEARCHED + 2 * places.len()) {
             return fill;
         }
         for (index, key, &Place { shape, name, checksum, .. }) in stored {
@@ -287,13 +287,13 @@ impl State {
     }
 
     /// Frees `bytes` for blocks of this frequency, or evicts nothing and returns false.
-    fn evict(&mut self, mut bytes: usize, frequency: u8, most_searched: usize) -> bool {
+    fn evict(&mut self, mut bytes: usize, frequency: u8, max_searched: usize) -> bool {
         if frequency == 0 {
             return false;
         }
         let mut victims = Vec::new();
         let round = self.entries.range(self.hand..).chain(self.entries.range(..self.hand));
-        for (&key, entry) in round.take(most_searched) {
+        for (&key, entry) in round.take(max_searched) {
             self.hand = (key.0, key.1 + 1);
             let Some(block) = &entry.block else { continue };
             let is_colder =

@@ -13,15 +13,15 @@ use catena_types::{Buffer, Payload};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, fadvise};
 
+use super::directory::{DATA_PREFIX, Directory, data_file_number};
+use super::runs::{Run, length, whole_units};
+use super::throttle::Throttle;
 use crate::cache::DriveCache;
-use crate::carried::Piece;
-use crate::directory::{DATA_PREFIX, Directory, data_file_number};
 use crate::disk::{DiskFile, unless_full};
+use crate::log::inline::Piece;
 use crate::queue::Queue;
 use crate::reader::BufferBudget;
 use crate::record::Record;
-use crate::runs::{Run, length, whole_units};
-use crate::throttle::Throttle;
 use crate::{Error, Options, Result};
 
 pub const FILE_BYTES: u64 = 1 << 40;
@@ -174,7 +174,7 @@ impl Data {
     }
 
     /// Lets a record from the index through only if its bytes are in files that exist.
-    pub fn vouch_for(&self, record: Arc<Record>) -> Result<Arc<Record>> {
+    pub fn validate(&self, record: Arc<Record>) -> Result<Arc<Record>> {
         record.extents.iter().try_for_each(|extent| self.check_file_of(extent.address)).map(|()| record)
     }
 

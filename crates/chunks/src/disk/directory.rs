@@ -144,7 +144,7 @@ impl Directory {
 
     /// Made of what no copy can keep. A tool that overwrites files changes the identity's time, and one that skips
     /// those that look the same replaces the log.
-    pub fn stamp(&self) -> io::Result<u64> {
+    pub fn continuity_token(&self) -> io::Result<u64> {
         let metadata = |name| fs::metadata(self.path.join(name)).map_err(at(&self.path));
         let (identity, log) = (metadata(IDENTITY_FILE)?, metadata(LOG_FILE)?);
         Ok((identity.ctime() << 30 ^ identity.ctime_nsec()) as u64 ^ log.ino())
@@ -152,15 +152,15 @@ impl Directory {
 
     /// It is only ever evidence against a manager, so one that is damaged counts as none.
     pub fn lineage(&self) -> Option<Lineage> {
-        let [founding, revision] = parse(&fs::read(self.path.join(LINEAGE_FILE)).ok()?, lineage_text)?;
-        Some(Lineage { founding, revision })
+        let [lineage_id, revision] = parse(&fs::read(self.path.join(LINEAGE_FILE)).ok()?, lineage_text)?;
+        Some(Lineage { lineage_id, revision })
     }
 
     /// In place: the text has a fixed length, within one sector.
     pub fn record_lineage(&self, lineage: Lineage) -> io::Result<()> {
         let file =
             self.open(LINEAGE_FILE).or_else(|_| self.create(LINEAGE_FILE)).map_err(io::Error::other)?;
-        file.write(0, lineage_text([lineage.founding, lineage.revision]).as_bytes())?;
+        file.write(0, lineage_text([lineage.lineage_id, lineage.revision]).as_bytes())?;
         file.sync()
     }
 
@@ -249,8 +249,8 @@ fn identity_text([format, cluster, target]: [u64; 3]) -> String {
     with_checksum(&format!("catena-drive {format:x}\ncluster {cluster:016x}\ntarget {target:016x}\n"))
 }
 
-fn lineage_text([founding, revision]: [u64; 2]) -> String {
-    with_checksum(&format!("founding {founding:016x}\nrevision {revision:016x}\n"))
+fn lineage_text([lineage_id, revision]: [u64; 2]) -> String {
+    with_checksum(&format!("founding {lineage_id:016x}\nrevision {revision:016x}\n"))
 }
 
 fn with_checksum(text: &str) -> String {

@@ -19,7 +19,7 @@ use std::{fs, io};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustix::io::Errno;
 
-use crate::directory::DATA_PREFIX;
+use super::directory::DATA_PREFIX;
 use crate::disk::{Disk, HostDisk, Mutation};
 
 /// The file in a drive's directory that names the fault to inject.
@@ -127,8 +127,9 @@ fn needs_space(path: &Path, mutation: &Mutation<'_>) -> io::Result<bool> {
     })
 }
 
-fn without(ranges: &[Range<u64>], cut: Range<u64>) -> Vec<Range<u64>> {
-    let sides =
-        |range: &Range<u64>| [range.start..range.end.min(cut.start), range.start.max(cut.end)..range.end];
+fn without(ranges: &[Range<u64>], removed: Range<u64>) -> Vec<Range<u64>> {
+    let sides = |range: &Range<u64>| {
+        [range.start..range.end.min(removed.start), range.start.max(removed.end)..range.end]
+    };
     ranges.iter().flat_map(sides).filter(|range| !range.is_empty()).collect()
 }

@@ -1,6 +1,16 @@
 //! Every change to a drive's directory passes through one function, so that a test can record it, fail
 //! it, or lose it in a crash.
 
+pub(crate) mod data;
+pub(crate) mod directory;
+pub(crate) mod faults;
+pub(crate) mod reserve;
+pub(crate) mod runs;
+pub(crate) mod sector;
+pub(crate) mod slack;
+pub(crate) mod space;
+pub(crate) mod throttle;
+
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZeroU64;

@@ -4,16 +4,16 @@
 //! program took the last free block, their next write would fail, and the drive with it. With their blocks allocated
 //! in advance, a drive on a full file system only refuses new data: it still serves reads, deletes and restarts.
 
+use super::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE};
 use crate::Result;
-use crate::directory::{INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE};
 use crate::disk::{DiskFile, unless_full};
 use crate::engine::Engine;
 
-const LEAST_INDEX_BYTES: u64 = 8 << 20;
+const MIN_INDEX_BYTES: u64 = 8 << 20;
 
 /// What to hold for an index file of this length. The B-tree grows by doubling its file.
 pub fn index_reserve_bytes(length: u64) -> u64 {
-    (2 * length + (64 << 10)).max(LEAST_INDEX_BYTES)
+    (2 * length + (64 << 10)).max(MIN_INDEX_BYTES)
 }
 
 impl Engine {

@@ -25,10 +25,10 @@ pub fn subtract(from: Vec<Run>, taken: Vec<Run>) -> Vec<Run> {
     let mut left = Vec::new();
     for mut run in merge(from) {
         while !run.is_empty() {
-            while taken.next_if(|cut| cut.end <= run.start).is_some() {}
-            let cut = taken.peek().cloned().unwrap_or(run.end..run.end);
-            left.push(run.start..cut.start.min(run.end));
-            run.start = cut.end;
+            while taken.next_if(|removed| removed.end <= run.start).is_some() {}
+            let removed = taken.peek().cloned().unwrap_or(run.end..run.end);
+            left.push(run.start..removed.start.min(run.end));
+            run.start = removed.end;
         }
     }
     left.retain(|run| !run.is_empty());

@@ -9,8 +9,8 @@ use catena_types::Patch;
 use crate::record::Record;
 
 /// The least is enough for a lab's dozen drives on one small file system.
-const MOST_SLACK_BYTES: u64 = 1 << 30;
-const LEAST_SLACK_BYTES: u64 = 160 << 20;
+const MAX_SLACK_BYTES: u64 = 1 << 30;
+const MIN_SLACK_BYTES: u64 = 160 << 20;
 /// A checkpoint copies one stored page of the index for each change, and may split it.
 const GROWTH_PER_CHANGE_BYTES: u64 = 10 << 10;
 /// What the new records of one checkpoint can take, when they are packed into pages.
@@ -18,7 +18,7 @@ const NEW_RECORDS_BYTES: u64 = 16 << 20;
 
 /// What data leaves free for the index and the log, in a file system or a capacity of `size` bytes.
 pub fn slack_bytes(size: u64) -> u64 {
-    (size / 64).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES).min(size / 4)
+    (size / 64).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES).min(size / 4)
 }
 
 /// Kinds of change, in the order in which a filling drive refuses them.
@@ -58,7 +58,7 @@ pub struct Usage {
     pub host_size: u64,
     pub host_available: u64,
     pub index_bytes: u64,
-    /// The index holds a [reserve](crate::reserve) in which it can double.
+    /// The index holds a [reserve](super::reserve) in which it can double.
     pub has_reserve: bool,
 }
 
@@ -72,7 +72,7 @@ impl Usage {
     }
 
     /// Even the slack is going, which the drive's own data never takes.
-    pub fn is_host_full(self) -> bool {
+    pub fn is_file_system_full(self) -> bool {
         !self.allows(Priority::Write, 0)
     }
 }

@@ -6,15 +6,15 @@
 //!
 //! Invariant: `promised <= spare.bytes()`, so a promised write cannot run out of space.
 
-use crate::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
-use crate::runs::{Pool, Run, interior, length};
-use crate::slack::{Priority, Usage, slack_bytes};
+use super::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
+use super::runs::{Pool, Run, interior, length};
+use super::slack::{Priority, Usage, slack_bytes};
 
 /// Space is taken from the host and given back in multiples of this.
 pub const GRAIN_BYTES: u64 = 1 << 20;
 /// Longer writes are not scattered over shorter runs than this while the host has room.
 const LONG_RUN_BYTES: u64 = 256 << 10;
-const MOST_HEADROOM_BYTES: u64 = 128 << 20;
+const MAX_HEADROOM_BYTES: u64 = 128 << 20;
 /// Like the log, an index of up to this size is a fixed overhead, and does not count against the capacity.
 const UNCOUNTED_INDEX_BYTES: u64 = 4 << 20;
 
@@ -180,7 +180,7 @@ impl Space {
     }
 
     fn headroom(&self) -> u64 {
-        self.demand.min(MOST_HEADROOM_BYTES)
+        self.demand.min(MAX_HEADROOM_BYTES)
     }
 
     fn long_spare(&self) -> u64 {

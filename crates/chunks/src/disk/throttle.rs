@@ -16,7 +16,7 @@ pub struct Throttle {
     path: Option<PathBuf>,
     depth: AtomicUsize,
     queue: Mutex<Queue>,
-    turn: Condvar,
+    next_served: Condvar,
 }
 
 struct Queue {
@@ -47,7 +47,7 @@ impl Throttle {
             path: directory.map(|directory| directory.join(THROTTLE_FILE)),
             depth: 0.into(),
             queue: queue.into(),
-            turn: Condvar::new(),
+            next_served: Condvar::new(),
         }
     }
 
@@ -63,11 +63,11 @@ impl Throttle {
         if bytes > 0 && self.rate(&mut queue).is_some() {
             let ticket = queue.next_ticket;
             queue.next_ticket += 1;
-            self.turn.wait_while(&mut queue, |queue| queue.serving != ticket);
+            self.next_served.wait_while(&mut queue, |queue| queue.serving != ticket);
             queue.busy_until = queue.busy_until.max(arrival);
             self.serve(&mut queue, bytes as f64);
             queue.serving += 1;
-            self.turn.notify_all();
+            self.next_served.notify_all();
         }
         Transfer(&self.depth)
     }

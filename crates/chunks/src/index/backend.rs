@@ -9,9 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use redb::{BackendError, StorageBackend};
 
+use crate::disk::reserve::index_reserve_bytes;
+use crate::disk::sector::{self, SECTOR_BYTES};
 use crate::disk::{DiskFile, unless_full};
-use crate::reserve::index_reserve_bytes;
-use crate::sector::{self, SECTOR_BYTES};
 
 const PAGE_BYTES: u64 = 4096;
 const PAGE_SECTORS: u64 = 9;
@@ -41,7 +41,7 @@ impl SealedFile {
     }
 }
 
-/// Truncating a file gives up its [reserve](crate::reserve), which another program could take. So a file that has one
+/// Truncating a file gives up its [reserve](crate::disk::reserve), which another program could take. So a file that has one
 /// stays too long until it holds twice what it needs. The tree accepts that, as after a crash before a truncation.
 fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
     let (before, stored, reserve) = (file.length()?, file.stored_bytes()?, index_reserve_bytes(length));

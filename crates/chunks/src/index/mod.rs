@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use self::digests::Digests;
 use crate::disk::DiskFile;
+use crate::disk::runs::Run;
 use crate::log::Position;
-use crate::record::{Change, Entry, Holdings, Key, Record, encode};
-use crate::runs::Run;
+use crate::record::{Change, Entry, Inventory, Key, Record, encode};
 use crate::{Error, Result};
 
 type StoredKey = (u32, u64, u64, u64);
@@ -38,7 +38,7 @@ pub struct Summary {
     /// The log's changes before this are in the index.
     pub filed: Position,
     pub log_pages: u64,
-    pub holdings: Holdings,
+    pub inventory: Inventory,
 }
 
 pub struct Index {
@@ -52,7 +52,7 @@ impl Index {
     pub fn format(file: DiskFile, log_pages: u64) -> Result<()> {
         let summary = Summary { log_pages, ..Summary::default() };
         Self::attach(file, 0)?.transact(summary, |transaction, summary, digests| {
-            apply(transaction, &mut summary.holdings, digests, &[])?;
+            apply(transaction, &mut summary.inventory, digests, &[])?;
             digests.build_some()
         })
     }
@@ -168,7 +168,7 @@ impl Index {
     pub fn file(&self, changes: &[(Key, Change)], end: Position) -> Result<()> {
         self.transact(self.summary()?, |transaction, summary, digests| {
             summary.filed = end;
-            apply(transaction, &mut summary.holdings, digests, changes)
+            apply(transaction, &mut summary.inventory, digests, changes)
         })
     }
 
@@ -196,7 +196,7 @@ fn filed_position(transaction: &ReadTransaction) -> Result<Position> {
 /// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk.
 fn apply(
     transaction: &WriteTransaction,
-    holdings: &mut Holdings,
+    inventory: &mut Inventory,
     digests: &mut Digests<'_>,
     changes: &[(Key, Change)],
 ) -> Result<()> {
@@ -204,7 +204,7 @@ fn apply(
     let mut outcomes = std::collections::BTreeMap::<Key, (Entry, Entry)>::new();
     for &(key, ref change) in changes {
         if matches!(change, Change::ForgetChain) {
-            holdings.forget(key.0);
+            inventory.forget(key.0);
             continue;
         }
         let (first, before) = match outcomes.remove(&key) {
@@ -215,7 +215,7 @@ fn apply(
             }
         };
         let after = before.after(change);
-        holdings.account(key.0, &before, &after);
+        inventory.account(key.0, &before, &after);
         outcomes.insert(key, (first, after));
     }
     let mut used = transaction.open_table(USED)?;

@@ -7,10 +7,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::runs::{Run, length};
+use crate::disk::runs::{Run, length};
 
 /// Past this, writing the bytes twice and checkpointing more often cost more than a sync.
-pub const MOST_BYTES: usize = 32 << 10;
+pub const MAX_BYTES: usize = 32 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Piece {
@@ -20,27 +20,27 @@ pub struct Piece {
 
 /// What a batch says of the data files.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Cargo {
+pub enum BatchData {
     /// They were synced just before it.
     Synced,
-    Carried(Vec<Piece>),
+    Inline(Vec<Piece>),
 }
 
-impl Cargo {
-    pub const EMPTY: Self = Self::Carried(Vec::new());
+impl BatchData {
+    pub const EMPTY: Self = Self::Inline(Vec::new());
 }
 
 /// The writes that no batch has vouched for yet.
-pub struct Loading {
+pub struct PendingInline {
     limit_bytes: usize,
     bytes: usize,
     pieces: Vec<Piece>,
 }
 
-impl Loading {
-    /// `room_bytes` is the most that the log could spare.
-    pub fn new(room_bytes: usize) -> Self {
-        Self { limit_bytes: MOST_BYTES.min(room_bytes), bytes: 0, pieces: Vec::new() }
+impl PendingInline {
+    /// `spare_bytes` is the most that the log could spare.
+    pub fn new(spare_bytes: usize) -> Self {
+        Self { limit_bytes: MAX_BYTES.min(spare_bytes), bytes: 0, pieces: Vec::new() }
     }
 
     /// For a write that has ended.
@@ -54,9 +54,9 @@ impl Loading {
         }
     }
 
-    /// After [`Cargo::Synced`], the caller must make that true.
-    pub fn take(&mut self) -> Cargo {
+    /// After [`BatchData::Synced`], the caller must make that true.
+    pub fn take(&mut self) -> BatchData {
         let (bytes, pieces) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.pieces));
-        if bytes <= self.limit_bytes { Cargo::Carried(pieces) } else { Cargo::Synced }
+        if bytes <= self.limit_bytes { BatchData::Inline(pieces) } else { BatchData::Synced }
     }
 }

@@ -6,8 +6,11 @@
 //! Each batch is then copied to the same place in a mirror file, so that one bad sector loses nothing. Writers do not
 //! wait for the mirror to be synced. After the death of the process it is complete; after a power cut it may lack the
 //! last second. If the log has a bad sector where the mirror has no batch, recovery takes that for the end of the log.
-//! The drive's [tally](crate::tally) then decides whether the drive can prove that it has lost nothing, and a drive
+//! The drive's [commit watermark](watermark) then decides whether the drive can prove that it has lost nothing, and a drive
 //! that cannot is never believed alone.
+
+pub(crate) mod inline;
+pub(crate) mod watermark;
 
 use std::cell::LazyCell;
 use std::io;
@@ -17,11 +20,11 @@ use catena_types::checksum;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::carried::{Cargo, Piece};
-use crate::directory::{Directory, LOG_FILE, LOG_MIRROR_FILE};
+use self::inline::{BatchData, Piece};
+use crate::disk::directory::{Directory, LOG_FILE, LOG_MIRROR_FILE};
+use crate::disk::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
 use crate::disk::{DiskFile, PAGE_BYTES, unless_full};
 use crate::record::{Change, Key, encode};
-use crate::sector::{self, CONTENT_BYTES, SECTOR_BYTES};
 use crate::{Error, Result};
 
 const PAGE_SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
@@ -89,15 +92,15 @@ impl Log {
         self.pages as usize / 4 * PAGE_CONTENT_BYTES - HEADER_BYTES
     }
 
-    /// Durably writes `cargo` and the first of `changes`, as many as fit, and returns their number and the
+    /// Durably writes `batch_data` and the first of `changes`, as many as fit, and returns their number and the
     /// log's new end. The half of the ring that follows `end` must be free.
     pub fn append(
         &self,
         end: Position,
-        cargo: &Cargo,
+        batch_data: &BatchData,
         changes: &[(Key, Change)],
     ) -> Result<(usize, Position)> {
-        let mut body = encode(cargo);
+        let mut body = encode(batch_data);
         let mut count = 0;
         while count < changes.len() && body.len() < self.change_limit_bytes() {
             body.extend(encode(&changes[count]));
@@ -161,10 +164,10 @@ impl Log {
         };
         let (mut changes, mut pieces, mut end) = (Vec::new(), Vec::new(), start);
         while let Some((_, body)) = batch_at(end)? {
-            let (cargo, mut rest) = postcard::take_from_bytes(&body)?;
-            match cargo {
-                Cargo::Synced => pieces.clear(),
-                Cargo::Carried(more) => pieces.extend(more),
+            let (batch_data, mut rest) = postcard::take_from_bytes(&body)?;
+            match batch_data {
+                BatchData::Synced => pieces.clear(),
+                BatchData::Inline(more) => pieces.extend(more),
             }
             while !rest.is_empty() {
                 let change;

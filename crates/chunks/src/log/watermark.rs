@@ -1,6 +1,6 @@
 //! The drive's latest mark, noted off the drive, where no snapshot of the device can take it back.
 //!
-//! A mark is noted before the commit that it counts is acknowledged. So a drive that opens at or above its tally has
+//! A mark is noted before the commit that it counts is acknowledged. So a drive that opens at or above its commit watermark has
 //! lost nothing, and keeps its *token*. In every other case it gets a new one, which tells the manager that nothing
 //! vouches for it. The note is never synced, and so counts only until the machine restarts.
 
@@ -14,35 +14,41 @@ use catena_types::TargetId;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// The file holds the mark, the token and the machine's boot, in that order.
-pub struct Tally {
+pub struct Watermark {
     file: File,
     pub token: u64,
 }
 
-impl Tally {
-    pub fn open(directory: &Path, target: TargetId, mark: u64) -> io::Result<Self> {
-        Self::open_in_boot(directory, target, mark, &fs::read(BOOT_ID)?)
+impl Watermark {
+    pub fn open(directory: &Path, target: TargetId, commit_sequence: u64) -> io::Result<Self> {
+        Self::open_in_boot(directory, target, commit_sequence, &fs::read(BOOT_ID)?)
     }
 
-    fn open_in_boot(directory: &Path, target: TargetId, mark: u64, boot: &[u8]) -> io::Result<Self> {
+    fn open_in_boot(
+        directory: &Path,
+        target: TargetId,
+        commit_sequence: u64,
+        boot: &[u8],
+    ) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let path = directory.join(format!("{:016x}", target.0));
-        let kept = fs::read(&path).ok().and_then(|note| token_if_current(&note, mark, boot));
+        let kept = fs::read(&path).ok().and_then(|note| token_if_current(&note, commit_sequence, boot));
         let token = kept.unwrap_or_else(rand::random);
         let file = File::options().write(true).create(true).truncate(kept.is_none()).open(path)?;
-        file.write_all_at(&[&mark.to_le_bytes(), &token.to_le_bytes(), boot].concat(), 0)?;
+        file.write_all_at(&[&commit_sequence.to_le_bytes(), &token.to_le_bytes(), boot].concat(), 0)?;
         Ok(Self { file, token })
     }
 
-    pub fn note(&self, mark: u64) -> io::Result<()> {
-        self.file.write_all_at(&mark.to_le_bytes(), 0)
+    pub fn note(&self, commit_sequence: u64) -> io::Result<()> {
+        self.file.write_all_at(&commit_sequence.to_le_bytes(), 0)
     }
 }
 
-fn token_if_current(note: &[u8], mark: u64, boot: &[u8]) -> Option<u64> {
-    let (noted_mark, rest) = note.split_first_chunk()?;
+fn token_if_current(note: &[u8], commit_sequence: u64, boot: &[u8]) -> Option<u64> {
+    let (saved_sequence, rest) = note.split_first_chunk()?;
     let (token, noted_boot) = rest.split_first_chunk()?;
-    (noted_boot == boot && mark >= u64::from_le_bytes(*noted_mark)).then(|| u64::from_le_bytes(*token))
+    (noted_boot == boot && commit_sequence >= u64::from_le_bytes(*saved_sequence))
+        .then(|| u64::from_le_bytes(*token))
 }
 
 #[cfg(test)]
@@ -52,7 +58,9 @@ mod tests {
     #[test]
     fn a_token_lasts_until_the_drive_is_behind_or_the_machine_restarts() {
         let directory = tempfile::tempdir().unwrap();
-        let open = |mark, boot| Tally::open_in_boot(directory.path(), TargetId(1), mark, boot).unwrap();
+        let open = |commit_sequence, boot| {
+            Watermark::open_in_boot(directory.path(), TargetId(1), commit_sequence, boot).unwrap()
+        };
         let first = open(5, b"one");
         first.note(7).unwrap();
         assert_eq!([open(7, b"one").token, open(8, b"one").token], [first.token; 2]);

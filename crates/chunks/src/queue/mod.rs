@@ -22,7 +22,7 @@ use schedule::{Schedule, Ticket};
 /// A device that has requests and finishes none for this long counts as stalled.
 const STALL: Duration = Duration::from_secs(1);
 /// The most requests of one class that [`Queue::try_enter`] lets wait.
-const MOST_WAITING: usize = 256;
+const MAX_WAITING: usize = 256;
 
 /// One drive's queue. Any number of threads may use it, and its lock is never held during I/O.
 pub struct Queue(Mutex<Schedule<Arc<Condvar>>>);
@@ -67,7 +67,7 @@ impl Queue {
         let mut schedule = self.0.lock();
         let now = Instant::now();
         let is_stalled = schedule.stalled_for(now) >= STALL && schedule.started(class) > 0;
-        if is_stalled || schedule.waiting(class) >= MOST_WAITING {
+        if is_stalled || schedule.waiting(class) >= MAX_WAITING {
             return Err(Busy);
         }
         let ticket = match schedule.try_start(class, bytes, now) {

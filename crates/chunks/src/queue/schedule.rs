@@ -19,11 +19,11 @@ const TARGET_LATENCY: Duration = Duration::from_millis(40);
 /// The window is recomputed each time that the device has been busy for this long.
 const SAMPLE: Duration = Duration::from_millis(80);
 /// One write can move while another is synced.
-const LEAST_WINDOW_BYTES: u64 = 2 * CHUNK_BYTES as u64;
+const MIN_WINDOW_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 /// Even the smallest request takes the device about as long as this many bytes.
-const LEAST_COST_BYTES: u64 = 16 << 10;
+const MIN_COST_BYTES: u64 = 16 << 10;
 /// Enough for an NVMe drive's full rate in small requests. A hung device keeps this many threads of each class.
-const MOST_STARTED: usize = 64;
+const MAX_STARTED: usize = 64;
 
 /// The kinds of work that share a drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +111,7 @@ impl<Waiter> Schedule<Waiter> {
             started: VecDeque::new(),
             last_ticket: 0,
             virtual_now: 0,
-            window_bytes: LEAST_WINDOW_BYTES,
+            window_bytes: MIN_WINDOW_BYTES,
             last_progress: now,
             sample_time: Duration::ZERO,
             sample_bytes: 0,
@@ -191,13 +191,13 @@ impl<Waiter> Schedule<Waiter> {
 
     fn request(&mut self, class: Class, bytes: u64, arrival: Instant) -> Request {
         self.last_ticket += 1;
-        Request { ticket: Ticket(self.last_ticket), class, cost_bytes: bytes.max(LEAST_COST_BYTES), arrival }
+        Request { ticket: Ticket(self.last_ticket), class, cost_bytes: bytes.max(MIN_COST_BYTES), arrival }
     }
 
     fn has_room_for(&self, class: Class) -> bool {
         let state = &self.classes[class as usize];
         let all_bytes: u64 = self.classes.iter().map(|state| state.started_bytes).sum();
-        state.started < MOST_STARTED
+        state.started < MAX_STARTED
             && (all_bytes < self.window_bytes
                 || state.started_bytes < class.reserved_bytes(self.window_bytes))
     }
@@ -220,7 +220,7 @@ impl<Waiter> Schedule<Waiter> {
         if self.sample_time >= SAMPLE {
             let fitting_bytes = self.sample_bytes as f64 * TARGET_LATENCY.div_duration_f64(self.sample_time);
             // It at most doubles: a rested device may take a burst far faster than it can go on.
-            self.window_bytes = (fitting_bytes as u64).clamp(LEAST_WINDOW_BYTES, 2 * self.window_bytes);
+            self.window_bytes = (fitting_bytes as u64).clamp(MIN_WINDOW_BYTES, 2 * self.window_bytes);
             (self.sample_time, self.sample_bytes) = (Duration::ZERO, 0);
         }
     }
@@ -305,7 +305,7 @@ mod tests {
         let mut rig = Rig::new(7000);
         rig.ask(Class::Read, 4 * MIB, 200);
         rig.run(1);
-        assert_eq!(rig.device.len(), MOST_STARTED);
+        assert_eq!(rig.device.len(), MAX_STARTED);
         rig.bytes_per_second = 100 * MIB;
         rig.run(4);
         assert_eq!(rig.device.len(), 2);

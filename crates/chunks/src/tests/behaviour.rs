@@ -24,16 +24,16 @@ fn used_bytes(drive: &Drive) -> u64 {
 #[test]
 fn a_drive_that_is_rolled_back_in_place_by_one_commit_loses_its_stamp() {
     let (directory, memory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let options = Options { tally_directory: Some(memory.path().into()), ..Options::default() };
+    let options = Options { watermark_directory: Some(memory.path().into()), ..Options::default() };
     let open = || Drive::open(directory.path(), CLUSTER, options.clone()).unwrap();
-    let first = open().stamp();
+    let first = open().continuity_token();
     let snapshot = ["log", "index"]
         .map(|name| directory.path().join(name))
         .map(|path| (std::fs::read(&path).unwrap(), path));
     open().discard(CHAIN).unwrap();
-    assert_eq!(open().stamp(), first);
+    assert_eq!(open().continuity_token(), first);
     snapshot.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
-    assert_ne!(open().stamp(), first);
+    assert_ne!(open().continuity_token(), first);
 }
 
 #[test]
@@ -186,9 +186,9 @@ fn a_commit_becomes_durable_by_itself() {
     drive
         .stage(drive.reserve(CHAIN, chunk(0), Patch::EMPTY).unwrap(), state(1, 0), &Payload::default())
         .unwrap();
-    let mark = drive.mark();
+    let commit_sequence = drive.commit_sequence();
     drive.commit(CHAIN, chunk(0), version(1));
-    eventually("the commit is durable", || drive.mark() > mark);
+    eventually("the commit is durable", || drive.commit_sequence() > commit_sequence);
 }
 
 #[test]
@@ -242,7 +242,7 @@ fn readers_see_whole_versions_in_order_while_writers_reuse_space() {
         (0..CHUNKS).for_each(|index| drop(scope.spawn(move || writer(index))));
         (0..2).for_each(|_| drop(scope.spawn(reader)));
     });
-    assert_eq!(drive.holdings()[0].bytes, CHUNKS * u64::from(length(WRITES)));
+    assert_eq!(drive.inventory()[0].bytes, CHUNKS * u64::from(length(WRITES)));
 }
 
 #[test]
@@ -297,12 +297,12 @@ fn a_probe_is_counted_and_leaves_nothing_behind() {
     let directory = scratch();
     let drive = open(directory.path()).unwrap();
     write(&drive, 0, 1, Patch::replace(CHUNK_BYTES)).unwrap();
-    let (holdings, moved) = (drive.holdings(), drive.moved_bytes());
+    let (inventory, moved) = (drive.inventory(), drive.moved_bytes());
     drive.probe(CHUNK_BYTES).unwrap();
     assert_eq!(drive.moved_bytes() - moved, u64::from(CHUNK_BYTES));
     drop(drive);
     let drive = open(directory.path()).unwrap();
-    assert_eq!(drive.holdings(), holdings);
+    assert_eq!(drive.inventory(), inventory);
     drive.pin(CHAIN, chunk(0), version(1)).unwrap().unwrap().scrub().unwrap();
 }
 

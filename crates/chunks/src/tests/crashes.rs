@@ -19,13 +19,13 @@ const CARRYING_LOG_PAGES: u64 = 72;
 struct Expected<'a> {
     /// `None` if the drive had not yet finished formatting.
     id: Option<TargetId>,
-    mark: u64,
+    commit_sequence: u64,
     one_of: &'a [Contents],
 }
 
 struct Recovered {
     id: TargetId,
-    mark: u64,
+    commit_sequence: u64,
     contents: Contents,
     /// All that opening it did to the disk.
     events: Vec<Event>,
@@ -50,8 +50,8 @@ fn recover(image: &Image, expected: Expected<'_>, label: &str) -> Recovered {
         expected.one_of
     );
     assert!(expected.id.is_none_or(|id| id == drive.id()), "{label}: the drive changed its identity");
-    assert!(drive.mark_at_open() >= expected.mark, "{label}: the mark went back");
-    Recovered { id: drive.id(), mark: drive.mark_at_open(), contents, events }
+    assert!(drive.commit_sequence_at_open() >= expected.commit_sequence, "{label}: the mark went back");
+    Recovered { id: drive.id(), commit_sequence: drive.commit_sequence_at_open(), contents, events }
 }
 
 fn crash_during_recovery(mut image: Image, expected: Expected<'_>, random: &mut SmallRng, label: &str) {
@@ -64,7 +64,8 @@ fn crash_during_recovery(mut image: Image, expected: Expected<'_>, random: &mut 
             &format!("{label}, then at step {step} of recovery"),
         );
     }
-    let shown = Expected { id: Some(first.id), mark: first.mark, one_of: &[first.contents] };
+    let shown =
+        Expected { id: Some(first.id), commit_sequence: first.commit_sequence, one_of: &[first.contents] };
     recover(&image.cut_power(0.0, random), shown, &format!("{label}, then just after recovery"));
 }
 
@@ -79,8 +80,13 @@ fn crash_everywhere(seed: u64, steps: usize, log_pages: u64) -> usize {
     let mut returns = vec![(disk.events.lock().len(), 0, 0, 0)];
     for _ in 0..steps {
         workload.step(&drive).unwrap();
-        let mark = drive.mark();
-        returns.push((disk.events.lock().len(), mark, workload.promised, workload.history.len() - 1));
+        let commit_sequence = drive.commit_sequence();
+        returns.push((
+            disk.events.lock().len(),
+            commit_sequence,
+            workload.promised,
+            workload.history.len() - 1,
+        ));
     }
     drop(drive);
     let (mut image, mut random) = (Image::default(), SmallRng::seed_from_u64(seed));
@@ -88,10 +94,11 @@ fn crash_everywhere(seed: u64, steps: usize, log_pages: u64) -> usize {
     for (done, event) in (1..).zip(&events) {
         image.apply(event);
         let last = returns.iter().rfind(|returned| returned.0 <= done);
-        let (_, mark, promised, _) = last.copied().unwrap_or_default();
+        let (_, commit_sequence, promised, _) = last.copied().unwrap_or_default();
         let made =
             returns.iter().find(|returned| returned.0 >= done).unwrap_or(&returns[steps]).3.max(promised);
-        let expected = Expected { id: last.map(|_| id), mark, one_of: &workload.history[promised..=made] };
+        let expected =
+            Expected { id: last.map(|_| id), commit_sequence, one_of: &workload.history[promised..=made] };
         let label = format!("seed {seed}, crash after event {done}");
         for survival in [0.0, 0.5, 0.9] {
             recover(&image.cut_power(survival, &mut random), expected, &label);
@@ -143,11 +150,11 @@ fn any_failed_write_or_sync_stops_the_drive_and_loses_nothing() {
         assert!(matches!(error, Error::Failed(_)), "{error}");
         assert!(drive.failure().is_some_and(|failure| failure.contains("injected")), "{:?}", drive.failure());
         assert_eq!(drive.install(ChainId(0), chunk(0), None), Err(error));
-        let (id, mark) = (Some(drive.id()), drive.mark());
+        let (id, commit_sequence) = (Some(drive.id()), drive.commit_sequence());
         drop(drive);
         let mut image = Image::default();
         disk.events.lock().iter().for_each(|event| image.apply(event));
-        let expected = Expected { id, mark, one_of: &workload.history[workload.promised..] };
+        let expected = Expected { id, commit_sequence, one_of: &workload.history[workload.promised..] };
         recover(&image.cut_power(0.5, &mut workload.random), expected, &format!("failure {fail_after}"));
     }
 }

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::model::{Contents, Workload, follow};
 use super::power::{Image, Recorder};
 use super::*;
-use crate::sector::SECTOR_BYTES;
+use crate::disk::sector::SECTOR_BYTES;
 use crate::{Error, Pinned, Scrubbed};
 
 fn flip(file: &File, offset: u64, bit: u8) {
@@ -131,7 +131,7 @@ fn damage_found_while_running_fails_the_drive_and_it_can_start_over() {
     ));
     let drive = Drive::reformat(directory.path(), CLUSTER, Options::default()).unwrap();
     assert_ne!(drive.id(), id);
-    assert_eq!((drive.mark(), Contents::of(&drive)), (0, Ok(Contents::default())));
+    assert_eq!((drive.commit_sequence(), Contents::of(&drive)), (0, Ok(Contents::default())));
 }
 
 #[test]
@@ -192,17 +192,17 @@ fn a_patch_does_not_launder_a_corrupt_block() {
 }
 
 fn scrub_records(drive: &Drive) -> (u32, u32) {
-    let (mut mended, mut lost) = (0, 0);
+    let (mut repaired, mut lost) = (0, 0);
     let count = |step: Scrubbed| {
-        (mended, lost) = (mended + step.mended_sectors, lost + step.lost_sectors);
+        (repaired, lost) = (repaired + step.repaired_sectors, lost + step.lost_sectors);
         true
     };
     drive.scrub_records(0, count).unwrap();
-    (mended, lost)
+    (repaired, lost)
 }
 
 #[test]
-fn the_scrubber_mends_a_log_and_an_index_whose_damage_the_caches_hide() {
+fn the_scrubber_repairs_a_log_and_an_index_whose_damage_the_caches_hide() {
     let (directory, crashed) = (scratch(), scratch());
     let drive = open(directory.path()).unwrap();
     (0..300).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap());
@@ -266,19 +266,22 @@ fn any_one_unreadable_page_of_the_log_loses_nothing_and_bad_pages_in_both_copies
 
 #[test]
 fn a_last_batch_lost_from_both_copies_of_the_log_costs_the_drive_its_proof_of_being_current() {
-    let (directory, tallies) = (scratch(), scratch());
-    let options =
-        Options { inject_faults: true, tally_directory: Some(tallies.path().into()), ..Options::default() };
+    let (directory, watermarks) = (scratch(), scratch());
+    let options = Options {
+        inject_faults: true,
+        watermark_directory: Some(watermarks.path().into()),
+        ..Options::default()
+    };
     let open = || Drive::open(directory.path(), CLUSTER, options.clone()).unwrap();
     let drive = open();
     write(&drive, 0, 1, Patch::replace(10)).unwrap();
     drive.engine.flush().unwrap();
-    let (stamp, last) = (drive.stamp(), drive.mark() - 1);
+    let (continuity_token, last) = (drive.continuity_token(), drive.commit_sequence() - 1);
     drop(drive);
     // A power cut can leave the mirror behind the log.
     writable(&directory.path().join("log-mirror")).write_all_at(&[0; 4096], last * 4096).unwrap();
     inject(directory.path(), &format!("unreadable log {} {}", last * 4096, u64::MAX));
-    assert_ne!(open().stamp(), stamp);
+    assert_ne!(open().continuity_token(), continuity_token);
 }
 
 #[test]

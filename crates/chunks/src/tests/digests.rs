@@ -19,7 +19,7 @@ fn churn(drive: &Drive, random: &mut SmallRng, count: u64) {
         let key = (ChainId(random.random_range(1..3)), chunk(index));
         let record = Record { state: state(random.random(), 0), ..Record::default() };
         let change = Change::Replace(random.random_bool(0.7).then(|| record.into()));
-        drive.engine.claim(key, |_| true).unwrap().unwrap().change_lazily(change);
+        drive.engine.lock_chunk(key, |_| true).unwrap().unwrap().change_lazily(change);
     }
     drive.engine.flush().unwrap();
 }

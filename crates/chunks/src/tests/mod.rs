@@ -71,7 +71,7 @@ fn payload(seed: u64, offset: u32, length: u32) -> Payload {
     let skip = seed as usize % 2;
     let mut buffer = catena_types::Buffer::new(skip + length as usize);
     SmallRng::seed_from_u64(seed).fill_bytes(&mut buffer[skip..]);
-    Payload::seal(offset, buffer.freeze().slice(skip..))
+    Payload::checksummed(offset, buffer.freeze().slice(skip..))
 }
 
 /// Stages and commits a patch whose bytes come from its sequence number.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::heartbeat::Holding;
+use catena_types::heartbeat::ChainInventory;
 use catena_types::{BLOCK_BYTES, ChainId, ChunkState, ClientId, Patch, Payload, RequestId, Writer};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -37,7 +37,7 @@ impl std::fmt::Debug for Copy {
 pub struct Contents {
     pub committed: BTreeMap<Key, Copy>,
     pub staged: BTreeMap<Key, Copy>,
-    pub holdings: BTreeMap<ChainId, Holding>,
+    pub inventory: BTreeMap<ChainId, ChainInventory>,
 }
 
 impl Contents {
@@ -61,20 +61,27 @@ impl Contents {
         for (chain, chunk, state) in drive.staged() {
             contents.staged.insert((chain, chunk), copy((chain, chunk), state)?);
         }
-        contents.holdings = drive.holdings().into_iter().map(|holding| (holding.chain, holding)).collect();
+        contents.inventory = drive
+            .inventory()
+            .into_iter()
+            .map(|chain_inventory| (chain_inventory.chain, chain_inventory))
+            .collect();
         Ok(contents)
     }
 
-    fn recount(&mut self) {
-        self.holdings.values_mut().for_each(|holding| (holding.chunks, holding.bytes) = (0, 0));
+    fn table_rebuild(&mut self) {
+        self.inventory
+            .values_mut()
+            .for_each(|chain_inventory| (chain_inventory.chunks, chain_inventory.bytes) = (0, 0));
         let copies =
             self.committed.iter().map(|row| (row, true)).chain(self.staged.iter().map(|row| (row, false)));
         for ((&(chain, _), copy), committed) in copies {
-            let holding = self.holdings.entry(chain).or_insert(Holding { chain, ..Holding::default() });
-            holding.highest = holding.highest.max(copy.state.version);
+            let chain_inventory =
+                self.inventory.entry(chain).or_insert(ChainInventory { chain, ..ChainInventory::default() });
+            chain_inventory.highest = chain_inventory.highest.max(copy.state.version);
             if committed && !copy.state.deleted {
-                holding.chunks += 1;
-                holding.bytes += copy.bytes.len() as u64;
+                chain_inventory.chunks += 1;
+                chain_inventory.bytes += copy.bytes.len() as u64;
             }
         }
     }
@@ -145,7 +152,7 @@ impl Workload {
                 let Some(pinned) = drive.pin(key.0, key.1, committed.state.version)? else {
                     panic!("no pin")
                 };
-                drive.repair(&pinned, &Payload::seal(0, committed.bytes))?;
+                drive.repair(&pinned, &Payload::checksummed(0, committed.bytes))?;
             }
             (..95, ..) => self.discard(drive, key.0)?,
             _ => return drive.engine.checkpoint_beyond(0),
@@ -160,7 +167,7 @@ impl Workload {
             map.remove(&key);
             map.extend(copy.map(|copy| (key, copy)));
         }
-        contents.recount();
+        contents.table_rebuild();
         self.history.push(contents);
     }
 
@@ -213,7 +220,7 @@ impl Workload {
         let keys: Vec<Key> = self.now().staged.keys().chain(self.now().committed.keys()).copied().collect();
         keys.into_iter().filter(|key| key.0 == chain).for_each(|key| self.set(key, None, None));
         let mut contents = self.now().clone();
-        contents.holdings.remove(&chain);
+        contents.inventory.remove(&chain);
         self.history.push(contents);
         drive.discard(chain)
     }

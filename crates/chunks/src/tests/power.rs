@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
+use crate::disk::sector::SECTOR_BYTES;
 use crate::disk::{Disk, HostDisk, Mutation};
-use crate::sector::SECTOR_BYTES;
 
 #[derive(Clone, Debug)]
 pub enum Event {

@@ -13,8 +13,8 @@ use rustix::fs::{Advice, fadvise};
 
 use super::*;
 use crate::Pinned;
-use crate::data::{FILE_BYTES, FILE_STRIDE};
-use crate::directory::{DATA_PREFIX, Directory, INDEX_FILE};
+use crate::disk::data::{FILE_BYTES, FILE_STRIDE};
+use crate::disk::directory::{DATA_PREFIX, Directory, INDEX_FILE};
 use crate::index::Index;
 use crate::log::Position;
 use crate::record::{Change, Checksum, Extent, Key, Record};
@@ -130,7 +130,7 @@ fn measure(path: &Path, chunks: u64) {
         Drive::open(path, CLUSTER, Options { capacity_bytes: Some(u64::MAX / 2), ..Options::default() })
             .unwrap();
     println!("{chunks} chunks: opened in {:.1?}", start.elapsed());
-    assert_eq!(drive.holdings().iter().map(|holding| holding.chunks).sum::<u64>(), chunks);
+    assert_eq!(drive.inventory().iter().map(|chain_inventory| chain_inventory.chunks).sum::<u64>(), chunks);
     let mut random = SmallRng::seed_from_u64(0);
     let mut time_finding = |count| {
         let start = Instant::now();

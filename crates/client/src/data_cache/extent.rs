@@ -16,7 +16,7 @@ pub(super) struct Extent {
 }
 
 enum Progress {
-    Unclaimed,
+    NotStarted,
     Fetching,
     Fetched(Bytes),
     /// Errors are not shared. They may concern only the thread that fetched, or bytes that another does not need.
@@ -25,7 +25,7 @@ enum Progress {
 
 impl Extent {
     pub fn new(range: Range<u64>) -> Self {
-        Self { range, progress: Mutex::new(Progress::Unclaimed), ended: Condvar::new() }
+        Self { range, progress: Mutex::new(Progress::NotStarted), ended: Condvar::new() }
     }
 
     pub fn length(&self) -> usize {
@@ -39,9 +39,9 @@ impl Extent {
 
     /// Returns true to the first caller, who must call [`Self::complete`]. A reader claims what it needs even if that
     /// was meant for a background thread, so it never waits in a queue behind another file's stalled fetches.
-    pub fn claim(&self) -> bool {
+    pub fn begin_fetch(&self) -> bool {
         let mut progress = self.progress.lock();
-        let is_first = matches!(*progress, Progress::Unclaimed);
+        let is_first = matches!(*progress, Progress::NotStarted);
         if is_first {
             *progress = Progress::Fetching;
         }
@@ -70,7 +70,7 @@ impl Extent {
 
     fn await_fetch(&self) -> Result<MutexGuard<'_, Progress>> {
         let mut progress = self.progress.lock();
-        while matches!(*progress, Progress::Unclaimed | Progress::Fetching) {
+        while matches!(*progress, Progress::NotStarted | Progress::Fetching) {
             interrupt::wait(&self.ended, &mut progress)?;
         }
         Ok(progress)

@@ -39,11 +39,11 @@ use crate::{Handle, Result};
 pub(crate) const PREFETCH_THREADS: usize = 32;
 const GROWTH_THREADS: usize = 4;
 /// From this size on, copying a read out of the cache costs more than keeping it is likely to save.
-const LEAST_UNCOPIED_BYTES: u64 = 512 << 10;
+const MIN_UNCOPIED_BYTES: u64 = 512 << 10;
 
 /// Who a read is for. All share what the cache holds and are read ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Consumer {
+pub enum ReadKind {
     /// An ordinary read. Its bytes are kept if there is room.
     Buffered,
     /// A read with `O_DIRECT`, which asks not to be cached.
@@ -57,7 +57,7 @@ pub(crate) struct CachedRead {
     pub handle: Handle,
     /// Not empty, and within the file.
     pub range: Range<u64>,
-    pub consumer: Consumer,
+    pub read_kind: ReadKind,
     /// The caller has a buffer of its own, into which it must copy what the cache returns.
     pub is_copied: bool,
 }
@@ -79,7 +79,7 @@ pub(crate) struct FileData {
 struct Leased {
     cache: Arc<DataCache>,
     id: LeaseId,
-    tenure: u64,
+    lease_generation: u64,
 }
 
 impl Drop for Leased {
@@ -94,10 +94,13 @@ impl FileData {
         self.lease = None;
     }
 
-    fn lease(&mut self, cache: &Arc<DataCache>, tenure: u64) -> LeaseId {
-        self.lease.take_if(|lease| lease.tenure != tenure);
-        let begin =
-            || Leased { cache: cache.clone(), id: cache.with(|store, _| store.begin_lease()), tenure };
+    fn lease(&mut self, cache: &Arc<DataCache>, lease_generation: u64) -> LeaseId {
+        self.lease.take_if(|lease| lease.lease_generation != lease_generation);
+        let begin = || Leased {
+            cache: cache.clone(),
+            id: cache.with(|store, _| store.begin_lease()),
+            lease_generation,
+        };
         self.lease.get_or_insert_with(begin).id
     }
 }
@@ -129,7 +132,7 @@ impl DataCache {
         for bytes in growth {
             let cache = self.clone();
             self.growers.run(move || {
-                Buffer::stock_pool(bytes);
+                Buffer::prefault_into_pool(bytes);
                 cache.with(|store, _| store.note_grown(bytes));
             });
         }
@@ -149,13 +152,13 @@ impl DataCache {
     ) -> (Plan, Retention) {
         self.with(|store, host| {
             let forecast = pattern.observe(read, host);
-            let retention = match wanted.consumer {
-                Consumer::Direct => Retention::Never,
+            let retention = match wanted.read_kind {
+                ReadKind::Direct => Retention::Never,
                 _ if forecast.is_followed => Retention::Urgent,
                 _ if forecast.repeats_a_load => Retention::IfRoom,
                 _ => Retention::IfCheap,
             };
-            let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= LEAST_UNCOPIED_BYTES;
+            let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= MIN_UNCOPIED_BYTES;
             let may_bypass = retention == Retention::Never || is_large_copy;
             (Planner { store, lease, read, forecast: &forecast }.plan(pattern, may_bypass), retention)
         })
@@ -181,8 +184,8 @@ impl Core {
         state: &mut Guard<'_>,
         wanted: &CachedRead,
     ) -> Result<Option<Vec<Bytes>>> {
-        let State { data, layout, tenure, attributes, .. } = &mut **state;
-        let (lease, range) = (data.lease(&self.data, *tenure), &wanted.range);
+        let State { data, layout, lease_generation, attributes, .. } = &mut **state;
+        let (lease, range) = (data.lease(&self.data, *lease_generation), &wanted.range);
         let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
         let (Plan { sources, orders }, retention) = self.data.plan(&mut data.pattern, lease, wanted, &read);
         if sources.is_empty() && orders.is_empty() {
@@ -191,7 +194,7 @@ impl Core {
         let place = |extent: &Extent| layout.place(extent.range.start / CHUNK);
         let orders =
             Vec::from_iter(orders.into_iter().map(|extent| (Arc::downgrade(&extent), place(&extent))));
-        let own = Vec::from_iter(sources.iter().filter(|it| it.claim()).map(|it| (&**it, place(it))));
+        let own = Vec::from_iter(sources.iter().filter(|it| it.begin_fetch()).map(|it| (&**it, place(it))));
         Guard::unlocked(state, || {
             orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(id, lease, extent, place));
             self.fetch_extents(id, &own, &|| false);
@@ -216,7 +219,7 @@ impl Core {
     ) {
         let core = self.clone();
         self.prefetchers.run(move || {
-            let Some(extent) = extent.upgrade().filter(|extent| extent.claim()) else { return };
+            let Some(extent) = extent.upgrade().filter(|extent| extent.begin_fetch()) else { return };
             core.fetch_extents(id, &[(&extent, place)], &|| Arc::strong_count(&extent) == 1);
             if extent.has_failed() {
                 core.data.with(|store, _| store.abandon(lease, &extent));

@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use catena_types::{BLOCK_BYTES, Moment};
 
-use super::{CachedRead, Consumer};
+use super::{CachedRead, ReadKind};
 use crate::Handle;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-const RUNS_OF_A_FILE_MAX: usize = 32;
-const RECORDED_RUNS_MAX: usize = 64;
+const MAX_RUNS_OF_A_FILE: usize = 32;
+const MAX_RECORDED_RUNS: usize = 64;
 /// One run in this many may end before the bytes that were fetched for it.
 const ODDS: usize = 5;
 /// A file's own record counts once it has this many similar runs.
@@ -43,7 +43,7 @@ pub(super) struct Read {
 
 impl Read {
     pub fn new(wanted: &CachedRead, file_size: u64, now: Moment, has_spare_cores: bool) -> Self {
-        let handle = (wanted.consumer != Consumer::PageCache).then_some(wanted.handle);
+        let handle = (wanted.read_kind != ReadKind::PageCache).then_some(wanted.handle);
         Self { range: wanted.range.clone(), file_size, handle, now, has_spare_cores }
     }
 }
@@ -136,7 +136,7 @@ pub(super) struct FilePattern {
 
 impl Record {
     fn add(&mut self, class: Class, length: u64) {
-        if self.0.len() == RECORDED_RUNS_MAX {
+        if self.0.len() == MAX_RECORDED_RUNS {
             self.0.pop_front();
         }
         self.0.push_back((class, u32::try_from(length).unwrap_or(u32::MAX)));
@@ -144,7 +144,7 @@ impl Record {
 
     /// Of the runs that reached `length`, how much further four in five went. `None` if they are too few.
     fn likely_rest(&self, class: Class, length: u64, least_runs: usize) -> Option<u64> {
-        let (mut longer, mut count) = ([0; RECORDED_RUNS_MAX], 0);
+        let (mut longer, mut count) = ([0; MAX_RECORDED_RUNS], 0);
         for &(_, other) in self.0.iter().filter(|run| run.0 == class && u64::from(run.1) >= length) {
             longer[count] = other;
             count += 1;
@@ -279,7 +279,7 @@ impl FilePattern {
             run.extend(read);
             return run;
         }
-        if self.runs.len() == RUNS_OF_A_FILE_MAX {
+        if self.runs.len() == MAX_RUNS_OF_A_FILE {
             let mut oldest = self.runs.remove(0);
             oldest.record(oldest.length, &mut self.record, host);
         }

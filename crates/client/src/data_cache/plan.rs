@@ -16,16 +16,16 @@ use super::store::{LeaseId, Store};
 use crate::piece::CHUNK;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-const LEAST_BACKGROUND_BYTES: u64 = 256 << 10;
+const MIN_BACKGROUND_BYTES: u64 = 256 << 10;
 const LARGE_READ_BYTES: u64 = 512 << 10;
 /// One huge page.
-const LARGEST_STEP_BYTES: u64 = 2 << 20;
-const MOST_AHEAD_BYTES: u64 = 16 << 20;
-const MOST_STRIDED_FETCHES: u64 = 8;
+const MAX_STEP_BYTES: u64 = 2 << 20;
+const MAX_AHEAD_BYTES: u64 = 16 << 20;
+const MAX_STRIDED_FETCHES: u64 = 8;
 /// A run may take this share of the read-ahead memory that is still free, so that some is always left for the next.
 const SHARES_OF_ROOM: u64 = 4;
-const LEAST_PATIENCE: Duration = Duration::from_millis(50);
-const MOST_PATIENCE: Duration = Duration::from_secs(5);
+const MIN_PROTECTION: Duration = Duration::from_millis(50);
+const MAX_PROTECTION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Plan {
@@ -49,7 +49,7 @@ impl Window {
         let (start, size, length) = (read.range.end, read.file_size, read.range.end - read.range.start);
         // The kernel reads ahead of page faults in the background itself.
         let is_hand_off_cheap = read.has_spare_cores && read.handle.is_some();
-        let least_step = if is_hand_off_cheap { LEAST_BACKGROUND_BYTES } else { LARGEST_STEP_BYTES };
+        let least_step = if is_hand_off_cheap { MIN_BACKGROUND_BYTES } else { MAX_STEP_BYTES };
         if length >= LARGE_READ_BYTES && ahead < 4 * length {
             // Fetching only a part of the next read would make two requests of one, and the reader would still wait.
             let reads =
@@ -57,7 +57,7 @@ impl Window {
             let end = size.min(start + reads * length);
             return Self { end, step: CHUNK, own_end: start };
         }
-        let step = (1 << (ahead / 2).max(1).ilog2()).min(LARGEST_STEP_BYTES);
+        let step = (1 << (ahead / 2).max(1).ilog2()).min(MAX_STEP_BYTES);
         if step < least_step {
             let end = if ahead == 0 { start } else { (start + ahead).next_multiple_of(BLOCK).min(size) };
             return Self { end: start, step: least_step, own_end: end };
@@ -100,7 +100,7 @@ impl Planner<'_> {
             return 0;
         }
         let room = self.store.read_ahead_room(self.read.now) as u64;
-        let most = MOST_AHEAD_BYTES.max(2 * (self.read.range.end - self.read.range.start));
+        let most = MAX_AHEAD_BYTES.max(2 * (self.read.range.end - self.read.range.start));
         self.forecast.ahead.min(most).min(room / SHARES_OF_ROOM)
     }
 
@@ -141,8 +141,8 @@ impl Planner<'_> {
         // Reads that are closer together than a block share their fetches.
         let (spacing, memory) = (stride.bytes.unsigned_abs(), (end - start).max(BLOCK));
         let room = self.store.read_ahead_room(self.read.now) as u64 / SHARES_OF_ROOM;
-        let most_fetches = (room.min(MOST_AHEAD_BYTES) / memory).min(MOST_STRIDED_FETCHES);
-        let reads = stride.likely_reads.min(most_fetches * (BLOCK / spacing).max(1));
+        let max_fetches = (room.min(MAX_AHEAD_BYTES) / memory).min(MAX_STRIDED_FETCHES);
+        let reads = stride.likely_reads.min(max_fetches * (BLOCK / spacing).max(1));
         let starts = (reads.max(2) - 1..=reads)
             .filter_map(|read| start.checked_add_signed(stride.bytes.checked_mul(read as i64)?));
         let mut orders = Vec::new();
@@ -174,7 +174,7 @@ impl Planner<'_> {
 
     /// A run that has been quiet for several times its age has probably ended.
     fn insert_ahead(&mut self, range: Range<u64>, wanted: &Range<u64>) -> Option<Arc<Extent>> {
-        let patience = (4 * self.forecast.age).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        self.store.insert_ahead(self.lease, range, wanted, self.read.now + patience)
+        let protection = (4 * self.forecast.age).clamp(MIN_PROTECTION, MAX_PROTECTION);
+        self.store.insert_ahead(self.lease, range, wanted, self.read.now + protection)
     }
 }

@@ -37,7 +37,7 @@ const PASSED_GRACE: Duration = Duration::from_millis(50);
 /// Without pressure, unread extents get this much longer.
 const UNREAD_GRACE: Duration = Duration::from_secs(5);
 /// A large buffer takes up to two of the 65,530 memory mappings that Linux allows a process by default.
-const LARGE_EXTENTS_MAX: usize = 20_000;
+const MAX_LARGE_EXTENTS: usize = 20_000;
 const LARGE_BYTES: usize = 256 << 10;
 
 /// How far the cache may grow ahead of the threads that fault in its memory.
@@ -301,13 +301,13 @@ impl Store {
 
     fn lacks_room(&self, bytes: usize) -> bool {
         let large = self.queue(Stage::Probation).large_extents + self.queue(Stage::Reused).large_extents;
-        self.kept_bytes() + bytes > self.cache_bytes || (bytes >= LARGE_BYTES && large >= LARGE_EXTENTS_MAX)
+        self.kept_bytes() + bytes > self.cache_bytes || (bytes >= LARGE_BYTES && large >= MAX_LARGE_EXTENTS)
     }
 
     fn promote(&mut self, key: Key, now: Moment) {
         self.enqueue(key, Stage::Reused, now + REUSED);
         while let reused = self.queue(Stage::Reused)
-            && (reused.bytes > self.cache_bytes / 4 * 3 || reused.large_extents > LARGE_EXTENTS_MAX / 4 * 3)
+            && (reused.bytes > self.cache_bytes / 4 * 3 || reused.large_extents > MAX_LARGE_EXTENTS / 4 * 3)
             && let Some(oldest) = reused.first_due(now + REUSED)
         {
             self.enqueue(oldest, Stage::Probation, now);

@@ -15,7 +15,7 @@ struct Host {
     cache: Arc<DataCache>,
     cache_bytes: usize,
     now: Moment,
-    consumer: Consumer,
+    read_kind: ReadKind,
     has_spare_cores: bool,
     /// New memory is never ready.
     is_growth_stuck: bool,
@@ -28,22 +28,22 @@ struct Host {
 struct File {
     data: FileData,
     size: u64,
-    tenure: u64,
+    lease_generation: u64,
 }
 
 fn file(size: u64) -> File {
-    File { data: FileData::default(), size, tenure: 0 }
+    File { data: FileData::default(), size, lease_generation: 0 }
 }
 
 impl Host {
     fn new(cache_mib: usize) -> Self {
-        let (cache_bytes, now, consumer) = (cache_mib << 20, Moment::ZERO, Consumer::Buffered);
+        let (cache_bytes, now, read_kind) = (cache_mib << 20, Moment::ZERO, ReadKind::Buffered);
         let cache = DataCache::new(READ_AHEAD_BYTES, cache_bytes);
         Self {
             cache,
             cache_bytes,
             now,
-            consumer,
+            read_kind,
             has_spare_cores: true,
             is_growth_stuck: false,
             used: 0,
@@ -55,8 +55,8 @@ impl Host {
     /// Also checks that the extents hold exactly the read, and that the limits are kept.
     fn read(&mut self, file: &mut File, handle: u64, range: Range<u64>) {
         self.now = self.now + Duration::from_nanos(20_000 + range.end - range.start);
-        let (lease, handle) = (file.data.lease(&self.cache, file.tenure), Handle(handle));
-        let wanted = CachedRead { handle, range: range.clone(), consumer: self.consumer, is_copied: false };
+        let (lease, handle) = (file.data.lease(&self.cache, file.lease_generation), Handle(handle));
+        let wanted = CachedRead { handle, range: range.clone(), read_kind: self.read_kind, is_copied: false };
         let read = Read::new(&wanted, file.size, self.now, self.has_spare_cores);
         let (plan, retention) = self.cache.plan(&mut file.data.pattern, lease, &wanted, &read);
         let (before, mut covered) = (self.fetched, range.start);
@@ -84,7 +84,7 @@ impl Host {
 
     fn fetch(&mut self, extent: &Extent, size: u64) {
         assert!(extent.range.end <= size && extent.range.start / CHUNK == (extent.range.end - 1) / CHUNK);
-        self.fetched += if extent.claim() { extent.length() as u64 } else { 0 };
+        self.fetched += if extent.begin_fetch() { extent.length() as u64 } else { 0 };
     }
 
     /// Opens the file, reads a range in calls of one size, and closes it.
@@ -215,7 +215,7 @@ fn only_a_file_that_is_loaded_again_makes_its_reader_wait_for_new_memory() {
 
 #[test]
 fn direct_reads_are_not_kept() {
-    let (mut host, mut shard) = (Host { consumer: Consumer::Direct, ..Host::new(64) }, file(32 * MIB));
+    let (mut host, mut shard) = (Host { read_kind: ReadKind::Direct, ..Host::new(64) }, file(32 * MIB));
     host.run(&mut shard, 0..32 * MIB, 100_000);
     assert_eq!((host.fetched, host.cache.used_bytes()), (shard.size, (0, 0)));
 }
@@ -224,7 +224,7 @@ fn direct_reads_are_not_kept() {
 fn nothing_outlasts_its_lease() {
     let (mut host, mut shard) = (Host::new(64), file(32 * MIB));
     host.run(&mut shard, 0..MIB, MIB);
-    shard.tenure += 1;
+    shard.lease_generation += 1;
     host.run(&mut shard, 0..MIB, MIB);
     assert_eq!(host.misses, 2);
     host.run(&mut shard, MIB..8 * MIB, 64 * KIB);

@@ -8,33 +8,39 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use catena_wire::meta::{Created, NAME_BYTES_MAX, VolumeId};
+use catena_wire::meta::{Created, MAX_NAME_BYTES, VolumeId};
 
 use crate::inode::Inode;
 
-const DIRECTORIES_MAX: usize = 64;
+const MAX_DIRECTORIES: usize = 64;
 /// A name that is wrongly thought to be there only costs a call. At 50,000 names, one in sixty is.
 const FILTER_BITS: usize = 1 << 19;
 
 #[derive(Default)]
-pub(crate) struct Rosters {
+pub(crate) struct NameFilters {
     /// The last used at the back.
-    directories: VecDeque<Roster>,
+    directories: VecDeque<NameFilter>,
     hasher: RandomState,
 }
 
-struct Roster {
+struct NameFilter {
     directory: Arc<Inode>,
     /// While the directory's lease is this one, it has no other names.
-    tenure: Option<u64>,
+    lease_generation: Option<u64>,
     /// The filter holds the name of every entry up to this cookie.
     newest: u64,
     filter: Vec<u64>,
 }
 
-impl Rosters {
-    /// `tenure` is that of the lease which came with `created`, if one did.
-    pub fn note(&mut self, directory: &Arc<Inode>, tenure: Option<u64>, name: &[u8], created: &Created) {
+impl NameFilters {
+    /// `lease_generation` is that of the lease which came with `created`, if one did.
+    pub fn note(
+        &mut self,
+        directory: &Arc<Inode>,
+        lease_generation: Option<u64>,
+        name: &[u8],
+        created: &Created,
+    ) {
         let earlier = self.position(directory).and_then(|position| self.directories.remove(position));
         let mut filter = match (earlier, created.newest_other) {
             (_, None) => vec![0; FILTER_BITS / 64],
@@ -42,12 +48,12 @@ impl Rosters {
             _ => return,
         };
         self.bits(name).for_each(|(word, bit)| filter[word] |= bit);
-        if self.directories.len() == DIRECTORIES_MAX {
+        if self.directories.len() == MAX_DIRECTORIES {
             self.directories.pop_front();
         }
-        self.directories.push_back(Roster {
+        self.directories.push_back(NameFilter {
             directory: directory.clone(),
-            tenure,
+            lease_generation,
             newest: created.newest,
             filter,
         });
@@ -55,21 +61,21 @@ impl Rosters {
 
     /// For when old entries may have come back, as they do in a restore.
     pub fn forget(&mut self, volume: VolumeId) {
-        self.directories.retain(|roster| roster.directory.session.volume != volume);
+        self.directories.retain(|name_filter| name_filter.directory.session.volume != volume);
     }
 
-    /// Whether the directory has no such name, for as long as the lease of this `tenure` lasts.
-    pub fn lacks(&self, directory: &Arc<Inode>, tenure: u64, name: &[u8]) -> bool {
+    /// Whether the directory has no such name, for as long as the lease of this `lease_generation` lasts.
+    pub fn lacks(&self, directory: &Arc<Inode>, lease_generation: u64, name: &[u8]) -> bool {
         let is_ordinary =
-            name.len() <= NAME_BYTES_MAX && !matches!(name, b"" | b"." | b"..") && !name.contains(&b'/');
-        let roster = self.position(directory).map(|position| &self.directories[position]);
-        roster
-            .filter(|roster| is_ordinary && roster.tenure == Some(tenure))
-            .is_some_and(|roster| self.bits(name).any(|(word, bit)| roster.filter[word] & bit == 0))
+            name.len() <= MAX_NAME_BYTES && !matches!(name, b"" | b"." | b"..") && !name.contains(&b'/');
+        let name_filter = self.position(directory).map(|position| &self.directories[position]);
+        name_filter
+            .filter(|name_filter| is_ordinary && name_filter.lease_generation == Some(lease_generation))
+            .is_some_and(|name_filter| self.bits(name).any(|(word, bit)| name_filter.filter[word] & bit == 0))
     }
 
     fn position(&self, directory: &Arc<Inode>) -> Option<usize> {
-        self.directories.iter().rposition(|roster| Arc::ptr_eq(&roster.directory, directory))
+        self.directories.iter().rposition(|name_filter| Arc::ptr_eq(&name_filter.directory, directory))
     }
 
     fn bits(&self, name: &[u8]) -> impl Iterator<Item = (usize, u64)> + use<> {

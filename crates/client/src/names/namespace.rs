@@ -8,7 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{
-    self, Created, Kind, NewInode, Node, Operation, Release, RenameMode, Reply, Requester, VolumeId, Want,
+    self, Created, InodeInfo, Kind, NewInode, Operation, Release, RenameMode, Reply, Requester, VolumeId,
+    Want,
 };
 use rustix::io::Errno;
 
@@ -121,11 +122,11 @@ impl Client {
         // The kernel checks the directory's permissions again before the next removal.
         let operation =
             Operation::Remove { parent, name: name.to_vec(), directory, renew_parent: offer.is_some(), by };
-        if let (Reply::Node(node), ticket) =
+        if let (Reply::InodeInfo(info), ticket) =
             session.call_releasing(doomed.into_iter().chain(offer).collect(), operation)?
         {
             let parent = self.core.cache.get_or_insert(parent, &session);
-            self.core.adopt(&parent, &mut parent.state.lock(), &node, ticket.sent);
+            self.core.adopt(&parent, &mut parent.state.lock(), &info, ticket.sent);
         }
         Ok(())
     }
@@ -195,16 +196,18 @@ impl Core {
         }
         let directory = self.inode(parent)?;
         let state = directory.state.lock();
-        let is_off_roster =
-            || state.knows_contents() && self.rosters.lock().lacks(&directory, state.tenure, name);
-        if (state.lacks(name) || is_off_roster()) && directory.session.is_valid() {
+        let is_ruled_out_by_filter = || {
+            state.knows_contents() && self.name_filters.lock().lacks(&directory, state.lease_generation, name)
+        };
+        if (state.lacks(name) || is_ruled_out_by_filter()) && directory.session.is_valid() {
             return Err(meta::Error::NotFound.into());
         }
-        let (tenure, operation) = (state.tenure, state.walk.question(parent, name, Moment::now()));
+        let (lease_generation, operation) =
+            (state.lease_generation, state.prefetcher.question(parent, name, Moment::now()));
         drop(state);
         self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
-                directory.state.lock().note_absent(name, tenure);
+                directory.state.lock().note_absent(name, lease_generation);
             }
         })
     }
@@ -242,29 +245,29 @@ impl Core {
         name: &[u8],
     ) -> Result<Found> {
         let (reply, ticket) = session.call_releasing(releases, operation)?;
-        let adopt = |name: &[u8], node: &Node| {
-            let inode = self.cache.get_or_insert(node.inode, session);
+        let adopt = |name: &[u8], info: &InodeInfo| {
+            let inode = self.cache.get_or_insert(info.inode, session);
             let mut state = inode.state.lock();
-            if self.adopt(&inode, &mut state, node, ticket.sent)
-                && node.names
+            if self.adopt(&inode, &mut state, info, ticket.sent)
+                && info.names
                 && !matches!(name, b"." | b"..")
             {
                 self.cache.add_entry(inode.id, &mut state, parent, name);
             }
-            let attributes = Attributes::new(inode.id, &state.merged(node.attributes));
+            let attributes = Attributes::new(inode.id, &state.merged(info.attributes));
             drop(state);
             (inode, attributes)
         };
         match reply {
-            Reply::Node(node) => Ok(adopt(name, &node)),
+            Reply::InodeInfo(info) => Ok(adopt(name, &info)),
             Reply::Found(found) => {
-                found.following.iter().for_each(|(name, node)| drop(adopt(name, node)));
-                self.inode(parent)?.state.lock().walk.note(&found, Moment::now());
-                Ok(adopt(name, &found.node))
+                found.following.iter().for_each(|(name, info)| drop(adopt(name, info)));
+                self.inode(parent)?.state.lock().prefetcher.note(&found, Moment::now());
+                Ok(adopt(name, &found.info))
             }
             Reply::Created(created) => {
                 self.adopt_parent(&self.cache.get_or_insert(parent, session), name, &created, ticket.sent);
-                Ok(adopt(name, &created.node))
+                Ok(adopt(name, &created.info))
             }
             Reply::Volume(volume) => {
                 self.cache.add_graft(parent, name, volume);
@@ -276,10 +279,10 @@ impl Core {
 
     fn adopt_parent(&self, directory: &Arc<Inode>, name: &[u8], created: &Created, sent: Moment) {
         let mut state = directory.state.lock();
-        let before = state.tenure;
+        let before = state.lease_generation;
         self.adopt(directory, &mut state, &created.parent, sent);
-        let tenure = (state.tenure != before).then_some(state.tenure);
-        self.rosters.lock().note(directory, tenure, name, created);
+        let lease_generation = (state.lease_generation != before).then_some(state.lease_generation);
+        self.name_filters.lock().note(directory, lease_generation, name, created);
     }
 
     fn offer_directory(&self, directory: InodeId) -> Option<Release> {

@@ -21,7 +21,7 @@ use super::{Reader, check_same_user};
 use crate::{Attributes, Error, Handle, ROOT, Result, interrupt};
 
 /// A call fails once this many new connections have broken before answering it.
-const BROKEN_CONNECTIONS_MAX: u32 = 5;
+const MAX_BROKEN_CONNECTIONS: u32 = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 type Starter = Box<dyn Fn(UnixListener) -> io::Result<()> + Send + Sync>;
@@ -121,7 +121,7 @@ impl ProxyClient {
                     }
                     return outcome;
                 }
-                Err(error) if broken >= BROKEN_CONNECTIONS_MAX => {
+                Err(error) if broken >= MAX_BROKEN_CONNECTIONS => {
                     let reason =
                         format!("cannot use this host's read proxy at {}: {error}", self.socket.display());
                     return Err(Error::new(Errno::CONNREFUSED, reason));

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 
 /// A read of up to this length is answered in the reply itself.
-pub const INLINE_BYTES_MAX: usize = 16 << 10;
+pub const MAX_INLINE_BYTES: usize = 16 << 10;
 /// Enough for all but listings and inline reads, so that most frames take one system call.
 const BUFFER_BYTES: usize = 512;
 

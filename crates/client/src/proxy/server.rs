@@ -15,7 +15,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
-use super::message::{Channel, FileId, INLINE_BYTES_MAX, Reply, Request};
+use super::message::{Channel, FileId, MAX_INLINE_BYTES, Reply, Request};
 use super::window::Window;
 use super::{Reader, check_same_user};
 use crate::{Attributes, Client, Error, Handle, Result};
@@ -23,7 +23,7 @@ use crate::{Attributes, Client, Error, Handle, Result};
 /// How long a thread waits for a connection's next request.
 const LINGER: Duration = Duration::from_millis(2);
 /// Then the connection goes to the back of the queue for threads.
-const REQUESTS_IN_A_ROW_MAX: usize = 64;
+const MAX_REQUESTS_IN_A_ROW: usize = 64;
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves the processes that connect to `listener`, until none has been connected for `idle_limit`. If the proxy has no
@@ -84,7 +84,7 @@ impl Connection {
     }
 
     fn serve_requests(mut self) -> io::Result<Self> {
-        for _ in 0..REQUESTS_IN_A_ROW_MAX {
+        for _ in 0..MAX_REQUESTS_IN_A_ROW {
             let request = self.channel.receive()?;
             let reply = self.answer(request).unwrap_or_else(Reply::from);
             let descriptor = self.unsent.take();
@@ -129,7 +129,7 @@ impl Connection {
     }
 
     fn read(&mut self, client: &Client, handle: Handle, offset: u64, length: usize) -> Result<Reply> {
-        if length <= INLINE_BYTES_MAX {
+        if length <= MAX_INLINE_BYTES {
             let mut bytes = vec![0; length];
             let filled = client.read(handle, offset, &mut bytes)?;
             bytes.truncate(filled);

@@ -4,16 +4,19 @@
 //! bytes have arrived, to see that its lease held throughout. If it did not, the read starts again. Even an
 //! error counts only then, because a chunk may rightly vanish once the lease has ended.
 
+mod growing;
+pub(crate) mod pages;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_chunk_client::{Outcome, Piece as Request};
 use catena_types::{Buffer, InodeId, Layout, Moment, Place};
-use catena_wire::meta::{Mode, Operation, Want};
+use catena_wire::meta::{LeaseMode, Operation, Want};
 
 use crate::client::Core;
-use crate::data_cache::{CachedRead, Consumer};
+use crate::data_cache::{CachedRead, ReadKind};
 use crate::file::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
@@ -27,7 +30,7 @@ impl Client {
     pub fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(into.len() as u64);
-        let wanted = CachedRead { handle, range, consumer: Consumer::Buffered, is_copied: true };
+        let wanted = CachedRead { handle, range, read_kind: ReadKind::Buffered, is_copied: true };
         let attempt = |state: &mut Guard<'_>| match core.try_cache(&file, state, &wanted)? {
             Cached::Parts(parts) => Ok(Some(Guard::unlocked(state, || concatenate(&parts, into)))),
             Cached::Nothing => core.read_to_end(&file, state, offset, into),
@@ -42,11 +45,11 @@ impl Client {
         handle: Handle,
         offset: u64,
         length: usize,
-        consumer: Consumer,
+        read_kind: ReadKind,
     ) -> Result<Vec<Bytes>> {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(length as u64);
-        let wanted = CachedRead { handle, range, consumer, is_copied: false };
+        let wanted = CachedRead { handle, range, read_kind, is_copied: false };
         let attempt = |state: &mut Guard<'_>| match core.try_cache(&file, state, &wanted)? {
             Cached::Parts(parts) => Ok(Some(parts)),
             Cached::Nothing => {
@@ -85,7 +88,7 @@ impl Core {
             file.check_reads(&state)?;
             self.lease(inode, &mut state, Want::Read)?;
             file.check_reads(&state)?;
-            let tenure = state.tenure;
+            let lease_generation = state.lease_generation;
             state.readers += 1;
             let outcome = attempt(&mut state);
             state.readers -= 1;
@@ -95,7 +98,8 @@ impl Core {
             if !inode.session.is_valid() {
                 Guard::unlocked(&mut state, || inode.session.wait_until_valid())?;
             }
-            if let Some(outcome) = outcome.transpose().filter(|_| state.tenure == tenure) {
+            if let Some(outcome) = outcome.transpose().filter(|_| state.lease_generation == lease_generation)
+            {
                 return outcome;
             }
         }
@@ -107,15 +111,16 @@ impl Core {
         state: &mut Guard<'_>,
         wanted: &CachedRead,
     ) -> Result<Cached> {
-        if state.mode != Mode::Cached {
+        if state.mode != LeaseMode::Cached {
             return Ok(Cached::Nothing);
         }
-        let (range, tenure) = (wanted.range.start..wanted.range.end.min(state.attributes.size), state.tenure);
+        let (range, lease_generation) =
+            (wanted.range.start..wanted.range.end.min(state.attributes.size), state.lease_generation);
         if range.is_empty() {
             return Ok(Cached::Parts(Vec::new()));
         }
         Ok(match self.read_cached(file.inode.id, state, &CachedRead { range, ..*wanted })? {
-            _ if state.tenure != tenure => Cached::LeaseEnded,
+            _ if state.lease_generation != lease_generation => Cached::LeaseEnded,
             Some(parts) => Cached::Parts(parts),
             None => Cached::Nothing,
         })
@@ -129,12 +134,13 @@ impl Core {
         offset: u64,
         into: &mut [u8],
     ) -> Result<Option<usize>> {
-        let (wanted, tenure) = (offset..offset.saturating_add(into.len() as u64), state.tenure);
+        let (wanted, lease_generation) =
+            (offset..offset.saturating_add(into.len() as u64), state.lease_generation);
         let mut known_size = self.size_for_read(&file.inode, state, &wanted)?;
         while let Some(size) = known_size {
             let length = wanted.end.min(size).saturating_sub(offset) as usize;
             self.read_leased(file, state, offset..offset + length as u64, &mut into[..length])?;
-            if state.tenure != tenure {
+            if state.lease_generation != lease_generation {
                 break;
             }
             // Had the file grown meanwhile, a write across its old end could be cut in two here.
@@ -165,24 +171,26 @@ impl Core {
         if !state.is_shared() {
             return Ok(Some(state.attributes.size));
         }
-        if state.mode == Mode::SharedRead {
+        if state.mode == LeaseMode::SharedRead {
             state.shared.last_used = Moment::now();
         }
         if wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
             return Ok(Some(state.attributes.size));
         }
-        let tenure = state.tenure;
-        let node = self.ask_for_node(
+        let lease_generation = state.lease_generation;
+        let info = self.ask_for_info(
             inode,
             state,
             Operation::Locate { inode: inode.id, bytes: wanted.clone() },
             None,
         )?;
-        match &node.grant {
+        match &info.grant {
             // Another thread's newer node may have come first, but it need not have had a layout.
-            Some((Mode::SharedRead | Mode::SharedWrite(_), layout)) if state.tenure == tenure => {
+            Some((LeaseMode::SharedRead | LeaseMode::SharedWrite(_), layout))
+                if state.lease_generation == lease_generation =>
+            {
                 state.layout.overlay(layout);
-                Ok(Some(node.attributes.size))
+                Ok(Some(info.attributes.size))
             }
             _ => Ok(None),
         }
@@ -250,7 +258,7 @@ impl Core {
             }
         }
         let outcomes =
-            self.patiently_unless(cancelled, |patience| self.chunks.read(&mut requests, patience))?;
+            self.interruptibly_unless(cancelled, |deadline| self.chunks.read(&mut requests, deadline))?;
         for (request, outcome) in requests.iter_mut().zip(outcomes) {
             let bytes = complete(request, outcome)?;
             if bytes > 0 {
@@ -263,7 +271,7 @@ impl Core {
     /// For a shared file only: the servers' caches are enough for one that nobody is writing.
     fn fetch_together(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
         let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
-        let outcome = self.patiently(|patience| self.chunks.read_together(&mut request, patience))?;
+        let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
         complete(&mut request, outcome).map(drop)
     }
 }

@@ -6,7 +6,7 @@
 //! - [`State::end_mode`](crate::inode::State::end_mode), through which every mode ends.
 //! - [`Core::drop_pages_of_expired_sessions`], because a host that is cut off is not told that its modes have ended.
 //!
-//! A shared mode lets other hosts write while it lasts, so its pages are also dropped every [`SHARED_LAG_MAX`].
+//! A shared mode lets other hosts write while it lasts, so its pages are also dropped every [`MAX_SHARED_LAG`].
 //!
 //! Nothing waits for a drop, so an `open` asks [`Client::has_current_pages`] whether it must drop the pages itself.
 
@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::Mode;
+use catena_wire::meta::LeaseMode;
 use parking_lot::Mutex;
 
 use crate::Client;
@@ -25,7 +25,7 @@ use crate::inode::State;
 use crate::pool::Pool;
 
 const THREADS: usize = 16;
-const SHARED_LAG_MAX: Duration = Duration::from_secs(1);
+const MAX_SHARED_LAG: Duration = Duration::from_secs(1);
 
 /// Runs the callback that drops pages. It waits for reads that may be waiting for us, so nothing ever waits for it.
 pub(crate) struct Invalidator {
@@ -98,14 +98,14 @@ impl Client {
         self.core.cache.get(inode).is_some_and(|inode| {
             let state = inode.state.lock();
             let is_dropping = || self.core.cache.invalidator.unfinished.lock().contains_key(&inode.id);
-            state.mode == Mode::Cached && inode.session.is_valid() && !is_dropping()
+            state.mode == LeaseMode::Cached && inode.session.is_valid() && !is_dropping()
         })
     }
 }
 
 impl State {
     pub fn drop_lagging_pages(&mut self, now: Moment) {
-        if self.is_shared() && now >= self.shared.pages_dropped + SHARED_LAG_MAX {
+        if self.is_shared() && now >= self.shared.pages_dropped + MAX_SHARED_LAG {
             self.shared.pages_dropped = now;
             self.drop_pages();
         }

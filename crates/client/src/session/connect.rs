@@ -2,17 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use catena_wire::Leader;
+use catena_wire::LeaderClient;
 use catena_wire::manager::{Manager, Request, Response};
 
 use crate::{Error, Result, interrupt};
 
 const ATTEMPT: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
 
 /// Returns once the root volume has a leader, which it can have only after the cluster has formed.
-pub(crate) fn await_service(managers: &Leader<Manager>, limit: Duration) -> Result<()> {
+pub(crate) fn await_service(managers: &LeaderClient<Manager>, limit: Duration) -> Result<()> {
     let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
     loop {
         let obstacle = match managers.call_blocking(&Request::Metas, ATTEMPT, Instant::now() + ATTEMPT) {
@@ -30,6 +30,6 @@ pub(crate) fn await_service(managers: &Leader<Manager>, limit: Duration) -> Resu
         }
         interrupt::check()?;
         std::thread::sleep(pause);
-        pause = LONGEST_PAUSE.min(2 * pause);
+        pause = MAX_PAUSE.min(2 * pause);
     }
 }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use catena_types::Moment;
-use catena_wire::Leader;
+use catena_wire::LeaderClient;
 use catena_wire::manager::{Manager, MetaServer, Request, Response};
 use catena_wire::meta::{Meta, VolumeId};
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 
 pub(super) struct Discovery {
     /// The same servers, by two sets of connections.
-    servers: [Leader<Meta>; 2],
+    servers: [LeaderClient<Meta>; 2],
     known: Mutex<Known>,
 }
 
@@ -30,12 +30,12 @@ struct Known {
 }
 
 impl Discovery {
-    pub fn new(volume: VolumeId, servers: [Leader<Meta>; 2]) -> Self {
+    pub fn new(volume: VolumeId, servers: [LeaderClient<Meta>; 2]) -> Self {
         Self { servers, known: Mutex::new(Known { volume, seen: BTreeMap::new() }) }
     }
 
     /// Changes nothing unless a manager answers.
-    pub async fn refresh(&self, managers: &Leader<Manager>) {
+    pub async fn refresh(&self, managers: &LeaderClient<Manager>) {
         let answer = managers.call(&Request::Metas, CALL_LIMIT, Instant::now() + CALL_LIMIT).await;
         let Ok(Response::Metas(listed)) = answer else { return };
         let addresses = self.known.lock().update(&listed, &self.servers[0].connected(), Moment::now());

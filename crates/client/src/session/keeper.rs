@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use catena_types::{ClientId, Moment};
-use catena_wire::meta::{self, Claim, Join, Meta, Poll, Reply, Request, Serial, Unwritten};
-use catena_wire::{Leader, runtime};
+use catena_wire::meta::{self, Claim, Join, Meta, PendingAppend, Poll, Reply, Request, Serial};
+use catena_wire::{LeaderClient, runtime};
 
 use super::discovery::Discovery;
 use super::{Joined, Link, Session};
@@ -17,7 +17,7 @@ use crate::client::Core;
 const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
 const POLL_LIMIT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
 const JOIN_LIMIT: Duration = Duration::from_secs(5);
-const PAGE_BYTES_MAX: usize = 4 << 20;
+const MAX_PAGE_BYTES: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -25,9 +25,9 @@ pub(crate) struct Keeper {
     core: Arc<Core>,
     session: Arc<Session>,
     /// Its connections carry no calls, so a renewal never queues behind one.
-    servers: Leader<Meta>,
+    servers: LeaderClient<Meta>,
     /// The same servers, by the connections that calls take.
-    callers: Leader<Meta>,
+    callers: LeaderClient<Meta>,
     discovery: Arc<Discovery>,
     discovered: Moment,
     client: ClientId,
@@ -42,7 +42,7 @@ enum Step {
 
 impl Keeper {
     pub fn new(core: Arc<Core>, session: Arc<Session>) -> Self {
-        let [servers, callers] = [(); 2].map(|()| Leader::new(&core.endpoint, &[]));
+        let [servers, callers] = [(); 2].map(|()| LeaderClient::new(&core.endpoint, &[]));
         let client = new_identity(&core);
         let discovery = Discovery::new(session.volume, [servers.clone(), callers.clone()]).into();
         Self {
@@ -83,10 +83,10 @@ impl Keeper {
         }
         match refusal {
             meta::Error::Rejoin { floor } => Step::Join(Some(floor)),
-            meta::Error::Expired => {
+            meta::Error::SessionEnded => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
-                self.core.expire(self.session.volume);
+                self.core.end_session(self.session.volume);
                 self.client = new_identity(&self.core);
                 Step::Join(None)
             }
@@ -120,12 +120,14 @@ impl Keeper {
         let claims: Vec<Claim> =
             inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)).collect();
         let mut appends = Vec::new();
-        inodes.iter().for_each(|inode| appends.extend(inode.state.lock().kept.unwritten(inode.id)));
+        inodes
+            .iter()
+            .for_each(|inode| appends.extend(inode.state.lock().pending_appends.unwritten(inode.id)));
         let sent = Moment::now();
         let joined = self.send_claims(floor, &claims, &appends)?;
-        // An earlier answer that told of a lapse may have been lost, so our own clock counts too.
-        if joined.lapsed || !self.session.is_valid() {
-            inodes.iter().for_each(|inode| self.core.lapse(inode));
+        // An earlier answer that told of an expiry may have been lost, so our own clock counts too.
+        if joined.expired || !self.session.is_valid() {
+            inodes.iter().for_each(|inode| self.core.expire_leases(inode));
         }
         for inode in joined.lost.iter().filter_map(|&id| self.core.cache.get(id)) {
             self.core.void(&inode, joined.unlocked.contains(&inode.id));
@@ -141,12 +143,12 @@ impl Keeper {
         &self,
         floor: Option<Serial>,
         mut claims: &[Claim],
-        mut appends: &[Unwritten],
+        mut appends: &[PendingAppend],
     ) -> Result<meta::Joined, meta::Error> {
         let (mut lost, mut unlocked) = (Vec::new(), Vec::new());
         loop {
             let (claim_page, append_page);
-            (claim_page, claims) = claims.split_at(claims.len().min(meta::PAGE_ITEMS_MAX));
+            (claim_page, claims) = claims.split_at(claims.len().min(meta::MAX_PAGE_ITEMS));
             (append_page, appends) = appends.split_at(page_length(appends));
             let last = claims.is_empty() && appends.is_empty();
             let join = Join {
@@ -170,14 +172,14 @@ impl Keeper {
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
         let poll = Poll { client: self.client, joined, received: self.received };
-        let Reply::Notices { notices, holds_max } = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
+        let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
             return Err(meta::Error::Invalid);
         };
         self.renew(joined, sent);
-        self.session.holds_max.store(holds_max, Ordering::Relaxed);
+        self.session.max_holds.store(max_holds, Ordering::Relaxed);
         for notice in notices {
             self.received = self.received.max(notice.serial());
-            self.core.heed(&self.session, notice);
+            self.core.handle_notice(&self.session, notice);
         }
         Ok(Step::Poll(joined))
     }
@@ -225,11 +227,11 @@ fn new_identity(core: &Core) -> ClientId {
     ClientId(rand::random::<u64>() & !meta::MOUNT_BIT | if core.is_mount { meta::MOUNT_BIT } else { 0 })
 }
 
-fn page_length(appends: &[Unwritten]) -> usize {
+fn page_length(appends: &[PendingAppend]) -> usize {
     let mut bytes = 0;
-    let fits = |append: &&Unwritten| {
+    let fits = |append: &&PendingAppend| {
         bytes += append.bytes.len();
-        bytes <= PAGE_BYTES_MAX
+        bytes <= MAX_PAGE_BYTES
     };
-    appends.iter().take(meta::PAGE_ITEMS_MAX).take_while(fits).count()
+    appends.iter().take(meta::MAX_PAGE_ITEMS).take_while(fits).count()
 }

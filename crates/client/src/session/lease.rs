@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use catena_types::Moment;
 use catena_wire::meta::{
-    self, Mode, Node, Notice, Operation, Recall, Release, Reply, Tenure, VolumeId, Want,
+    self, AfterCommit, InodeInfo, LeaseMode, Notice, Operation, Recall, Release, Reply, VolumeId, Want,
 };
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::session::Session;
-use crate::write::finish_turn;
+use crate::write::finish_merging;
 use crate::{Error, Result};
 
 /// How long a recall waits for a read in progress, or for the grant that it overtook. Either could simply
@@ -27,9 +27,10 @@ impl Core {
             inode.wait_while(state, State::is_in_flux)?;
             if !state.allows(want) {
                 // Meta would recall a mode that is in the way. Offering it saves the round trip.
-                let is_in_the_way = state.mode == Mode::Cached || (want == Want::Own && state.is_shared());
+                let is_in_the_way =
+                    state.mode == LeaseMode::Cached || (want == Want::Own && state.is_shared());
                 let release =
-                    is_in_the_way.then(|| self.surrender(inode, state, Tenure::Release)).transpose()?;
+                    is_in_the_way.then(|| self.surrender(inode, state, AfterCommit::Release)).transpose()?;
                 self.acquire(inode, state, want, release)?;
             } else if inode.session.is_valid() {
                 return Ok(());
@@ -46,18 +47,18 @@ impl Core {
         state: &mut Guard<'_>,
         want: Want,
         release: Option<Release>,
-    ) -> Result<Box<Node>> {
-        self.ask_for_node(inode, state, Operation::Acquire { inode: inode.id, want }, release)
+    ) -> Result<Box<InodeInfo>> {
+        self.ask_for_info(inode, state, Operation::Acquire { inode: inode.id, want }, release)
     }
 
     /// As [`Self::acquire`], for any operation that is answered with the inode's node.
-    pub fn ask_for_node(
+    pub fn ask_for_info(
         &self,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         operation: Operation,
         release: Option<Release>,
-    ) -> Result<Box<Node>> {
+    ) -> Result<Box<InodeInfo>> {
         state.acquirers += 1;
         let answer =
             Guard::unlocked(state, || inode.session.call_releasing(Vec::from_iter(release), operation));
@@ -67,13 +68,13 @@ impl Core {
         let is_open = state.opens > state.opening;
         let answer = answer
             .map_err(|error| if is_open && !state.is_directory() { error.for_open_file() } else { error });
-        let (Reply::Node(node), ticket) = answer? else { return Err(Error::unexpected_reply()) };
-        self.adopt(inode, state, &node, ticket.sent);
-        Ok(node)
+        let (Reply::InodeInfo(info), ticket) = answer? else { return Err(Error::unexpected_reply()) };
+        self.adopt(inode, state, &info, ticket.sent);
+        Ok(info)
     }
 
-    pub fn adopt(&self, inode: &Arc<Inode>, state: &mut State, node: &Node, sent: Moment) -> bool {
-        let adopted = state.adopt(node, sent, inode.session.floor());
+    pub fn adopt(&self, inode: &Arc<Inode>, state: &mut State, info: &InodeInfo, sent: Moment) -> bool {
+        let adopted = state.adopt(info, sent, inode.session.floor());
         self.watch(inode, state);
         adopted
     }
@@ -90,7 +91,7 @@ impl Core {
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
-        then: Tenure,
+        then: AfterCommit,
     ) -> Result<Release> {
         inode.wait_while(state, |state| state.surrendering)?;
         state.surrendering = true;
@@ -100,7 +101,12 @@ impl Core {
         outcome.map(|()| Release { mode: true, ..state.release(inode.id) })
     }
 
-    fn finish_using(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, then: Tenure) -> Result<()> {
+    fn finish_using(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        then: AfterCommit,
+    ) -> Result<()> {
         inode.wait_while(state, |state| state.shared_writers > 0)?;
         inode.changed.wait_while_until(state, |state| state.readers > 0, Instant::now() + GRACE);
         if state.owner.is_some() {
@@ -111,7 +117,7 @@ impl Core {
         if state.shared.in_doubt {
             // Meta must fence the file, so it must hear of this before any ordinary release.
             let release = state.abandonment(inode.id);
-            state.tenure += 1;
+            state.lease_generation += 1;
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
         state.end_mode();
@@ -122,7 +128,7 @@ impl Core {
     pub fn offer(&self, inode: &Inode, names: bool, mode: bool) -> Option<Release> {
         let mut state = inode.state.lock();
         let names = names && state.names;
-        let mode = mode && state.mode == Mode::Cached && state.readers == 0 && !state.surrendering;
+        let mode = mode && state.mode == LeaseMode::Cached && state.readers == 0 && !state.surrendering;
         if names {
             self.cache.end_names(inode.id, &mut state);
         }
@@ -132,7 +138,7 @@ impl Core {
         (names || mode).then(|| Release { names, mode, ..state.release(inode.id) })
     }
 
-    pub fn heed(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
+    pub fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
         let (Notice::Recall(Recall { inode, .. })
         | Notice::Query { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
@@ -156,11 +162,11 @@ impl Core {
     fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, recall: Recall) {
         let mut state = inode.state.lock();
         if recall.mode {
-            let is_early = |state: &mut State| state.mode == Mode::None && state.acquirers > 0;
+            let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
-            finish_turn(&mut state);
+            finish_merging(&mut state);
             let was_owner = state.owner.is_some();
-            if self.surrender(inode, &mut state, Tenure::Release).is_err() {
+            if self.surrender(inode, &mut state, AfterCommit::Release).is_err() {
                 return;
             }
             if was_owner {
@@ -184,7 +190,7 @@ impl Core {
     }
 
     /// The session was silent past its lease, so others may have changed whatever it only read.
-    pub fn lapse(&self, inode: &Inode) {
+    pub fn expire_leases(&self, inode: &Inode) {
         let mut state = inode.state.lock();
         self.cache.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
@@ -193,16 +199,16 @@ impl Core {
     }
 
     /// The session has ended, and with it all that meta knew of this client. The volume may even have been restored.
-    pub fn expire(&self, volume: VolumeId) {
+    pub fn end_session(&self, volume: VolumeId) {
         for inode in self.cache.of(volume) {
             self.void(&inode, true);
             let mut state = inode.state.lock();
-            if !std::mem::take(&mut state.kept).is_empty() {
+            if !std::mem::take(&mut state.pending_appends).is_empty() {
                 state.faults.lose();
                 state.faults.note_dropped_writes();
             }
         }
-        self.rosters.lock().forget(volume);
+        self.name_filters.lock().forget(volume);
         self.cache.forget_grafts(volume);
     }
 

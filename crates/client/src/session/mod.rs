@@ -4,8 +4,10 @@
 //! whichever server the keeper last heard from, under one sequence number until it is answered, so a
 //! failover is a stall and a retry takes effect once.
 
+pub(crate) mod connect;
 mod discovery;
 mod keeper;
+mod lease;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,7 +40,7 @@ pub(crate) struct Session {
     /// Nodes with a lower serial were granted before the last join, and grant nothing.
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
-    holds_max: AtomicU32,
+    max_holds: AtomicU32,
     calls: Arc<Mutex<Calls>>,
 }
 
@@ -83,7 +85,7 @@ impl Session {
             valid_until: AtomicU64::new(0),
             expired_at: AtomicU64::new(0),
             floor: AtomicU64::new(0),
-            holds_max: AtomicU32::new(u32::MAX),
+            max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
         }
     }
@@ -113,8 +115,8 @@ impl Session {
         Serial(self.floor.load(Ordering::Acquire))
     }
 
-    pub fn holds_max(&self) -> usize {
-        self.holds_max.load(Ordering::Relaxed) as usize
+    pub fn max_holds(&self) -> usize {
+        self.max_holds.load(Ordering::Relaxed) as usize
     }
 
     /// The sequence number of the latest call.
@@ -167,7 +169,7 @@ impl Session {
 
     /// Gives rights back. It cannot fail in a way that matters: an ended session has no rights.
     pub fn release(&self, releases: &[Release]) {
-        for page in releases.chunks(meta::PAGE_ITEMS_MAX) {
+        for page in releases.chunks(meta::MAX_PAGE_ITEMS) {
             let _ = interrupt::shielded(|| self.call_releasing(page.to_vec(), Operation::Release));
         }
     }
@@ -227,7 +229,7 @@ impl Session {
         loop {
             let joined = await_leader(&mut links, may_abandon || !in_doubt).await?;
             if in_doubt && joined.client != call.client {
-                return Err(meta::Error::Expired.into());
+                return Err(meta::Error::SessionEnded.into());
             }
             (call.client, call.joined, call.settled) = (joined.client, joined.serial, self.settled());
             in_doubt = !changes_nothing;
@@ -246,10 +248,10 @@ fn changes_nothing(operation: &Operation) -> bool {
     matches!(
         operation,
         Lookup { .. }
-            | Walk { .. }
+            | LookupWithPrefetch { .. }
             | Acquire { .. }
             | Locate { .. }
-            | Allow { .. }
+            | RequestQuota { .. }
             | List { .. }
             | CheckNames { .. }
             | GetXattr { .. }
@@ -279,7 +281,7 @@ async fn attempt(
     interruptible: bool,
 ) -> Result<Option<meta::Response>> {
     use catena_wire::Error::{TooLarge, Unreadable};
-    use meta::Error::{Busy, Expired, NotLeader, Rejoin};
+    use meta::Error::{Busy, NotLeader, Rejoin, SessionEnded};
     let outcome = tokio::select! {
         biased;
         outcome = joined.caller.call(request, ATTEMPT_LIMIT) => outcome,
@@ -291,7 +293,7 @@ async fn attempt(
         Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
         // The keeper meets the same trouble, and deals with it. Even a rejection is waited out: an operator can
         // renew credentials or undo an upgrade, but cannot bring back buffered writes that an error dropped.
-        Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | Expired)) => {}
+        Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | SessionEnded)) => {}
         Ok(response) => return Ok(Some(response)),
     }
     let _ = timeout(retry_pause(request), links.changed()).await;

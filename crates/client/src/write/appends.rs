@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{Operation, Ordered, Reply, Serial, Unwritten};
+use catena_wire::meta::{Operation, Ordered, PendingAppend, Reply, Serial};
 use rustix::io::Errno;
 
-use super::direct_appends::DIRECT_BYTES_LEAST;
+use super::direct_appends::MIN_DIRECT_BYTES;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
@@ -22,12 +22,12 @@ use crate::session::Ticket;
 use crate::{Error, Result};
 
 /// Apart from write-behind's memory, which a checkpoint keeps full.
-pub(crate) const KEPT_BYTES_MAX: usize = 32 << 20;
+pub(crate) const MAX_PENDING_APPEND_BYTES: usize = 32 << 20;
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 256;
 
 #[derive(Default)]
-pub(crate) struct Kept(BTreeMap<Serial, Record>);
+pub(crate) struct PendingAppends(BTreeMap<Serial, Record>);
 
 #[derive(Clone)]
 pub(super) struct Record {
@@ -38,7 +38,7 @@ pub(super) struct Record {
     pub _credit: Option<Arc<Credit>>,
 }
 
-impl Kept {
+impl PendingAppends {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -47,8 +47,8 @@ impl Kept {
         self.0.values().next().map(|record| record.ticket.sent)
     }
 
-    pub fn unwritten(&self, inode: InodeId) -> impl Iterator<Item = Unwritten> {
-        self.0.iter().map(move |(&serial, record)| Unwritten {
+    pub fn unwritten(&self, inode: InodeId) -> impl Iterator<Item = PendingAppend> {
+        self.0.iter().map(move |(&serial, record)| PendingAppend {
             inode,
             sequence: record.ticket.sequence,
             serial,
@@ -80,7 +80,7 @@ impl Core {
         may_hurry: bool,
     ) -> Result<u64> {
         state.shared.last_used = Moment::now();
-        if bytes.len() >= DIRECT_BYTES_LEAST {
+        if bytes.len() >= MIN_DIRECT_BYTES {
             return self.append_directly(inode, state, bytes, may_hurry);
         }
         match may_hurry.then(|| self.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
@@ -110,7 +110,7 @@ impl Core {
         bytes: &[u8],
         credit: Arc<Credit>,
     ) -> Result<()> {
-        let oldest = state.kept.oldest();
+        let oldest = state.pending_appends.oldest();
         Guard::unlocked(state, || {
             let (bytes, ticket) = (Bytes::copy_from_slice(bytes), Arc::new(inode.session.ticket()));
             let record = Record { bytes: bytes.clone(), is_direct: false, ticket, _credit: Some(credit) };
@@ -137,25 +137,27 @@ impl Core {
         if as_of < inode.session.floor() {
             return false;
         }
-        state.kept.0.insert(serial, record.clone());
-        oldest.inspect(|&oldest| state.kept.forget(oldest.min(durable_below)..durable_below));
+        state.pending_appends.0.insert(serial, record.clone());
+        oldest.inspect(|&oldest| state.pending_appends.forget(oldest.min(durable_below)..durable_below));
         self.watch(inode, &state);
         true
     }
 
     /// Returns once every record that is kept now is durable, or has been added to the inode's faults.
     pub fn await_appends(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
-        let Some((oldest, &newest)) = state.kept.oldest().zip(state.kept.0.keys().next_back()) else {
+        let Some((oldest, &newest)) =
+            state.pending_appends.oldest().zip(state.pending_appends.0.keys().next_back())
+        else {
             return Ok(());
         };
         let operation = Operation::AwaitAppends { inode: inode.id, oldest };
         match Guard::unlocked(state, || inode.session.call(operation)) {
-            Ok(_) => state.kept.forget(oldest..=newest),
+            Ok(_) => state.pending_appends.forget(oldest..=newest),
             Err(error) if error.is_errno(Errno::INTR) => return Err(error),
             // Another call has found the same, and a handle that was opened since has lost nothing.
-            Err(_) if state.kept.oldest().is_none_or(|kept| kept > newest) => {}
+            Err(_) if state.pending_appends.oldest().is_none_or(|kept| kept > newest) => {}
             Err(error) => {
-                state.kept.forget(..);
+                state.pending_appends.forget(..);
                 super::owner::note_dropped_writes(inode, state, error);
             }
         }

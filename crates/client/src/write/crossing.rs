@@ -17,18 +17,20 @@ use crate::piece::{CHUNK, piece_of};
 
 impl State {
     /// For when meta has the owner's present size, or is about to be told it.
-    pub fn note_ending(&mut self) {
+    pub fn note_durable_eof(&mut self) {
         let size = self.attributes.size;
         let is_inside_chunk = !size.is_multiple_of(CHUNK) && self.layout.place(size / CHUNK).is_some();
         if let Some(owner) = self.owner.as_mut().filter(|_| is_inside_chunk) {
-            owner.endings.push(size);
+            owner.durable_eofs.push(size);
         }
     }
 
     /// The index of a chunk in which the loss of this host could cut a write to `range` in two.
     pub(super) fn crossed_chunk(&self, range: &Range<u64>) -> Option<u64> {
-        let mut endings = self.owner.iter().flat_map(|owner| &owner.endings);
-        endings.find(|&&ending| range.start < ending && ending < range.end).map(|ending| ending / CHUNK)
+        let mut durable_eofs = self.owner.iter().flat_map(|owner| &owner.durable_eofs);
+        durable_eofs
+            .find(|&&durable_eof| range.start < durable_eof && durable_eof < range.end)
+            .map(|durable_eof| durable_eof / CHUNK)
     }
 }
 
@@ -42,13 +44,16 @@ impl Core {
         range: &Range<u64>,
         credit: &mut Credit,
     ) -> Result<bool> {
-        let (tenure, epoch) = (state.tenure, state.mode.epoch().expect("the caller owns the file"));
+        let (lease_generation, epoch) =
+            (state.lease_generation, state.mode.epoch().expect("the caller owns the file"));
         let copy = |state: &mut Guard<'_>| match state.crossed_chunk(range) {
-            Some(index) if state.tenure == tenure => self.copy_chunk(inode, state, epoch, index, credit),
+            Some(index) if state.lease_generation == lease_generation => {
+                self.copy_chunk(inode, state, epoch, index, credit)
+            }
             _ => Ok(true),
         };
         let outcome = self.with_drained(inode, state, copy)?;
-        if state.tenure != tenure {
+        if state.lease_generation != lease_generation {
             return Ok(false);
         }
         let is_ready = outcome.transpose()? == Some(true);
@@ -67,20 +72,20 @@ impl Core {
         index: u64,
         credit: &mut Credit,
     ) -> Result<bool> {
-        let (tenure, place) = (state.tenure, state.layout.place(index));
+        let (lease_generation, place) = (state.lease_generation, state.layout.place(index));
         if place.is_some_and(|place| place.generation == epoch.0) {
             return Ok(false);
         }
         let piece = piece_of(&(0..state.attributes.size), index);
         let mut bytes = Buffer::new(piece.length as usize);
         Guard::unlocked(state, || self.fetch_as_writer(inode.id, piece, place, &mut bytes))?;
-        if state.tenure != tenure {
+        if state.lease_generation != lease_generation {
             return Ok(false);
         }
         // The copy is no new chunk to the file.
         let allocated_bytes = state.attributes.allocated_bytes;
         state.layout.unbind(index..index + 1);
-        state.owner.iter_mut().for_each(|owner| owner.endings.clear());
+        state.owner.iter_mut().for_each(|owner| owner.durable_eofs.clear());
         self.buffer(inode, state, piece, &bytes, credit);
         state.attributes.allocated_bytes = allocated_bytes;
         Ok(true)

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
-use catena_wire::meta::{Filled, Operation, Placement, Reply, Serial};
+use catena_wire::meta::{Operation, Placement, PlacementOutcome, Reply, Serial};
 use rustix::io::Errno;
 
 use super::appends::Record;
@@ -26,20 +26,20 @@ use crate::piece::{Piece, pieces};
 use crate::{Error, Result, interrupt};
 
 /// Shorter records go through meta, which writes them in batches.
-pub(super) const DIRECT_BYTES_LEAST: usize = 512 << 10;
+pub(super) const MIN_DIRECT_BYTES: usize = 512 << 10;
 /// The memory for direct records whose calls have returned. More would only lengthen the wait of a `stat`, and the work
 /// that is repeated after a failover.
-pub(crate) const DIRECT_KEPT_BYTES_MAX: usize = 16 << 20;
+pub(crate) const MAX_PENDING_DIRECT_BYTES: usize = 16 << 20;
 /// One for each record in progress.
 pub(crate) const APPEND_THREADS: usize = 256;
 
 const STRIPE_WIDTH: usize = 64;
-const STRIPE_AGE_MAX: Duration = Duration::from_millis(500);
+const MAX_STRIPE_AGE: Duration = Duration::from_millis(500);
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 /// Longer than a chain's failover. Giving up makes every appender of the file write its records again.
-const NEW_CHUNK_PATIENCE: Duration = Duration::from_secs(3);
+const NEW_CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The next placement may be on other chains, so a record is lost only when this many have been refused.
-const REFUSALS_MAX: u32 = 3;
+const MAX_REFUSALS: u32 = 3;
 
 /// One record, on its thread.
 struct DirectAppend {
@@ -66,7 +66,7 @@ impl Core {
         let credit = self.credit_for_direct(inode, state, bytes.len())?;
         // It must not land if one of its writer's earlier records has been lost meanwhile.
         state.faults.check_writes_since(&faults)?;
-        let (oldest, may_hurry) = (state.kept.oldest(), may_hurry && credit.is_some());
+        let (oldest, may_hurry) = (state.pending_appends.oldest(), may_hurry && credit.is_some());
         let outcome = Guard::unlocked(state, || {
             let ticket = Arc::new(inode.session.ticket());
             let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
@@ -88,7 +88,7 @@ impl Core {
     ) -> Result<Option<Credit>> {
         loop {
             let credit = self.direct_append_budget.try_take(bytes);
-            if credit.is_some() || !state.kept.has_direct() {
+            if credit.is_some() || !state.pending_appends.has_direct() {
                 return Ok(credit);
             }
             interrupt::wait(&inode.changed, state)?;
@@ -115,7 +115,7 @@ impl DirectAppend {
         let Self { inode, record, progress, .. } = self;
         drop(record);
         if let Ok((serial, _)) = outcome {
-            inode.state.lock().kept.forget(serial..=serial);
+            inode.state.lock().pending_appends.forget(serial..=serial);
             inode.changed.notify_all();
         }
         let _ = progress.send(outcome.map(|(_, offset)| Some(offset)));
@@ -155,21 +155,23 @@ impl DirectAppend {
         }
     }
 
-    fn fill(&self, placement: &Placement, refusals: &mut u32) -> Filled {
+    fn fill(&self, placement: &Placement, refusals: &mut u32) -> PlacementOutcome {
         let (bytes, offset) = (&self.record.bytes, placement.offset);
         let pieces = Vec::from_iter(pieces(offset..offset + bytes.len() as u64));
         let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)));
         let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
             let is_poor = |chain| !self.core.chunks.looks_healthy(chain);
-            return Filled::Written { has_poor_chain: placement.chunks.chains().into_iter().any(is_poor) };
+            return PlacementOutcome::Written {
+                has_unhealthy_chain: placement.chunks.chains().into_iter().any(is_poor),
+            };
         };
         let is_refusal = !error.is_errno(Errno::INTR) && !error.is_refusal(&Refusal::Fenced);
         *refusals += u32::from(is_refusal);
-        if !is_refusal || *refusals < REFUSALS_MAX {
-            return Filled::GivenUp;
+        if !is_refusal || *refusals < MAX_REFUSALS {
+            return PlacementOutcome::GivenUp;
         }
         tracing::warn!(inode = %self.inode.id, %error, "cannot write an appended record");
-        Filled::Refused { is_full: error.is_errno(Errno::NOSPC) }
+        PlacementOutcome::Refused { is_full: error.is_errno(Errno::NOSPC) }
     }
 
     /// Fails with `EINTR` if a new chunk would be better off on another chain.
@@ -179,13 +181,14 @@ impl DirectAppend {
         let create = placement.bound.place(piece.index) != Some(place);
         let patch = Patch::overwrite(piece.offset, piece.length);
         let operation = catena_types::Operation::Patch { patch, create };
-        let (chunk, payload) = (place.chunk(self.inode.id, piece.index), Payload::seal(piece.offset, bytes));
+        let (chunk, payload) =
+            (place.chunk(self.inode.id, piece.index), Payload::checksummed(piece.offset, bytes));
         let began = Instant::now();
-        let gives_up = || create && began.elapsed() >= NEW_CHUNK_PATIENCE && self.is_down(place.chain);
-        self.core.patiently_unless(&gives_up, |patience| {
+        let gives_up = || create && began.elapsed() >= NEW_CHUNK_TIMEOUT && self.is_down(place.chain);
+        self.core.interruptibly_unless(&gives_up, |deadline| {
             self.core
                 .chunks
-                .write(place.chain, chunk, placement.epoch, operation, &payload, patience)
+                .write(place.chain, chunk, placement.epoch, operation, &payload, deadline)
                 .map(drop)
         })
     }
@@ -198,7 +201,7 @@ impl DirectAppend {
     /// Drawing a stripe costs more than writing a record of 1 MiB, so a recent one is offered again.
     fn offer_stripe(&self, must_be_new: bool) -> Result<Stripe> {
         let recent = self.core.append_stripe.lock().clone();
-        match recent.filter(|(drawn, _)| !must_be_new && Moment::now() - *drawn < STRIPE_AGE_MAX) {
+        match recent.filter(|(drawn, _)| !must_be_new && Moment::now() - *drawn < MAX_STRIPE_AGE) {
             Some((_, stripe)) => Ok(stripe),
             None => {
                 let stripe = self.draw_stripe()?;

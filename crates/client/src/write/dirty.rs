@@ -10,7 +10,7 @@ use catena_types::{Buffer, CHUNK_BYTES};
 
 use crate::budget::Credit;
 
-const SMALLEST_WINDOW_BYTES: u32 = 16 << 10;
+const MIN_WINDOW_BYTES: u32 = 16 << 10;
 /// Growing by this factor costs at most a third of a chunk in extra copying.
 const GROWTH: u32 = 4;
 
@@ -27,7 +27,7 @@ impl Dirty {
     /// Takes at most a chunk's worth from `credit`, as does [`Dirty::write`]. A writer that is `streaming`
     /// is expected to fill the chunk, and gets room for all of it at once.
     pub fn new(offset: u32, bytes: &[u8], streaming: bool, credit: &mut Credit) -> Self {
-        let least = if streaming { CHUNK_BYTES } else { SMALLEST_WINDOW_BYTES };
+        let least = if streaming { CHUNK_BYTES } else { MIN_WINDOW_BYTES };
         let mut dirty = Self::covering(span(offset, bytes.len()), least, credit);
         dirty.store(offset, bytes);
         dirty

@@ -77,30 +77,30 @@ impl Core {
                 piece,
                 piece.in_chunk().end == CHUNK_BYTES || piece.start() + u64::from(piece.length) == size,
             );
-            self.patiently(|patience| {
-                self.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, patience)
+            self.interruptibly(|deadline| {
+                self.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, deadline)
             })
         };
         // A patch that fails may still land, so the file must be fenced before anyone else has it. That costs
         // every unsynced write, whoever made it, so a signal is heeded only between patches.
         layout.places().try_for_each(|chunk| {
             interrupt::check()?;
-            note_clearing(state);
+            note_punch(state);
             let outcome = Guard::unlocked(state, || interrupt::shielded(|| clear(chunk)));
-            note_clearing(state);
+            note_punch(state);
             outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
         })
     }
 }
 
-fn note_clearing(state: &mut State) {
-    state.owner.iter_mut().for_each(|owner| owner.clearings += 1);
+fn note_punch(state: &mut State) {
+    state.owner.iter_mut().for_each(|owner| owner.punches += 1);
 }
 
 fn zeros(piece: Piece, reaches_end: bool) -> (Patch, Payload) {
     if reaches_end {
         return (Patch { keep: piece.offset, ..Patch::EMPTY }, Payload::default());
     }
-    let payload = Payload::seal(piece.offset, vec![0; piece.length as usize].into());
+    let payload = Payload::checksummed(piece.offset, vec![0; piece.length as usize].into());
     (Patch::overwrite(piece.offset, piece.length), payload)
 }

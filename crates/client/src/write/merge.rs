@@ -11,7 +11,7 @@ use catena_types::{Buffer, Moment};
 use catena_wire::meta::Want;
 use rustix::io::Errno;
 
-use super::{Owner, STEP_BYTES_MAX, allowance, owner, range_of};
+use super::{MAX_STEP_BYTES, Owner, owner, quota, range_of};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::file::OpenFile;
@@ -25,7 +25,7 @@ const YIELD: Duration = Duration::from_millis(10);
 
 /// How long a recall lets a stream of write-backs go on. The kernel sends dropped pages one at a time, and a handover for
 /// each would cost a hundred times the page.
-const TURN: Duration = Duration::from_millis(25);
+const MERGE_TIME_SLICE: Duration = Duration::from_millis(25);
 /// A stream has ended once it has paused for this long.
 const PAUSE: Duration = Duration::from_millis(1);
 
@@ -38,7 +38,7 @@ impl Client {
     ///
     /// The stores have returned long ago and no program sees this call's result, so a failure counts as dropped writes.
     pub fn write_back(&self, handle: Handle, offset: u64, length: usize, merge: Merge) -> Result<()> {
-        if length > STEP_BYTES_MAX {
+        if length > MAX_STEP_BYTES {
             return Err(Errno::INVAL.into());
         }
         let file = self.core.handles.writable(handle)?;
@@ -52,8 +52,8 @@ impl Client {
 }
 
 /// Call before obeying a recall.
-pub(crate) fn finish_turn(state: &mut Guard<'_>) {
-    let deadline = Moment::now() + TURN;
+pub(crate) fn finish_merging(state: &mut Guard<'_>) {
+    let deadline = Moment::now() + MERGE_TIME_SLICE;
     let is_streaming = |owner: &Owner| Moment::now() < deadline.min(owner.merged + PAUSE);
     while state.owner.as_deref().is_some_and(is_streaming) {
         Guard::unlocked(state, || std::thread::sleep(PAUSE));
@@ -86,10 +86,10 @@ impl Core {
                 return Ok(());
             } else if is_busy(state) {
                 inode.wait_while(state, is_busy)?;
-            } else if !state.kept.is_empty() {
+            } else if !state.pending_appends.is_empty() {
                 self.await_appends(inode, state)?;
-            } else if let Some(allocated_bytes) = state.lacking_allowance(&range) {
-                allowance::ask(inode, state, allocated_bytes)?;
+            } else if let Some(allocated_bytes) = state.missing_quota(&range) {
+                quota::ask(inode, state, allocated_bytes)?;
             } else if let Some(mut credit) = self.credit_for(file, state, &mut reserved, &range, 0)?
                 && let Some(merged) = self.read_and_merge(file, state, &range, merge)?
             {
@@ -109,7 +109,7 @@ impl Core {
         range: &Range<u64>,
         merge: Merge,
     ) -> Result<Option<Buffer>> {
-        let (inode, tenure) = (&file.inode, state.tenure);
+        let (inode, lease_generation) = (&file.inode, state.lease_generation);
         let owner = state.owner.as_mut().expect("the caller owns the file");
         (owner.is_committing, owner.is_draining) = (true, true);
         owner.merged = Moment::now();
@@ -123,7 +123,7 @@ impl Core {
             owner.merged = Moment::now();
         }
         inode.changed.notify_all();
-        let is_current = state.tenure == tenure && inode.session.is_valid();
+        let is_current = state.lease_generation == lease_generation && inode.session.is_valid();
         is_current.then(|| outcome.map(|()| bytes)).transpose()
     }
 }

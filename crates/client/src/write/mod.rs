@@ -4,18 +4,17 @@
 //! by a commit. A [`shared`] file is written through, except in the [`ranges`] that a writer has leased. Meta decides
 //! which, and may change its mind between any two calls.
 
-mod allowance;
 mod appends;
 mod crossing;
 mod direct_appends;
 mod dirty;
-mod gift;
 mod holes;
 mod merge;
 pub mod outbox;
 mod owner;
 mod placement;
 mod proposal;
+mod quota;
 pub mod race;
 mod ranges;
 mod relay;
@@ -23,27 +22,28 @@ mod send;
 mod shared;
 mod stalls;
 mod streams;
+mod zero_copy;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) use appends::{KEPT_BYTES_MAX, Kept};
-use catena_types::{CHUNK_BYTES, FILE_BYTES_MAX};
+pub(crate) use appends::{MAX_PENDING_APPEND_BYTES, PendingAppends};
+use catena_types::{CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Want};
-pub(crate) use direct_appends::{APPEND_THREADS, DIRECT_KEPT_BYTES_MAX};
-pub use gift::Gift;
-pub(crate) use merge::finish_turn;
+pub(crate) use direct_appends::{APPEND_THREADS, MAX_PENDING_DIRECT_BYTES};
+pub(crate) use merge::finish_merging;
 pub(crate) use owner::Owner;
-pub use placement::{Excuse, Hedging};
+pub use placement::{Exemption, Hedging};
 pub(crate) use ranges::RangeLeases;
-pub(crate) use relay::RELAYED_CHUNKS_MAX;
+pub(crate) use relay::MAX_RELAYED_CHUNKS;
 use rustix::io::Errno;
 pub(crate) use send::{Overwrites, SENDERS};
 pub(crate) use streams::Streams;
+pub use zero_copy::ZeroCopyBuffer;
 
-use self::gift::Uncopied;
 use self::ranges::LeaseRequests;
 use self::shared::Progress;
+use self::zero_copy::Uncopied;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::file::OpenFile;
@@ -52,9 +52,9 @@ use crate::piece::{CHUNK, indexes};
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// A longer call is made as several, cut at the boundaries of chunks.
-const STEP_BYTES_MAX: usize = 16 << 20;
+const MAX_STEP_BYTES: usize = 16 << 20;
 /// Room for the longest step, beside the chunk that an earlier one left unfinished.
-pub(crate) const LEAST_BUDGET_BYTES: usize = 2 * STEP_BYTES_MAX;
+pub(crate) const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 
 #[derive(Clone, Copy)]
 enum Position<'caller> {
@@ -62,8 +62,8 @@ enum Position<'caller> {
     End,
     /// The end, for a caller that need not learn where that is.
     AnyEnd,
-    Aimed(Aim<'caller>),
-    /// Only over a gap or past the end. An owner last `checked` that at this tenure and this size of the file.
+    FromKernel(KernelOffset<'caller>),
+    /// Only over a gap or past the end. An owner last `checked` that at this lease generation and this size of the file.
     Blank {
         offset: u64,
         checked: Option<(u64, u64)>,
@@ -73,7 +73,9 @@ enum Position<'caller> {
 impl Position<'_> {
     fn offset(self) -> Option<u64> {
         match self {
-            Self::At(offset) | Self::Aimed(Aim { offset, .. }) | Self::Blank { offset, .. } => Some(offset),
+            Self::At(offset) | Self::FromKernel(KernelOffset { offset, .. }) | Self::Blank { offset, .. } => {
+                Some(offset)
+            }
             Self::End | Self::AnyEnd => None,
         }
     }
@@ -82,16 +84,16 @@ impl Position<'_> {
 /// Where a kernel wants a write. It gives an append the size that it last saw for an offset, and does not
 /// always say that it is one.
 #[derive(Clone, Copy)]
-pub struct Aim<'caller> {
+pub struct KernelOffset<'caller> {
     pub offset: u64,
     /// `None` if the write cannot be an append. Otherwise, the size of the file at which `offset` is right either way.
     pub expected_size: Option<u64>,
     /// Finds out, at some cost. Not called where the answer is known or makes no difference.
-    pub meaning: &'caller dyn Fn() -> Meaning,
+    pub write_kind: &'caller dyn Fn() -> WriteKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Meaning {
+pub enum WriteKind {
     Offset,
     Append,
     /// It goes to its offset if it replaces nothing there but the zeros of a gap, and otherwise fails with `EAGAIN`.
@@ -100,15 +102,15 @@ pub enum Meaning {
 
 /// What a caller offers so that a write which is only going to be buffered takes less of its time.
 #[derive(Clone, Copy, Default)]
-pub struct Shortcuts<'caller> {
+pub struct WriteOptions<'caller> {
     /// Called before the bytes are copied: from then on the write cannot fail, and every other call sees it. The
     /// file is locked meanwhile, so this must be quick and must not call back.
     pub accepted: Option<&'caller dyn Fn()>,
     /// The write's bytes must lie within it.
-    pub gift: Option<&'caller Gift>,
+    pub zero_copy: Option<&'caller ZeroCopyBuffer>,
 }
 
-impl Aim<'_> {
+impl KernelOffset<'_> {
     /// Whether the offset is right whatever was meant. Only an owner knows the size for certain.
     fn is_certain(&self, state: &State) -> bool {
         self.expected_size.is_none_or(|size| state.owner.is_some() && size == state.attributes.size)
@@ -121,10 +123,10 @@ impl Client {
         self.change(handle, |file| {
             let mut range = range_of(offset, bytes.len() as u64)?;
             while !range.is_empty() {
-                let longest = range.start + STEP_BYTES_MAX as u64;
+                let longest = range.start + MAX_STEP_BYTES as u64;
                 let end = if range.end <= longest { range.end } else { longest / CHUNK * CHUNK };
                 let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                self.core.write(file, Position::At(range.start), step, Shortcuts::default())?;
+                self.core.write(file, Position::At(range.start), step, WriteOptions::default())?;
                 range.start = end;
             }
             Ok(())
@@ -135,16 +137,16 @@ impl Client {
     pub fn write_for_kernel(
         &self,
         handle: Handle,
-        aim: Aim,
+        kernel_offset: KernelOffset,
         bytes: &[u8],
-        mut shortcuts: Shortcuts,
+        mut write_options: WriteOptions,
     ) -> Result<()> {
-        if bytes.len() > STEP_BYTES_MAX {
+        if bytes.len() > MAX_STEP_BYTES {
             return Err(Errno::INVAL.into());
         }
         self.change(handle, |file| {
-            shortcuts.accepted.take_if(|_| file.options.sync);
-            self.core.write(file, Position::Aimed(aim), bytes, shortcuts).map(drop)
+            write_options.accepted.take_if(|_| file.options.sync);
+            self.core.write(file, Position::FromKernel(kernel_offset), bytes, write_options).map(drop)
         })
     }
 
@@ -152,11 +154,11 @@ impl Client {
     /// whoever else appends.
     pub fn append(&self, handle: Handle, bytes: &[u8]) -> Result<u64> {
         self.change(handle, |file| {
-            let mut steps = bytes.chunks(STEP_BYTES_MAX);
+            let mut steps = bytes.chunks(MAX_STEP_BYTES);
             let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
-            let offset = self.core.write(file, Position::End, first, Shortcuts::default())?;
+            let offset = self.core.write(file, Position::End, first, WriteOptions::default())?;
             steps.try_for_each(|step| {
-                self.core.write(file, Position::End, step, Shortcuts::default()).map(drop)
+                self.core.write(file, Position::End, step, WriteOptions::default()).map(drop)
             })?;
             Ok(offset)
         })
@@ -180,7 +182,7 @@ impl Client {
 }
 
 fn range_of(offset: u64, length: u64) -> Result<Range<u64>> {
-    let end = offset.checked_add(length).filter(|&end| end <= FILE_BYTES_MAX).ok_or(Errno::FBIG)?;
+    let end = offset.checked_add(length).filter(|&end| end <= MAX_FILE_BYTES).ok_or(Errno::FBIG)?;
     Ok(offset..end)
 }
 
@@ -189,7 +191,7 @@ struct Write<'caller> {
     file: &'caller OpenFile,
     position: Position<'caller>,
     bytes: &'caller [u8],
-    shortcuts: Shortcuts<'caller>,
+    write_options: WriteOptions<'caller>,
     want: Want,
     credit: Option<Credit>,
     progress: Progress,
@@ -213,7 +215,7 @@ impl Core {
         file: &OpenFile,
         position: Position,
         bytes: &[u8],
-        shortcuts: Shortcuts,
+        write_options: WriteOptions,
     ) -> Result<u64> {
         let state = &mut file.inode.state.lock();
         let progress = Progress::default();
@@ -221,7 +223,7 @@ impl Core {
             file,
             position,
             bytes,
-            shortcuts,
+            write_options,
             want: ranges::want_for(position.offset(), bytes.len(), state.attributes.allocated_bytes),
             credit: None,
             progress,
@@ -232,11 +234,11 @@ impl Core {
             file.check_writes(state)?;
             let position = write.position;
             let offset = match position {
-                Position::Aimed(aim) if !aim.is_certain(state) => {
-                    write.position = match Guard::unlocked(state, aim.meaning) {
-                        Meaning::Offset => Position::At(aim.offset),
-                        Meaning::Append => Position::AnyEnd,
-                        Meaning::Unknown => Position::Blank { offset: aim.offset, checked: None },
+                Position::FromKernel(kernel_offset) if !kernel_offset.is_certain(state) => {
+                    write.position = match Guard::unlocked(state, kernel_offset.write_kind) {
+                        WriteKind::Offset => Position::At(kernel_offset.offset),
+                        WriteKind::Append => Position::AnyEnd,
+                        WriteKind::Unknown => Position::Blank { offset: kernel_offset.offset, checked: None },
                     };
                     None
                 }
@@ -244,7 +246,8 @@ impl Core {
                     self.attempt_as_sharer(state, &mut write)?
                 }
                 Position::Blank { offset, checked }
-                    if checked != Some((state.tenure, state.attributes.size)) || state.owner.is_none() =>
+                    if checked != Some((state.lease_generation, state.attributes.size))
+                        || state.owner.is_none() =>
                 {
                     self.check_blank(state, &mut write, offset)?;
                     None
@@ -262,7 +265,7 @@ impl Core {
     /// there between the check and the write.
     fn check_blank(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write, offset: u64) -> Result<()> {
         let (size, is_owner) = (state.attributes.size, state.owner.is_some());
-        let checked = is_owner.then_some((state.tenure, size));
+        let checked = is_owner.then_some((state.lease_generation, size));
         // Zeros that lie above every gap were written by someone, so they are data.
         let replaced_end = size.min(offset.saturating_add(write.bytes.len() as u64));
         if is_owner && offset < size && replaced_end > state.attributes.gaps_end {
@@ -304,19 +307,22 @@ impl Core {
             return Ok(None);
         }
         // Nothing may land after an append that was lost.
-        if !state.kept.is_empty() {
+        if !state.pending_appends.is_empty() {
             self.await_appends(inode, state)?;
             return Ok(None);
         }
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
-        if let Some(allocated_bytes) = state.lacking_allowance(&range) {
-            allowance::ask(inode, state, allocated_bytes)?;
+        if let Some(allocated_bytes) = state.missing_quota(&range) {
+            quota::ask(inode, state, allocated_bytes)?;
             return Ok(None);
         }
         let crosses = state.crossed_chunk(&range).is_some();
-        let uncopied =
-            write.shortcuts.gift.filter(|_| !crosses).and_then(|gift| gift.uncopied(state, &range));
+        let uncopied = write
+            .write_options
+            .zero_copy
+            .filter(|_| !crosses)
+            .and_then(|zero_copy| zero_copy.uncopied(state, &range));
         let surplus_bytes =
             if crosses { CHUNK as usize } else { uncopied.as_ref().map_or(0, Uncopied::surplus_bytes) };
         let Some(mut credit) =
@@ -331,7 +337,7 @@ impl Core {
         {
             return Ok(None);
         }
-        write.shortcuts.accepted.inspect(|accepted| accepted());
+        write.write_options.accepted.inspect(|accepted| accepted());
         let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];
@@ -376,10 +382,10 @@ impl Core {
 /// soon has more.
 fn is_small_write(state: &mut State, range: &Range<u64>) -> bool {
     let behind = state.write_behind();
-    let slots = behind.iter().flat_map(|behind| behind.outbox.slots.values());
-    let buffered = slots.map(|slot| {
-        slot.dirty.as_ref().map_or(0, |it| it.memory_bytes())
-            + slot.sending.as_ref().map_or(0, |it| it.memory_bytes())
+    let buffers = behind.iter().flat_map(|behind| behind.outbox.buffers.values());
+    let buffered = buffers.map(|buffer| {
+        buffer.dirty.as_ref().map_or(0, |it| it.memory_bytes())
+            + buffer.sending.as_ref().map_or(0, |it| it.memory_bytes())
     });
     buffered.sum::<usize>() + (range.end - range.start) as usize <= send::SMALL_WRITE_BYTES
 }

@@ -16,13 +16,13 @@ use catena_types::{ChainId, Epoch, Layout, Place};
 use super::race::Placed;
 
 pub struct Outbox<Dirty, Frozen> {
-    pub slots: BTreeMap<u64, Slot<Dirty, Frozen>>,
+    pub buffers: BTreeMap<u64, ChunkBuffer<Dirty, Frozen>>,
     bound: Layout,
     discarded: Vec<(u64, ChainId)>,
 }
 
 /// A chunk with something in progress.
-pub struct Slot<Dirty, Frozen> {
+pub struct ChunkBuffer<Dirty, Frozen> {
     pub dirty: Option<Dirty>,
     /// The dirty bytes should be sent as soon as they may.
     pub is_due: bool,
@@ -32,17 +32,17 @@ pub struct Slot<Dirty, Frozen> {
 
 impl<Dirty, Frozen> Default for Outbox<Dirty, Frozen> {
     fn default() -> Self {
-        Self { slots: BTreeMap::new(), bound: Layout::default(), discarded: Vec::new() }
+        Self { buffers: BTreeMap::new(), bound: Layout::default(), discarded: Vec::new() }
     }
 }
 
-impl<Dirty, Frozen> Default for Slot<Dirty, Frozen> {
+impl<Dirty, Frozen> Default for ChunkBuffer<Dirty, Frozen> {
     fn default() -> Self {
         Self { dirty: None, is_due: false, sending: None, readers: 0 }
     }
 }
 
-impl<Dirty, Frozen> Slot<Dirty, Frozen> {
+impl<Dirty, Frozen> ChunkBuffer<Dirty, Frozen> {
     pub fn has_writes(&self) -> bool {
         self.dirty.is_some() || self.sending.is_some()
     }
@@ -51,26 +51,27 @@ impl<Dirty, Frozen> Slot<Dirty, Frozen> {
 impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
     /// The bytes of the chunk's next send, if that is due and may begin. A chunk that is at rest is forgotten.
     pub fn begin_send(&mut self, index: u64, freeze: impl FnOnce(Dirty) -> Frozen) -> Option<Frozen> {
-        let slot = self.slots.get_mut(&index).filter(|slot| slot.readers == 0)?;
-        if !slot.has_writes() {
-            self.slots.remove(&index);
+        let buffer = self.buffers.get_mut(&index).filter(|buffer| buffer.readers == 0)?;
+        if !buffer.has_writes() {
+            self.buffers.remove(&index);
             return None;
         }
-        let may_begin = slot.is_due && (slot.sending.is_none() || Bug::OverwriteOvertakesRace.is_on());
-        let frozen = freeze(slot.dirty.take_if(|_| may_begin)?);
-        (slot.sending, slot.is_due) = (Some(frozen.clone()), false);
+        let may_begin = buffer.is_due && (buffer.sending.is_none() || Bug::OverwriteOvertakesRace.is_on());
+        let frozen = freeze(buffer.dirty.take_if(|_| may_begin)?);
+        (buffer.sending, buffer.is_due) = (Some(frozen.clone()), false);
         Some(frozen)
     }
 
     /// Begins a send of bytes that were never dirty, for a chunk that is at rest.
     pub fn begin_first_send(&mut self, index: u64, frozen: Frozen) {
-        let earlier = self.slots.insert(index, Slot { sending: Some(frozen), ..Slot::default() });
+        let earlier =
+            self.buffers.insert(index, ChunkBuffer { sending: Some(frozen), ..ChunkBuffer::default() });
         assert!(earlier.is_none(), "chunk {index} is in use");
     }
 
     /// `placed` says where the chunk went, if it is a new one. It enters the owner's `layout` at once.
     pub fn end_send(&mut self, index: u64, placed: Option<Placed>, layout: &mut Layout) {
-        self.slots.entry(index).or_default().sending = None;
+        self.buffers.entry(index).or_default().sending = None;
         if let Some(Placed { run, losers }) = placed {
             let losers = losers.into_iter().filter(|_| !Bug::LoserUnreported.is_on());
             self.discarded.extend(losers.map(|chain| (index, chain)));
@@ -85,44 +86,45 @@ impl<Dirty, Frozen: Clone> Outbox<Dirty, Frozen> {
     }
 
     pub fn make_due(&mut self, indexes: Range<u64>) -> Vec<u64> {
-        let make_due = |(&index, slot): (&u64, &mut Slot<Dirty, Frozen>)| {
-            slot.is_due = slot.dirty.is_some();
+        let make_due = |(&index, buffer): (&u64, &mut ChunkBuffer<Dirty, Frozen>)| {
+            buffer.is_due = buffer.dirty.is_some();
             index
         };
-        self.slots.range_mut(indexes).map(make_due).collect()
+        self.buffers.range_mut(indexes).map(make_due).collect()
     }
 
     /// Whether the file's first chunk is dirty, and nothing else is in progress.
     pub fn has_only_first_chunk(&self) -> bool {
-        let is_waiting = |slot: &Slot<Dirty, Frozen>| slot.dirty.is_some() && slot.sending.is_none();
-        self.slots.len() == 1 && self.slots.get(&0).is_some_and(is_waiting)
+        let is_waiting =
+            |buffer: &ChunkBuffer<Dirty, Frozen>| buffer.dirty.is_some() && buffer.sending.is_none();
+        self.buffers.len() == 1 && self.buffers.get(&0).is_some_and(is_waiting)
     }
 
     pub fn drop_dirty(&mut self) {
-        self.slots.values_mut().for_each(|slot| (slot.dirty, slot.is_due) = (None, false));
+        self.buffers.values_mut().for_each(|buffer| (buffer.dirty, buffer.is_due) = (None, false));
     }
 
     /// Only then may a commit be cut: its size would otherwise cover bytes that are on no chain.
     pub fn is_drained(&self) -> bool {
         if Bug::SizeBeforeChunks.is_on() {
-            return self.slots.values().all(|slot| slot.dirty.is_none());
+            return self.buffers.values().all(|buffer| buffer.dirty.is_none());
         }
-        !self.slots.values().any(Slot::has_writes)
+        !self.buffers.values().any(ChunkBuffer::has_writes)
     }
 
     pub fn is_drained_within(&self, indexes: &Range<u64>) -> bool {
-        !self.slots.range(indexes.clone()).any(|(_, slot)| slot.has_writes())
+        !self.buffers.range(indexes.clone()).any(|(_, buffer)| buffer.has_writes())
     }
 
-    /// As [`Self::cut`], for only these chunks.
-    pub fn cut_within(&mut self, indexes: &Range<u64>) -> (Layout, Vec<(u64, ChainId)>) {
+    /// As [`Self::seal`], for only these chunks.
+    pub fn seal_within(&mut self, indexes: &Range<u64>) -> (Layout, Vec<(u64, ChainId)>) {
         let bound = self.bound.slice(indexes.clone());
         self.bound.unbind(indexes.clone());
         (bound, self.discarded.extract_if(.., |(index, _)| indexes.contains(index)).collect())
     }
 
     /// The chunks created since the last cut, and the copies that lost.
-    pub fn cut(&mut self) -> (Layout, Vec<(u64, ChainId)>) {
+    pub fn seal(&mut self) -> (Layout, Vec<(u64, ChainId)>) {
         (std::mem::take(&mut self.bound), std::mem::take(&mut self.discarded))
     }
 }

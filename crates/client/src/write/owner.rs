@@ -13,11 +13,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use catena_types::{Epoch, Layout, Moment, Refusal};
-use catena_wire::meta::{self, Commit, Mode, Operation, Reply, SetTime, Tenure, Timestamp};
+use catena_wire::meta::{self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp};
 use parking_lot::Mutex;
 
 use super::dirty::{Dirty, Frozen, View};
-use super::outbox::{Outbox, Slot};
+use super::outbox::{ChunkBuffer, Outbox};
 use super::placement::Striping;
 use crate::budget::Credit;
 use crate::client::Core;
@@ -29,7 +29,7 @@ pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
     /// The allocated size up to which it may grow the file without asking.
-    pub(super) allowance: u64,
+    pub(super) quota_grant: u64,
     pub(super) sends: Arc<Sends>,
     pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
     /// When writing began, since the last commit.
@@ -44,9 +44,9 @@ pub(crate) struct Owner {
     /// When a mapping's pages were last [merged](super::merge).
     pub(super) merged: Moment,
     /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
-    pub(super) clearings: u64,
+    pub(super) punches: u64,
     /// The sizes inside a chunk that the file may be [cut back to](super::crossing): two while a commit is on its way.
-    pub(super) endings: Vec<u64>,
+    pub(super) durable_eofs: Vec<u64>,
 }
 
 /// What a file's sends share without the inode's lock.
@@ -56,7 +56,7 @@ pub(super) struct Sends {
     pub striping: Mutex<Striping>,
 }
 
-impl Slot<Dirty, Arc<Frozen>> {
+impl ChunkBuffer<Dirty, Arc<Frozen>> {
     /// Oldest first.
     fn views(&self) -> impl Iterator<Item = View<'_>> {
         self.sending.iter().map(|frozen| frozen.view()).chain(self.dirty.iter().map(Dirty::view))
@@ -64,11 +64,11 @@ impl Slot<Dirty, Arc<Frozen>> {
 }
 
 impl Owner {
-    pub fn new(epoch: Epoch, allowance: u64) -> Self {
+    pub fn new(epoch: Epoch, quota_grant: u64) -> Self {
         Self {
             epoch,
             since: Moment::now(),
-            allowance,
+            quota_grant,
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
@@ -78,8 +78,8 @@ impl Owner {
             is_draining: false,
             has_failed: false,
             merged: Moment::ZERO,
-            clearings: 0,
-            endings: Vec::new(),
+            punches: 0,
+            durable_eofs: Vec::new(),
         }
     }
 
@@ -92,9 +92,9 @@ impl Owner {
         self.durable_changes < self.changes && !self.has_failed
     }
 
-    fn cut(&mut self, inode: &Inode, attributes: &meta::Attributes, then: Tenure) -> Commit {
+    fn seal(&mut self, inode: &Inode, attributes: &meta::Attributes, then: AfterCommit) -> Commit {
         let (inode, epoch) = (inode.id, self.epoch);
-        let (bound, mut discarded) = self.outbox.cut();
+        let (bound, mut discarded) = self.outbox.seal();
         if self.has_failed {
             discarded.extend(bound.places().map(|(index, place)| (index, place.chain)));
             // A commit never lowers the size.
@@ -107,7 +107,7 @@ impl Owner {
                 modified: None,
                 bound,
                 discarded,
-                then: Tenure::Abandon,
+                then: AfterCommit::Abandon,
             };
         }
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
@@ -169,8 +169,8 @@ impl Core {
         let is_streaming = piece.index > 0 && piece.offset == 0 && piece.start() == state.attributes.size;
         let is_hole = state.layout.place(piece.index).is_none();
         state.note_written(piece.start()..piece.start() + u64::from(piece.length));
-        let slot = state.owner.as_ref().expect("only an owner buffers").outbox.slots.get(&piece.index);
-        state.note_allocated(u64::from(is_hole && !slot.is_some_and(Slot::has_writes)));
+        let buffer = state.owner.as_ref().expect("only an owner buffers").outbox.buffers.get(&piece.index);
+        state.note_allocated(u64::from(is_hole && !buffer.is_some_and(ChunkBuffer::has_writes)));
         self.add_dirty(inode, state, (piece, bytes), is_streaming, credit);
     }
 
@@ -195,18 +195,18 @@ impl Core {
         into: &mut [u8],
     ) -> Result<()> {
         let Some(epoch) = state.mode.epoch() else { return Ok(()) };
-        let clearings = |state: &mut State| state.owner_at(epoch).map(|owner| owner.clearings);
+        let punches = |state: &mut State| state.owner_at(epoch).map(|owner| owner.punches);
         for piece in pieces(range.clone()) {
             // Buffered bytes must not be laid over a chunk from the other side of a clearing.
             let mut before = None;
-            while std::mem::replace(&mut before, clearings(state)) != before {
+            while std::mem::replace(&mut before, punches(state)) != before {
                 self.read_owned_piece(inode, state, epoch, piece, &mut into[piece.in_buffer(range.start)])?;
             }
         }
         Ok(())
     }
 
-    /// Reads nothing once the ownership has ended, which the caller sees from the tenure.
+    /// Reads nothing once the ownership has ended, which the caller sees from the lease generation.
     fn read_owned_piece(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -217,25 +217,28 @@ impl Core {
     ) -> Result<()> {
         let sending = loop {
             let Some(owner) = state.owner_at(epoch) else { return Ok(()) };
-            let slot = owner.outbox.slots.entry(piece.index).or_default();
-            if slot.views().any(|view| view.covers(&piece.in_chunk())) {
-                slot.views().for_each(|view| view.overlay(piece.offset, into));
+            let buffer = owner.outbox.buffers.entry(piece.index).or_default();
+            if buffer.views().any(|view| view.covers(&piece.in_chunk())) {
+                buffer.views().for_each(|view| view.overlay(piece.offset, into));
                 return Ok(());
             }
             // Otherwise a stream of readers could hold a send back for ever.
-            if !slot.is_due {
-                slot.readers += 1;
-                break slot.sending.clone();
+            if !buffer.is_due {
+                buffer.readers += 1;
+                break buffer.sending.clone();
             }
             interrupt::wait(&inode.changed, state)?;
         };
         let place = state.layout.place(piece.index);
         let outcome = Guard::unlocked(state, || self.fetch_as_writer(inode.id, piece, place, into));
-        if let Some(slot) = state.owner_at(epoch).and_then(|owner| owner.outbox.slots.get_mut(&piece.index)) {
+        if let Some(buffer) =
+            state.owner_at(epoch).and_then(|owner| owner.outbox.buffers.get_mut(&piece.index))
+        {
             // The send may have ended meanwhile, after the chain was read.
-            let views = sending.iter().map(|frozen| frozen.view()).chain(slot.dirty.iter().map(Dirty::view));
+            let views =
+                sending.iter().map(|frozen| frozen.view()).chain(buffer.dirty.iter().map(Dirty::view));
             views.for_each(|view| view.overlay(piece.offset, into));
-            slot.readers -= 1;
+            buffer.readers -= 1;
             self.advance(inode, state, piece.index);
         }
         outcome
@@ -283,12 +286,12 @@ impl Core {
     /// inode's faults.
     pub fn sync(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         inode.wait_while(state, State::is_in_flux)?;
-        let tenure = state.tenure;
+        let lease_generation = state.lease_generation;
         if state.owner.as_ref().is_some_and(|owner| owner.has_changes() || owner.is_committing) {
             self.with_drained(inode, state, |state| self.commit_and_keep(inode, state))?;
             // Someone who began to give the file up meanwhile may have taken the writes into their commit.
             inode.wait_while(state, |state| {
-                state.leaving.is_some() || (state.tenure == tenure && state.is_in_flux())
+                state.leaving.is_some() || (state.lease_generation == lease_generation && state.is_in_flux())
             })?;
         }
         self.publish(inode, state, 0..u64::MAX)?;
@@ -302,15 +305,15 @@ impl Core {
         else {
             return;
         };
-        let (commit, epoch) = (owner.cut(inode, &attributes, Tenure::Keep), owner.epoch);
+        let (commit, epoch) = (owner.seal(inode, &attributes, AfterCommit::Keep), owner.epoch);
         owner.is_draining = false;
-        let (outdated, changes) = (owner.endings.len(), owner.changes);
-        state.note_ending();
+        let (outdated, changes) = (owner.durable_eofs.len(), owner.changes);
+        state.note_durable_eof();
         inode.changed.notify_all();
         match send_commit(inode, state, commit) {
             Ok(()) => {
                 if let Some(owner) = state.owner_at(epoch) {
-                    owner.endings.drain(..outdated);
+                    owner.durable_eofs.drain(..outdated);
                     owner.durable_changes = changes;
                 }
             }
@@ -322,23 +325,23 @@ impl Core {
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
-        then: Tenure,
+        then: AfterCommit,
     ) -> Result<()> {
         self.with_drained(inode, state, |state| {
             let attributes = state.attributes;
             let owner = state.owner.as_mut().expect("drained");
             let (has_writes_at_risk, commit) =
-                (owner.has_writes_at_risk(), owner.cut(inode, &attributes, then));
+                (owner.has_writes_at_risk(), owner.seal(inode, &attributes, then));
             let then = commit.then;
             state.leaving = Some(commit.epoch);
-            let (layout, tenure) = (state.end_mode(), state.tenure);
+            let (layout, lease_generation) = (state.end_mode(), state.lease_generation);
             match send_commit(inode, state, commit) {
-                // A change of leader in between has raised the tenure.
-                Ok(()) if then == Tenure::Cache && state.tenure == tenure => {
-                    (state.mode, state.layout) = (Mode::Cached, layout)
+                // A change of leader in between has raised the lease generation.
+                Ok(()) if then == AfterCommit::Cache && state.lease_generation == lease_generation => {
+                    (state.mode, state.layout) = (LeaseMode::Cached, layout)
                 }
                 Ok(()) => {}
-                Err(_) if then == Tenure::Abandon => {}
+                Err(_) if then == AfterCommit::Abandon => {}
                 Err(error) => {
                     if has_writes_at_risk {
                         note_dropped_writes(inode, state, error);
@@ -374,10 +377,10 @@ impl Core {
             return Ok(false);
         };
         let is_owner = state.owner.is_some() && !state.is_in_flux() && inode.session.is_valid();
-        if !is_owner || size > catena_types::FILE_BYTES_MAX || (size < state.attributes.size && !only_grow) {
+        if !is_owner || size > catena_types::MAX_FILE_BYTES || (size < state.attributes.size && !only_grow) {
             return Ok(false);
         }
-        if state.lacking_allowance(&(size..size)).is_some() {
+        if state.missing_quota(&(size..size)).is_some() {
             return Ok(false);
         }
         let faults = state.faults.clone();
@@ -399,7 +402,7 @@ impl Core {
         owner.has_failed = true;
         owner.sends.cancelled.store(true, Ordering::Relaxed);
         owner.outbox.drop_dirty();
-        state.tenure += 1;
+        state.lease_generation += 1;
         note_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         let (core, inode) = (self.clone(), inode.clone());
@@ -411,8 +414,8 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
     let epoch = commit.epoch;
     let reply =
         Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(Operation::Commit(commit))))?;
-    if let (Reply::Allowance(allowance), Some(owner)) = (reply, state.owner_at(epoch)) {
-        owner.allowance = allowance;
+    if let (Reply::QuotaGrant(quota_grant), Some(owner)) = (reply, state.owner_at(epoch)) {
+        owner.quota_grant = quota_grant;
     }
     Ok(())
 }
@@ -425,7 +428,9 @@ pub(super) fn note_dropped_writes(inode: &Inode, state: &mut State, error: Error
 }
 
 fn note_failure(state: &mut State, error: Error) {
-    if error.is(meta::Error::Revoked) || error.is(meta::Error::Expired) || error.is_refusal(&Refusal::Fenced)
+    if error.is(meta::Error::Revoked)
+        || error.is(meta::Error::SessionEnded)
+        || error.is_refusal(&Refusal::Fenced)
     {
         state.faults.lose();
     } else {

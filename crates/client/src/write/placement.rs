@@ -23,19 +23,19 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::owner::Sends;
-use super::race::{COPIES_AT_ONCE_MAX, Placed, Race};
+use super::race::{MAX_COPIES_AT_ONCE, Placed, Race};
 use crate::client::Core;
 use crate::{Error, Result};
 
 const STRIPE_WIDTH: usize = 64;
 /// A list is drawn again once this many chunks have had to go around it.
-const DETOURS_MAX: usize = 8;
+const MAX_REDIRECTS: usize = 8;
 /// The stripe over the cluster is allowed one more detour for this many chunks. Each adds about 20 bytes to the layout.
-const CHUNKS_PER_DETOUR: usize = 32;
+const CHUNKS_PER_REDIRECT: usize = 32;
 /// With more detours than that, lists take this many chunks: few at first, since the trouble may pass, and then more.
 const FALLBACK_CHUNKS: std::ops::RangeInclusive<usize> = 16..=1024;
 /// A list that was drawn while few chains were healthy is drawn again after this many turns.
-const NARROW_TURNS_MAX: usize = 4;
+const MAX_NARROW_ROUNDS: usize = 4;
 /// Only a file's first 64 GiB go around a backlog. Each such chunk adds to the layout, and meta limits a layout's size.
 const BALANCED_CHUNKS: u64 = 1 << 14;
 
@@ -44,7 +44,7 @@ const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 const PEERS_KEPT: usize = 32;
 const PEERS_NEEDED: usize = 3;
 /// Writes that ended this long before one began still count as its peers.
-const PEER_AGE_MAX: Duration = Duration::from_secs(1);
+const MAX_PEER_AGE: Duration = Duration::from_secs(1);
 const LAG_FACTOR: u32 = 3;
 const LAG_SLACK: Duration = Duration::from_millis(30);
 /// With no peers to compare it with, a write lags after this long for each that shares the way with it.
@@ -74,7 +74,7 @@ pub(super) struct Striping {
 #[derive(Default)]
 struct Usage {
     chunks: usize,
-    detours: usize,
+    redirects: usize,
 }
 
 impl Striping {
@@ -87,14 +87,14 @@ impl Striping {
             if chunks.looks_healthy(stripe.chain(chunk.index)) {
                 return Some(balanced(chunks, chunk, stripe));
             }
-            usage.detours += 1;
+            usage.redirects += 1;
         }
         let chain = self.proposed.take().or_else(|| chunks.choose_chains(1, &[]).pop());
         chain.map(|chain| Run::single(chunk.index, Place { generation: chunk.generation, chain }))
     }
 
     fn stripe_for(&mut self, chunks: &ChunkClient, chunk: ChunkId) -> Option<(Stripe, &mut Usage)> {
-        if self.cluster_usage.detours >= DETOURS_MAX + self.cluster_usage.chunks / CHUNKS_PER_DETOUR {
+        if self.cluster_usage.redirects >= MAX_REDIRECTS + self.cluster_usage.chunks / CHUNKS_PER_REDIRECT {
             self.fallback_chunks =
                 (4 * self.fallback_chunks).clamp(*FALLBACK_CHUNKS.start(), *FALLBACK_CHUNKS.end());
             (self.fallback_left, self.cluster_usage) = (self.fallback_chunks, Usage::default());
@@ -111,8 +111,8 @@ impl Striping {
     fn redraw_if_worn(&mut self, chunks: &ChunkClient) {
         let (full_width, usage) = (STRIPE_WIDTH.min(chunks.chain_count() as usize), &self.listed_usage);
         let is_sound = |stripe: &Stripe| {
-            usage.detours < DETOURS_MAX
-                && (stripe.width() >= full_width || usage.chunks < NARROW_TURNS_MAX * stripe.width())
+            usage.redirects < MAX_REDIRECTS
+                && (stripe.width() >= full_width || usage.chunks < MAX_NARROW_ROUNDS * stripe.width())
         };
         if !self.listed.as_ref().is_some_and(is_sound) {
             let chains = chunks.choose_chains(STRIPE_WIDTH, &[]);
@@ -142,7 +142,7 @@ pub struct Hedging {
 
 /// What may explain a write's lag, other than its chain.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Excuse {
+pub enum Exemption {
     /// The chain is suspect for other reasons too.
     None,
     Chance,
@@ -165,16 +165,16 @@ impl Hedging {
         self.debt = (self.debt - HEDGES_FOR_EACH_WRITE).max(0.0);
     }
 
-    pub fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, excuse: Excuse) -> bool {
-        let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= PEER_AGE_MAX;
+    pub fn should_hedge(&mut self, bytes: usize, began: Moment, now: Moment, exemption: Exemption) -> bool {
+        let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= MAX_PEER_AGE;
         let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
         peers.sort_unstable();
         // The first of a burst to finish are its quickest, and say nothing yet of the usual.
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
             Some(&usual) if peers.len() >= PEERS_NEEDED => usual * LAG_FACTOR + LAG_SLACK,
-            _ if excuse == Excuse::FullLinks => return false,
+            _ if exemption == Exemption::FullLinks => return false,
             // Writes to several healthy chains that are all late are waiting for this host's own link.
-            _ if excuse == Excuse::Chance && peers.is_empty() && self.under_way >= PEERS_NEEDED => {
+            _ if exemption == Exemption::Chance && peers.is_empty() && self.under_way >= PEERS_NEEDED => {
                 return false;
             }
             _ => (LONE_LAG * self.under_way.max(1) as u32)
@@ -183,9 +183,9 @@ impl Hedging {
         if now - began < lag {
             return false;
         }
-        let is_affordable = excuse != Excuse::FullLinks && self.debt + 1.0 <= HEDGE_BURST;
+        let is_affordable = exemption != Exemption::FullLinks && self.debt + 1.0 <= HEDGE_BURST;
         self.debt += f64::from(is_affordable);
-        is_affordable || excuse == Excuse::None || now - began >= lag * HOPELESS_FACTOR
+        is_affordable || exemption == Exemption::None || now - began >= lag * HOPELESS_FACTOR
     }
 }
 
@@ -232,7 +232,7 @@ struct Round<'a> {
 impl Round<'_> {
     /// Tries one chain after another, as the `rank`th of the copies in flight.
     fn run<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, first: ChainId, rank: usize) {
-        let has_hedged = Cell::new(rank == COPIES_AT_ONCE_MAX);
+        let has_hedged = Cell::new(rank == MAX_COPIES_AT_ONCE);
         let mut next = Some(first);
         while let Some(chain) = next.filter(|_| !self.is_over()) {
             let (began, was_avoided) = (Moment::now(), self.core.chunks.is_avoided(chain));
@@ -273,12 +273,12 @@ impl Round<'_> {
         if Moment::now() - began >= SILENCE_AFTER && self.core.chunks.has_gone_silent(chain) {
             return true;
         }
-        let excuse = match &self.core.chunks {
-            chunks if chunks.links_are_full() => Excuse::FullLinks,
-            chunks if chunks.looks_healthy(chain) => Excuse::Chance,
-            _ => Excuse::None,
+        let exemption = match &self.core.chunks {
+            chunks if chunks.links_are_full() => Exemption::FullLinks,
+            chunks if chunks.looks_healthy(chain) => Exemption::Chance,
+            _ => Exemption::None,
         };
-        self.core.hedging.lock().should_hedge(self.new.payload.bytes().len(), began, Moment::now(), excuse)
+        self.core.hedging.lock().should_hedge(self.new.payload.bytes().len(), began, Moment::now(), exemption)
     }
 
     /// Returns whether another copy is now on its way.
@@ -299,10 +299,10 @@ impl Round<'_> {
         let NewChunk { chunk, epoch, payload, .. } = self.new;
         let patch = Patch { keep: 0, offset: payload.offset(), length: payload.bytes().len() as u32 };
         let operation = Operation::Patch { patch, create: true };
-        self.core.patiently_unless(cancelled, |patience| {
+        self.core.interruptibly_unless(cancelled, |deadline| {
             self.core
                 .chunks
-                .write(chain, *chunk, *epoch, operation, payload, patience.without_waiting_for_copies())
+                .write(chain, *chunk, *epoch, operation, payload, deadline.without_waiting_for_copies())
                 .map(drop)
         })
     }
@@ -326,49 +326,49 @@ mod tests {
 
     #[test]
     fn a_write_lags_only_when_its_peers_are_quicker() {
-        assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), Excuse::Chance));
-        assert!(!after_peers_that_took(2000).should_hedge(BYTES, at(0), at(4000), Excuse::Chance));
+        assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), Exemption::Chance));
+        assert!(!after_peers_that_took(2000).should_hedge(BYTES, at(0), at(4000), Exemption::Chance));
     }
 
     #[test]
     fn a_burst_that_is_slow_all_over_is_not_hedged() {
         let mut hedging = Hedging { under_way: 32, ..Hedging::default() };
-        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
         (0..8).for_each(|_| hedging.note_finished(BYTES, at(0), at(500)));
-        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
         hedging.under_way = 2;
-        assert!(hedging.should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
+        assert!(hedging.should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
     }
 
     #[test]
     fn a_few_writes_that_share_a_slow_link_are_not_hedged_before_or_after_the_first_ends() {
         let mut hedging = Hedging { under_way: 4, ..Hedging::default() };
-        assert!(!hedging.should_hedge(BYTES, at(0), at(9000), Excuse::Chance));
-        assert!(hedging.should_hedge(BYTES, at(0), at(9000), Excuse::None));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(9000), Exemption::Chance));
+        assert!(hedging.should_hedge(BYTES, at(0), at(9000), Exemption::None));
         hedging.note_finished(BYTES, at(0), at(10_000));
         hedging.under_way = 3;
-        assert!(!hedging.should_hedge(BYTES, at(0), at(13_000), Excuse::Chance));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(13_000), Exemption::Chance));
     }
 
     #[test]
     fn a_lone_write_is_hedged_unless_links_are_full() {
-        assert!(Hedging::default().should_hedge(BYTES, at(0), at(5000), Excuse::Chance));
-        assert!(!Hedging::default().should_hedge(BYTES, at(0), at(5000), Excuse::FullLinks));
+        assert!(Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
+        assert!(!Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::FullLinks));
     }
 
     #[test]
     fn small_writes_are_no_peers_for_a_large_one() {
         let mut hedging = Hedging::default();
         (0..8).for_each(|_| hedging.note_finished(100, at(0), at(1)));
-        assert!(!hedging.should_hedge(BYTES, at(0), at(200), Excuse::Chance));
+        assert!(!hedging.should_hedge(BYTES, at(0), at(200), Exemption::Chance));
     }
 
     #[test]
     fn hedges_are_rationed_but_a_stalled_write_is_never_left_waiting() {
         let mut hedging = after_peers_that_took(20);
         let granted =
-            (0..100).filter(|_| hedging.should_hedge(BYTES, at(0), at(100), Excuse::Chance)).count();
+            (0..100).filter(|_| hedging.should_hedge(BYTES, at(0), at(100), Exemption::Chance)).count();
         assert_eq!(granted, HEDGE_BURST as usize);
-        assert!(hedging.should_hedge(BYTES, at(0), at(1000), Excuse::Chance));
+        assert!(hedging.should_hedge(BYTES, at(0), at(1000), Exemption::Chance));
     }
 }

@@ -20,7 +20,7 @@ impl Core {
             || interrupt::shielded(|| inode.session.call(Operation::Propose { inode: inode.id, proposal }));
         // The chunk may have gone to another chain instead, and the file may have been given up meanwhile.
         let holds = |state: &mut Guard<'_>, is_recorded| {
-            state.note_ending();
+            state.note_durable_eof();
             let holds = is_recorded && !state.is_in_flux() && state.layout.place(0) == Some(proposal.place());
             if let Some(owner) = state.owner.as_mut().filter(|_| holds) {
                 owner.durable_changes = owner.changes;
@@ -37,7 +37,8 @@ impl Core {
         let (owner, attributes) = (state.owner.as_ref()?, &state.attributes);
         let is_new_and_small =
             state.layout.is_empty() && attributes.size < CHUNK && owner.outbox.has_only_first_chunk();
-        if !is_new_and_small || owner.is_committing || state.is_in_flux() || !state.kept.is_empty() {
+        if !is_new_and_small || owner.is_committing || state.is_in_flux() || !state.pending_appends.is_empty()
+        {
             return None;
         }
         let chain = self.chunks.choose_chains(1, &[]).pop()?;

@@ -12,27 +12,27 @@ use crate::{Error, Result};
 impl State {
     /// The allocated size that an owner must be allowed before it writes `range`, unless it is already.
     /// An empty range only makes the file that long.
-    pub(super) fn lacking_allowance(&self, range: &Range<u64>) -> Option<u64> {
-        let owner = self.owner.as_ref().filter(|owner| owner.allowance != meta::UNLIMITED)?;
+    pub(super) fn missing_quota(&self, range: &Range<u64>) -> Option<u64> {
+        let owner = self.owner.as_ref().filter(|owner| owner.quota_grant != meta::UNLIMITED)?;
         let is_new = |index: &u64| {
             !range.is_empty()
                 && self.layout.place(*index).is_none()
-                && owner.outbox.slots.get(index).is_none_or(|slot| !slot.has_writes())
+                && owner.outbox.buffers.get(index).is_none_or(|buffer| !buffer.has_writes())
         };
         let meta::Attributes { size, allocated_bytes, .. } = self.attributes;
         let chunks = allocated_bytes.div_ceil(CHUNK) + indexes(range).filter(is_new).count() as u64;
         let needed = chunks.saturating_mul(CHUNK).min(size.max(range.end));
-        (needed > owner.allowance.max(allocated_bytes)).then_some(needed)
+        (needed > owner.quota_grant.max(allocated_bytes)).then_some(needed)
     }
 }
 
 /// The ownership may have ended when this returns.
 pub(super) fn ask(inode: &Inode, state: &mut Guard<'_>, allocated_bytes: u64) -> Result<()> {
-    let epoch = state.mode.epoch().expect("only an owner has an allowance");
-    let operation = Operation::Allow { inode: inode.id, epoch, allocated_bytes };
+    let epoch = state.mode.epoch().expect("only an owner has a quota grant");
+    let operation = Operation::RequestQuota { inode: inode.id, epoch, allocated_bytes };
     match Guard::unlocked(state, || inode.session.call(operation)) {
-        Ok(Reply::Allowance(allowance)) => {
-            state.owner_at(epoch).into_iter().for_each(|owner| owner.allowance = allowance);
+        Ok(Reply::QuotaGrant(quota_grant)) => {
+            state.owner_at(epoch).into_iter().for_each(|owner| owner.quota_grant = quota_grant);
             Ok(())
         }
         Ok(_) => Err(Error::unexpected_reply()),

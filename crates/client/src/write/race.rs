@@ -12,9 +12,9 @@ use std::collections::BTreeSet;
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, Place, Run};
 
-pub const COPIES_AT_ONCE_MAX: usize = 3;
+pub const MAX_COPIES_AT_ONCE: usize = 3;
 /// When this many chains on different drives are full, so is the cluster.
-const CHAINS_IN_A_ROUND_MAX: usize = 8;
+const MAX_CHAINS_IN_A_ROUND: usize = 8;
 
 pub struct Race {
     /// The run of one chunk that the stripe asks for.
@@ -44,7 +44,7 @@ impl Race {
 
     /// A chain for one more copy, if the round goes on. `choose` must give none of the chains that it is shown.
     pub fn another_chain(&mut self, choose: impl FnOnce(&[ChainId]) -> Option<ChainId>) -> Option<ChainId> {
-        if self.is_won() || self.round.len() >= CHAINS_IN_A_ROUND_MAX {
+        if self.is_won() || self.round.len() >= MAX_CHAINS_IN_A_ROUND {
             return None;
         }
         choose(&self.round).inspect(|&chain| self.round.push(chain))

@@ -18,14 +18,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use catena_types::{Epoch, InodeId, Layout, Moment};
-use catena_wire::meta::{self, Mode, Operation, Publication, Reply, Want};
+use catena_wire::meta::{self, LeaseMode, Operation, Publication, Reply, Want};
 
 use super::dirty::{Dirty, Frozen};
-use super::gift::Uncopied;
 use super::outbox::Outbox;
 use super::owner::{Sends, note_dropped_writes};
 use super::send::WriteBehind;
 use super::shared::pinning_mode;
+use super::zero_copy::Uncopied;
 use super::{Write, range_of};
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
@@ -33,11 +33,11 @@ use crate::piece::{CHUNK, Piece, indexes};
 use crate::{Error, Result, interrupt};
 
 /// A shorter sequence of writes is written through, since another host is likely to need the same chunk.
-const LEAST_STREAM_BYTES: u64 = CHUNK / 2;
+const MIN_STREAM_BYTES: u64 = CHUNK / 2;
 /// A lease reaches ahead by twice what its writer has written in sequence, within these bounds, in chunks.
 const AHEAD: std::ops::RangeInclusive<u64> = 8..=256;
 /// A call whose leases are recalled before it can use them is written through in the end.
-const REQUESTS_PER_CALL_MAX: u8 = 3;
+const MAX_REQUESTS_PER_CALL: u8 = 3;
 
 /// The chunks of one file that this client has leased, and the writes that it has buffered in them.
 pub(crate) struct RangeLeases {
@@ -120,8 +120,8 @@ impl RangeLeases {
     }
 
     /// Gives up the leases within `indexes`, whose chunks have all been sent.
-    fn cut(&mut self, inode: InodeId, indexes: &Range<u64>) -> Publication {
-        let (bound, discarded) = self.outbox.cut_within(indexes);
+    fn seal(&mut self, inode: InodeId, indexes: &Range<u64>) -> Publication {
+        let (bound, discarded) = self.outbox.seal_within(indexes);
         let (mut returned, mut size, mut gaps_end) = (Vec::<Range<u64>>::new(), 0, 0);
         for (index, written) in self.chunks.extract_if(indexes.clone(), |_, _| true) {
             (size, gaps_end) = (size.max(written.end), gaps_end.max(written.gaps_end));
@@ -143,8 +143,7 @@ impl Drop for RangeLeases {
 
 /// A long write that begins beyond what the file has stored is probably one host's slice of a file that many write.
 pub(super) fn want_for(offset: Option<u64>, length: usize, allocated_bytes: u64) -> Want {
-    let is_slice =
-        length as u64 >= LEAST_STREAM_BYTES && offset.is_some_and(|offset| offset > allocated_bytes);
+    let is_slice = length as u64 >= MIN_STREAM_BYTES && offset.is_some_and(|offset| offset > allocated_bytes);
     if is_slice { Want::WriteSlice } else { Want::Write }
 }
 
@@ -166,11 +165,11 @@ impl Write<'_> {
         self.lease_requests.get_or_insert_with(|| {
             let is_in_hole = state.layout.place(offset / CHUNK).is_none();
             let before = state.shared.streams.extend(&(offset..offset.saturating_add(length)), is_in_hole);
-            let is_sequential = before + length >= LEAST_STREAM_BYTES;
+            let is_sequential = before + length >= MIN_STREAM_BYTES;
             let ahead =
                 if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
             // A synchronous write would be published at once, and is quicker written through.
-            let left = if is_sequential && !self.file.options.sync { REQUESTS_PER_CALL_MAX } else { 0 };
+            let left = if is_sequential && !self.file.options.sync { MAX_REQUESTS_PER_CALL } else { 0 };
             LeaseRequests { left, ahead, is_sequential }
         })
     }
@@ -261,14 +260,14 @@ impl Core {
         range: Range<u64>,
     ) -> Result<Option<u64>> {
         let (inode, length) = (&write.file.inode, (range.end - range.start) as usize);
-        let uncopied = write.shortcuts.gift.and_then(|gift| gift.uncopied(state, &range));
+        let uncopied = write.write_options.zero_copy.and_then(|zero_copy| zero_copy.uncopied(state, &range));
         let surplus_bytes = uncopied.as_ref().map_or(0, Uncopied::surplus_bytes);
         let Some(mut credit) =
             self.credit_for(write.file, state, &mut write.credit, &range, surplus_bytes)?
         else {
             return Ok(None);
         };
-        write.shortcuts.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
+        write.write_options.accepted.filter(|_| length == write.bytes.len()).inspect(|accepted| accepted());
         let kept = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range.clone()) {
             let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);
@@ -326,7 +325,7 @@ impl Core {
             inode.session.check_alive()?;
             interrupt::wait(&inode.changed, state)?;
         }
-        let publication = state.ranges_of(sends).map(|ranges| ranges.cut(inode.id, indexes));
+        let publication = state.ranges_of(sends).map(|ranges| ranges.seal(inode.id, indexes));
         let Some(publication) = publication.filter(|it| !it.returned.is_empty()) else { return Ok(()) };
         let (bound, size) = (publication.bound.clone(), publication.size);
         tracing::debug!(inode = %inode.id, chunks = bound.chunk_count(), "returning range leases");
@@ -364,7 +363,7 @@ fn lease(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, needed: Range<u64>,
     let Reply::Leased(leased) = Guard::unlocked(state, || inode.session.call(operation))? else {
         return Err(Error::unexpected_reply());
     };
-    if state.mode != Mode::SharedWrite(epoch) {
+    if state.mode != LeaseMode::SharedWrite(epoch) {
         return Err(meta::Error::Revoked.into());
     }
     state.layout.overlay(&leased.bound);

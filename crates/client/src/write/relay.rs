@@ -15,7 +15,7 @@ use crate::piece::Piece;
 use crate::{Error, Result, interrupt};
 
 /// They share a connection with this host's other calls to meta, which must not queue behind a whole checkpoint.
-pub(crate) const RELAYED_CHUNKS_MAX: usize = 4;
+pub(crate) const MAX_RELAYED_CHUNKS: usize = 4;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Relay for Core {
@@ -76,7 +76,7 @@ impl Core {
     ) -> Option<meta::Response> {
         let session = self.open_session(volume)?;
         let mut exchange = std::pin::pin!(async {
-            let _turn = if is_bulk { self.relay_turns.acquire().await.ok() } else { None };
+            let _turn = if is_bulk { self.relay_permits.acquire().await.ok() } else { None };
             session.ask_once(request).await
         });
         // The caller's `is_wanted` may block, so it runs outside the runtime.

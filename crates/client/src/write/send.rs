@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use catena_chunk_client::Patience;
+use catena_chunk_client::Deadline;
 use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Place};
 use catena_wire::{Bulk, Processor};
 
-use super::LEAST_BUDGET_BYTES;
+use super::MIN_BUDGET_BYTES;
 use super::dirty::{Dirty, Frozen};
 use super::outbox::{Outbox, may_move};
 use super::owner::Sends;
@@ -26,7 +26,7 @@ use crate::{Error, Result};
 
 /// Each patch of a chunk waits for the one before. Past this many, it is quicker to read what lies
 /// between the runs and send one.
-const PATCHES_MAX: usize = 3;
+const MAX_PATCHES: usize = 3;
 pub(crate) const SENDERS: usize = 32;
 /// Writes up to this size have their own memory and threads, as they do on the storage servers.
 pub(super) const SMALL_WRITE_BYTES: usize = 128 << 10;
@@ -72,9 +72,14 @@ impl Core {
         is_streaming: bool,
         credit: &mut Credit,
     ) {
-        let slot =
-            state.write_behind().expect("the caller may buffer").outbox.slots.entry(piece.index).or_default();
-        let dirty = match slot.dirty.take() {
+        let buffer = state
+            .write_behind()
+            .expect("the caller may buffer")
+            .outbox
+            .buffers
+            .entry(piece.index)
+            .or_default();
+        let dirty = match buffer.dirty.take() {
             Some(mut dirty) => {
                 dirty.write(piece.offset, bytes, credit);
                 dirty
@@ -82,8 +87,8 @@ impl Core {
             None => Dirty::new(piece.offset, bytes, is_streaming, credit),
         };
         // A sequential writer has finished with a chunk once it reaches the end.
-        slot.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
-        slot.dirty = Some(dirty);
+        buffer.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
+        buffer.dirty = Some(dirty);
         self.advance(inode, state, piece.index);
     }
 
@@ -151,7 +156,7 @@ impl Core {
         drop(overwrites);
         self.senders.resize(SENDERS + stuck);
         self.small_senders.resize(SENDERS + stuck);
-        self.write_budget.allow_overdraft(if stuck > 0 { LEAST_BUDGET_BYTES } else { 0 });
+        self.write_budget.allow_overdraft(if stuck > 0 { MIN_BUDGET_BYTES } else { 0 });
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
     }
 
@@ -167,7 +172,7 @@ impl Core {
         if is_small { &self.small_senders } else { &self.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // The writer has its next call to make there.
-            bulk.iter().for_each(|_| writers_processor.vacate());
+            bulk.iter().for_each(|_| writers_processor.migrate_away());
             core.transfer(send);
         });
     }
@@ -180,7 +185,7 @@ impl Core {
             send.place.filter(|place| !is_free(place) || self.chunks.looks_healthy(place.chain))
         else {
             let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
-            let payload = Payload::seal(run.start, send.bytes.bytes(run));
+            let payload = Payload::checksummed(run.start, send.bytes.bytes(run));
             let placed = self.place(&NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends });
             return self.finish(&send, placed.map(Some));
         };
@@ -197,21 +202,21 @@ impl Core {
             let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
             let chunk = place.chunk(send.inode.id, send.index);
             let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
-            self.patiently_unless(&cancelled, |patience| {
-                self.patch(place, chunk, send.epoch, patch, &payload, patience)
+            self.interruptibly_unless(&cancelled, |deadline| {
+                self.patch(place, chunk, send.epoch, patch, &payload, deadline)
             })
         };
-        if runs.len() <= PATCHES_MAX {
+        if runs.len() <= MAX_PATCHES {
             return runs
                 .iter()
-                .try_for_each(|run| overwrite(Payload::seal(run.start, send.bytes.bytes(run))));
+                .try_for_each(|run| overwrite(Payload::checksummed(run.start, send.bytes.bytes(run))));
         }
         let (offset, end) = (runs[0].start, runs[runs.len() - 1].end);
         let mut merged = Buffer::new((end - offset) as usize);
         let piece = Piece { index: send.index, offset, length: end - offset };
         self.fetch_as_writer(send.inode.id, piece, Some(place), &mut merged)?;
         send.bytes.view().overlay(offset, &mut merged);
-        overwrite(Payload::seal(offset, merged.freeze()))
+        overwrite(Payload::checksummed(offset, merged.freeze()))
     }
 
     /// Changes a chunk that must exist already.
@@ -222,10 +227,10 @@ impl Core {
         epoch: Epoch,
         patch: Patch,
         payload: &Payload,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
     ) -> Result<(), catena_chunk_client::Error> {
         self.chunks
-            .write(place.chain, chunk, epoch, Operation::Patch { patch, create: false }, payload, patience)
+            .write(place.chain, chunk, epoch, Operation::Patch { patch, create: false }, payload, deadline)
             .map(drop)
     }
 

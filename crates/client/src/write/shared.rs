@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Place, Refusal};
-use catena_wire::meta::{self, Mode, Operation, Reply, Tenure};
+use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Reply};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
@@ -94,7 +94,7 @@ impl Core {
         }
         let wrote = Operation::Wrote { inode: inode.id, reserved: Some(range.clone()) };
         Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(wrote)))?;
-        if state.mode == Mode::SharedWrite(epoch) {
+        if state.mode == LeaseMode::SharedWrite(epoch) {
             state.attributes.size = state.attributes.size.max(range.end);
         }
         Ok(())
@@ -108,16 +108,16 @@ impl Core {
         place: Place,
         bytes: &[u8],
     ) -> Result<()> {
-        let payload = Payload::seal(piece.offset, Buffer::copy_of(bytes).freeze());
+        let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
         let (chunk, patch) =
             (place.chunk(inode.id, piece.index), Patch::overwrite(piece.offset, piece.length));
-        self.patiently(|patience| self.patch(place, chunk, epoch, patch, &payload, patience))
+        self.interruptibly(|deadline| self.patch(place, chunk, epoch, patch, &payload, deadline))
     }
 
     /// Gives up a shared lease that meta or a chain no longer honours.
     pub(super) fn leave_sharing(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         if state.is_shared() && !state.surrendering {
-            let release = self.surrender(inode, state, Tenure::Release)?;
+            let release = self.surrender(inode, state, AfterCommit::Release)?;
             Guard::unlocked(state, || inode.session.release(&[release]));
         }
         Ok(())
@@ -160,7 +160,7 @@ fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64
     let Reply::Reserved(reserved) = Guard::unlocked(state, || inode.session.call(operation))? else {
         return Err(Error::unexpected_reply());
     };
-    if state.mode != Mode::SharedWrite(epoch) {
+    if state.mode != LeaseMode::SharedWrite(epoch) {
         return Err(meta::Error::Revoked.into());
     }
     state.layout.overlay(&reserved.bound);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use crate::piece::CHUNK;
 
 /// More than a host has writers of one file.
-const STREAMS_MAX: usize = 128;
+const MAX_STREAMS: usize = 128;
 
 /// The sequences that this host has lately written, the most recent last.
 #[derive(Default)]
@@ -31,7 +31,7 @@ impl Streams {
         };
         let continued = self.0.iter().rposition(is_continued).and_then(|position| self.0.remove(position));
         let start = continued.map_or(write.start, |stream| stream.bytes.start);
-        if self.0.len() == STREAMS_MAX {
+        if self.0.len() == MAX_STREAMS {
             self.0.pop_front();
         }
         self.0.push_back(Stream { bytes: start..write.end, was_in_hole: is_in_hole });

@@ -1,7 +1,7 @@
 //! Whole new chunks are sent from the memory that their write arrived in, if the caller can spare it.
 //!
 //! Invariants:
-//! - All of a gift's memory counts against the budget for as long as any chunk in it is being sent.
+//! - All of a zero-copy buffer's memory counts against the budget for as long as any chunk in it is being sent.
 //! - Only a new chunk is sent from one. It can go around a stalled chain, so it never holds the rest for long.
 
 use std::ops::Range;
@@ -15,25 +15,25 @@ use crate::inode::State;
 use crate::piece::CHUNK;
 
 /// Memory that holds a write's bytes, and that the client may keep.
-pub struct Gift {
+pub struct ZeroCopyBuffer {
     pub bytes: Bytes,
     /// What keeping any of it costs.
     pub memory_bytes: usize,
 }
 
 /// The chunks of one write that need no copy.
-pub(super) struct Uncopied<'gift> {
-    gift: &'gift Gift,
+pub(super) struct Uncopied<'zero_copy> {
+    zero_copy: &'zero_copy ZeroCopyBuffer,
     pub indexes: Range<u64>,
 }
 
-impl Gift {
+impl ZeroCopyBuffer {
     /// For a writer that buffers. Nothing unless all the whole chunks in `range` are new, and fill at least half of the memory.
     pub(super) fn uncopied(&self, state: &mut State, range: &Range<u64>) -> Option<Uncopied<'_>> {
         let WriteBehind { outbox, layout, .. } = state.write_behind()?;
         let indexes = range.start.div_ceil(CHUNK)..range.end / CHUNK;
-        let is_new = |index| layout.place(index).is_none() && !outbox.slots.contains_key(&index);
-        let uncopied = Uncopied { gift: self, indexes };
+        let is_new = |index| layout.place(index).is_none() && !outbox.buffers.contains_key(&index);
+        let uncopied = Uncopied { zero_copy: self, indexes };
         (2 * uncopied.bytes() >= self.memory_bytes && uncopied.indexes.clone().all(is_new))
             .then_some(uncopied)
     }
@@ -46,13 +46,13 @@ impl Uncopied<'_> {
 
     /// The credit that it takes beyond a chunk's worth for each chunk.
     pub fn surplus_bytes(&self) -> usize {
-        self.gift.memory_bytes.saturating_sub(self.bytes())
+        self.zero_copy.memory_bytes.saturating_sub(self.bytes())
     }
 
-    /// The gift's bytes, which hold their part of `credit` until the last reference to them is dropped.
+    /// The zero-copy buffer's bytes, which hold their part of `credit` until the last reference to them is dropped.
     pub fn charge(&self, credit: &mut Credit) -> Bytes {
-        let _credit = credit.split_off(self.gift.memory_bytes);
-        Bytes::from_owner(Charged { bytes: self.gift.bytes.clone(), _credit })
+        let _credit = credit.split_off(self.zero_copy.memory_bytes);
+        Bytes::from_owner(Charged { bytes: self.zero_copy.bytes.clone(), _credit })
     }
 }
 

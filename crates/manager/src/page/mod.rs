@@ -17,7 +17,7 @@ use catena_wire::manager::{ServerStatus, Status, TargetStatus, rates_of};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use crate::lookout::Latest;
+use crate::status_poller::Latest;
 
 /// How far back the plots go.
 const HISTORY: Duration = Duration::from_secs(600);
@@ -67,7 +67,7 @@ impl Page {
             let point = self.status().map(|status| Point {
                 at: Instant::now(),
                 rates: rates_of(status.targets()),
-                short_chains: status.chains.total - status.chains.whole,
+                short_chains: status.chains.total - status.chains.healthy,
             });
             let mut history = self.history.lock();
             history.extend(point);
@@ -136,7 +136,7 @@ fn describe_point(Point { at, rates, short_chains }: &Point) -> Value {
 fn describe_server(server: &ServerStatus) -> Value {
     let describe_drive = |target: &TargetStatus| {
         json!({
-            "slot": target.slot,
+            "drive_number": target.drive_number,
             "state": target.state.to_string(),
             "reason": target.reason,
             "joining": target.joining,

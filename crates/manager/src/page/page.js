@@ -11,7 +11,7 @@ const VERDICTS = {
   data_lost: ["bad", "Data lost", "Some blocks have no good copy, or some chains have lost writes. See `catena status`."],
   unavailable: ["bad", "Unavailable", "Some chains serve nothing. `catena status` names the files."],
 };
-const TONES = { up: "good", down: "bad", failed: "bad", laggard: "warn", "cut off": "warn" };
+const TONES = { up: "good", down: "bad", failed: "bad", slow: "warn", partitioned: "warn" };
 
 const find = (id) => document.getElementById(id);
 const fill = (id, ...children) => find(id).replaceChildren(...children.flat());
@@ -70,7 +70,7 @@ function drawTiles({ chains, copies, space, servers, history }) {
     "tiles",
     tile("read", "Reading", rate(now.read), `${count(now.reads)} requests a second`),
     tile("written", "Writing", rate(now.written), "counting every copy"),
-    tile(chains.whole < chains.total ? "warn" : "", "Chains", `${count(chains.whole)} / ${count(chains.total)}`, chainsNote),
+    tile(chains.healthy < chains.total ? "warn" : "", "Chains", `${count(chains.healthy)} / ${count(chains.total)}`, chainsNote),
     tile(serversUp.length < servers.length ? "bad" : "", "Servers up", `${serversUp.length} / ${servers.length}`,
       `${count(drivesUp.length)} of ${count(drives.length)} drives`),
     tile("", "Free for files", bytes(space.free_bytes), `of ${bytes(space.capacity_bytes)}`),
@@ -119,7 +119,7 @@ function drawServer(server, busiest) {
     const tone = drive.state === "up" && drive.joining ? "read" : (TONES[drive.state] ?? "idle");
     const cell = make(`i.${tone}`);
     if (tone === "good") cell.style.opacity = 0.35 + (0.65 * traffic(drive)) / busiest;
-    return titled(cell, `${server.name} drive ${drive.slot}: ${drive.state}\n` +
+    return titled(cell, `${server.name} drive ${drive.drive_number}: ${drive.state}\n` +
       `reading ${rate(drive.read)}, writing ${rate(drive.written)}, ${bytes(drive.free)} free`);
   });
   const [name, note] = [titled(make("span", server.name), server.name), server.up ? rate(sum(server.drives, traffic)) : "down"];
@@ -136,14 +136,14 @@ function drawFleet(servers) {
   find("fleet").className = drives.length > LARGE_FLEET_DRIVES ? "large" : "";
   const caption = (domain) => (servers.some((server) => server.name === domain) ? [] : make("small", domain));
   fill("fleet", [...domains].map(([domain, rows]) => make("div", caption(domain), rows)));
-  const key = { good: "up, stronger when busier", read: "receiving copies", warn: "laggard or cut off", bad: "down", idle: "draining" };
+  const key = { good: "up, stronger when busier", read: "receiving copies", warn: "slow or partitioned", bad: "down", idle: "draining" };
   fill("key", Object.entries(key).map(([tone, name]) => make(`span.key.${tone}`, name)));
 }
 
 function drawAttention({ warnings, servers }) {
   const trouble = (server) => server.up
     ? server.drives.filter((drive) => drive.state !== "up").map((drive) =>
-      [TONES[drive.state] ?? "idle", `${server.name} drive ${drive.slot}: ${drive.state}${drive.reason ? `: ${drive.reason}` : ""}`])
+      [TONES[drive.state] ?? "idle", `${server.name} drive ${drive.drive_number}: ${drive.state}${drive.reason ? `: ${drive.reason}` : ""}`])
     : [["bad", `${server.name} is down, silent for ${span(server.silent_ms / 1000)}`]];
   const lines = [...warnings.map((warning) => ["warn", warning]), ...servers.flatMap(trouble)];
   const shown = lines.slice(0, LIST_LINES).map(([tone, text]) => make(`p.dot.${tone}`, text));

@@ -1,12 +1,12 @@
 //! Notices when the replicas that brought a chain back had all lost writes, and protects the copy that has them.
 //!
-//! After an outage a chain resumes once two holders agree (`witnesses`). Both may have lost their last writes, if
+//! After an outage a chain resumes once two holders agree (`unreconciled`). Both may have lost their last writes, if
 //! their drives ignore flushes. So the chain records its newest version at that moment, and the former members that
 //! were away: its *absentees*. An absentee may not join, nor be told to discard its copy, until it has reported.
 //!
 //! A replica commits a version only after every member has it on disk. So an absentee that has committed a newer
 //! version than the recorded one proves that writes were lost, and the chain raises an alert. Then:
-//! - If the chain has taken no write since, it stops, and the absentee joins as a witness. The newer data wins.
+//! - If the chain has taken no write since, it stops, and the absentee joins as an unreconciled replica. The newer data wins.
 //! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
 //!
 //! A chain that is suspect after a further outage cannot say whether it has taken a write since: its one member may
@@ -30,23 +30,23 @@ const NAMED_CHAINS: usize = 10;
 impl Planner {
     /// The newest version that a member has staged or committed. Nothing, if no member has reported yet.
     pub(super) fn newest_among_members(&self, chain: &ChainRecord) -> Option<Version> {
-        chain.members.iter().filter_map(|seat| self.newest_on(seat.target, chain.id)).max()
+        chain.members.iter().filter_map(|membership| self.newest_on(membership.target, chain.id)).max()
     }
 
     fn newest_on(&self, target: TargetId, chain: ChainId) -> Option<Version> {
-        let holdings = self.fleet.targets[&target].report.holdings.as_ref()?;
-        Some(holdings.get(&chain).map(|holding| holding.highest).unwrap_or_default())
+        let inventory = self.fleet.targets[&target].report.inventory.as_ref()?;
+        Some(inventory.get(&chain).map(|chain_inventory| chain_inventory.highest).unwrap_or_default())
     }
 
-    /// The chain is about to resume without its remaining witnesses. An absentee of an earlier outage stays as it is.
+    /// The chain is about to resume without its remaining unreconciled replicas. An absentee of an earlier outage stays as it is.
     pub(super) fn note_absentees(&self, chain: &mut ChainRecord, resumed_at: Version) {
-        let witnesses = chain.witnesses.iter().map(|seat| seat.target);
-        for target in Vec::from_iter(witnesses.chain(chain.former.iter().copied())) {
-            let is_known = chain.members_and_joiner().any(|seat| seat.target == target)
+        let unreconciled = chain.unreconciled.iter().map(|membership| membership.target);
+        for target in Vec::from_iter(unreconciled.chain(chain.former.iter().copied())) {
+            let is_known = chain.members_and_joiner().any(|membership| membership.target == target)
                 || chain.absentees.iter().any(|absentee| absentee.target == target);
             if !is_known && !self.fleet.is_retired(&self.fleet.targets[&target]) {
-                let was_witness = chain.has_witness(target);
-                chain.absentees.push(Absentee { target, resumed_at, was_witness, stage: Away });
+                let was_holder = chain.is_unreconciled(target);
+                chain.absentees.push(Absentee { target, resumed_at, was_holder, stage: Away });
             }
         }
     }
@@ -59,7 +59,7 @@ impl Planner {
         for absentee in std::mem::take(&mut chain.absentees) {
             let stage = self.next_stage(chain, absentee, resolution);
             if stage != Some(absentee.stage) || stage == Some(Merging) {
-                self.seat_absentee(chain, absentee, stage);
+                self.readmit_absentee(chain, absentee, stage);
             }
             chain.has_lost_writes |= stage == Some(Diverged);
             chain.absentees.extend(stage.map(|stage| Absentee { stage, ..absentee }));
@@ -82,7 +82,7 @@ impl Planner {
             (Diverged, Some(Resolution::Merge)) => Some(Merging),
             (Diverged, Some(Resolution::Discard)) => None,
             (Away | Diverged, _) => Some(absentee.stage),
-            _ if !self.is_waiting_witness(chain, absentee.target) => Some(Away),
+            _ if !self.awaits_reconciliation(chain, absentee.target) => Some(Away),
             (Pausing, _) if self.has_written_since(chain, absentee) => Some(Away),
             (Pausing, _) if !self.has_stopped(chain) => Some(Pausing),
             (Pausing | Merging, _) => Some(Merging),
@@ -90,11 +90,11 @@ impl Planner {
     }
 
     fn judge_return(&self, chain: &mut ChainRecord, absentee: Absentee) -> Option<AbsenteeStage> {
-        let Absentee { target, resumed_at, was_witness, .. } = absentee;
+        let Absentee { target, resumed_at, was_holder, .. } = absentee;
         let Some(newest) = self.newest_on(target, chain.id) else { return Some(Away) };
         let committed = self.fleet.targets[&target].report.newest_committed.get(&chain.id);
         let is_proven = committed.is_some_and(|&committed| committed > resumed_at);
-        if !(is_proven || was_witness && newest > resumed_at) {
+        if !(is_proven || was_holder && newest > resumed_at) {
             return None;
         }
         if is_proven && !std::mem::replace(&mut chain.has_lost_writes, true) {
@@ -119,34 +119,35 @@ impl Planner {
 
     /// No write is in flight, so the members' reports are final. A chain that has heirs commits nothing anyway.
     fn has_stopped(&self, chain: &ChainRecord) -> bool {
-        let is_drained = |&seat| self.fleet.has_noted(seat, chain, Note::Drained);
+        let is_drained = |&membership| self.fleet.has_noted(membership, chain, Note::Quiesced);
         !chain.heirs.is_empty() || chain.members.iter().all(is_drained)
     }
 
     fn could_merge(&self, chain: &ChainRecord, target: TargetId) -> bool {
-        let witnesses = vec![self.fleet.seat(target)];
-        let merging = ChainRecord { witnesses, absentees: Vec::new(), ..chain.clone() };
+        let unreconciled = vec![self.fleet.membership(target)];
+        let merging = ChainRecord { unreconciled, absentees: Vec::new(), ..chain.clone() };
         let target = &self.fleet.targets[&target];
         !chain.is_suspect && self.fleet.is_up(target) && self.is_welcome(&merging, target)
     }
 
-    fn is_waiting_witness(&self, chain: &ChainRecord, target: TargetId) -> bool {
-        chain.witnesses.contains(&self.fleet.seat(target)) && self.could_merge(chain, target)
+    fn awaits_reconciliation(&self, chain: &ChainRecord, target: TargetId) -> bool {
+        chain.unreconciled.contains(&self.fleet.membership(target)) && self.could_merge(chain, target)
     }
 
-    /// Makes the absentee a witness and the joiner, or no longer so, as its next stage needs.
-    fn seat_absentee(&self, chain: &mut ChainRecord, absentee: Absentee, stage: Option<AbsenteeStage>) {
-        let seat = self.fleet.seat(absentee.target);
+    /// Makes the absentee an unreconciled replica and the joiner, or no longer so, as its next stage needs.
+    fn readmit_absentee(&self, chain: &mut ChainRecord, absentee: Absentee, stage: Option<AbsenteeStage>) {
+        let membership = self.fleet.membership(absentee.target);
         if matches!(stage, Some(Pausing | Merging)) {
-            if !chain.has_witness(seat.target) {
-                chain.witnesses.push(seat);
+            if !chain.is_unreconciled(membership.target) {
+                chain.unreconciled.push(membership);
             }
-            if stage == Some(Merging) && chain.joiner.is_none_or(|(it, _)| !chain.has_witness(it.target)) {
-                chain.joiner = Some((seat, JoinStage::Live));
+            if stage == Some(Merging) && chain.joiner.is_none_or(|(it, _)| !chain.is_unreconciled(it.target))
+            {
+                chain.joiner = Some((membership, JoinStage::Live));
             }
         } else if matches!(absentee.stage, Pausing | Merging) {
-            chain.witnesses.retain(|witness| witness.target != seat.target);
-            chain.joiner.take_if(|(joiner, _)| joiner.target == seat.target);
+            chain.unreconciled.retain(|replica| replica.target != membership.target);
+            chain.joiner.take_if(|(joiner, _)| joiner.target == membership.target);
         }
     }
 
@@ -177,13 +178,13 @@ impl Planner {
     pub(super) fn rolled_back(&self) -> impl Iterator<Item = RolledBackChain> {
         self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| RolledBackChain {
             chain: chain.id,
-            kept_on: diverged(chain).map(|target| self.drive_of(target)).collect(),
+            preserved_on: diverged(chain).map(|target| self.drive_of(target)).collect(),
         })
     }
 
     pub(super) fn rollback_warning(&self) -> Option<String> {
         let count = self.rolled_back().count();
-        let diverged = self.rolled_back().filter(|chain| !chain.kept_on.is_empty()).count();
+        let diverged = self.rolled_back().filter(|chain| !chain.preserved_on.is_empty()).count();
         (count > 0).then(|| {
             format!(
                 "DATA LOSS: {count} chains served without writes that they had committed, because their drives lost \
@@ -211,7 +212,7 @@ impl Planner {
 
     fn drive_of(&self, target: TargetId) -> Drives {
         let server = self.fleet.host(target).record.name.clone();
-        Drives { server, slot: Some(self.fleet.targets[&target].record.slot) }
+        Drives { server, drive_number: Some(self.fleet.targets[&target].record.drive_number) }
     }
 }
 

@@ -23,31 +23,34 @@ impl Planner {
             Admin::Abandon(chains) => self.abandon(chains),
             Admin::Trust(chains) => Ok(self.trust(chains)),
             Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
-            Admin::Reach(era) => Ok(self.reach(*era)),
+            Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
         };
         outcome.unwrap_or_else(Response::Refused)
     }
 
     /// Answers `Done` if a drive that still works may give up its copies now. One goes at a time, so that drives which
     /// find damage together do not each count on the others.
-    pub fn allow_condemning(&mut self, id: TargetId, now: Moment) -> Response {
+    pub fn allow_reformat(&mut self, id: TargetId, now: Moment) -> Response {
         self.advance(now);
         let Some(target) = self.fleet.targets.get(&id) else { return Response::NotYet };
         let can_spare = |chain: &ChainRecord| {
-            let others =
-                chain.members.iter().filter(|seat| seat.target != id && self.fleet.is_serving(**seat));
-            let is_needed = chain.has_member(id) || chain.has_heir(id) || chain.has_witness(id);
-            let has_enough = chain.witnesses.is_empty() && others.count() >= usize::from(chain.min_copies);
+            let others = chain
+                .members
+                .iter()
+                .filter(|membership| membership.target != id && self.fleet.is_serving(**membership));
+            let is_needed = chain.has_member(id) || chain.has_heir(id) || chain.is_unreconciled(id);
+            let has_enough = chain.unreconciled.is_empty() && others.count() >= usize::from(chain.min_copies);
             !chain.protects(id) && (!is_needed || has_enough)
         };
         let is_unnoticed =
             |&(other, at): &(TargetId, Moment)| other != id && self.now - at < self.settings.lease * 5;
         let mut chains = target.usage.chains.iter().filter_map(|&chain| self.table.get(chain));
-        if self.condemned.as_ref().is_some_and(is_unnoticed) || !chains.all(|entry| can_spare(&entry.record))
+        if self.last_reformat.as_ref().is_some_and(is_unnoticed)
+            || !chains.all(|entry| can_spare(&entry.record))
         {
             return Response::NotYet;
         }
-        self.condemned = Some((id, self.now));
+        self.last_reformat = Some((id, self.now));
         Response::Done
     }
 
@@ -69,8 +72,8 @@ impl Planner {
 
     /// A holder that may yet bring the chain back without the operator's help.
     pub(super) fn hopeful_holder(&self, chain: &ChainRecord) -> Option<TargetId> {
-        let holders = chain.holders().filter(|&seat| !self.fleet.is_void(seat));
-        holders.map(|seat| seat.target).find(|id| !self.is_down(&self.fleet.targets[id]))
+        let holders = chain.holders().filter(|&membership| !self.fleet.is_void(membership));
+        holders.map(|membership| membership.target).find(|id| !self.is_down(&self.fleet.targets[id]))
     }
 
     pub(super) fn is_down(&self, target: &Target) -> bool {
@@ -111,9 +114,12 @@ impl Planner {
     fn resolve(&self, drives: &Drives) -> Result<BTreeSet<TargetId>, String> {
         let server = self.fleet.by_name.get(&drives.server).map(|id| &self.fleet.servers[id]);
         let targets = server.iter().flat_map(|server| &server.targets).copied();
-        let in_slot =
-            |id: &TargetId| drives.slot.is_none_or(|slot| self.fleet.targets[id].record.slot == slot);
-        let targets: BTreeSet<TargetId> = targets.filter(in_slot).collect();
+        let at_drive_number = |id: &TargetId| {
+            drives
+                .drive_number
+                .is_none_or(|drive_number| self.fleet.targets[id].record.drive_number == drive_number)
+        };
+        let targets: BTreeSet<TargetId> = targets.filter(at_drive_number).collect();
         if targets.is_empty() {
             return Err(format!("{drives} is not part of this cluster; `catena status` lists what is"));
         }
@@ -146,8 +152,8 @@ impl Planner {
         let mut chains =
             target.usage.chains.iter().filter_map(|&chain| self.table.get(chain)).map(|entry| &entry.record);
         match chains.find(|chain| {
-            chain.holders().any(|seat| seat.target == id)
-                && !chain.members.iter().any(|&seat| self.fleet.is_serving(seat))
+            chain.holders().any(|membership| membership.target == id)
+                && !chain.members.iter().any(|&membership| self.fleet.is_serving(membership))
         }) {
             Some(chain) => Err(format!(
                 "{drives} may hold the last copy of chain {}; bring it back, or see `catena abandon`",
@@ -193,7 +199,7 @@ impl Planner {
             Key::Target(id) => {
                 Some(self.fleet.host(*id)).filter(|server| server.dead).map(|server| server.record.id)
             }
-            Key::Chain(_) | Key::Founding | Key::Volume(_) => None,
+            Key::Chain(_) | Key::LineageId | Key::Volume(_) => None,
         }));
     }
 }

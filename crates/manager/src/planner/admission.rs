@@ -19,17 +19,17 @@ use super::fleet::{Report, Server};
 use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
 use super::{Batch, Planner};
 
-pub(super) const MAX_CLAIMS: usize = 4096;
+pub(super) const MAX_REGISTRATIONS: usize = 4096;
 const MAX_TARGETS_PER_SERVER: usize = 256;
 pub(super) const MAX_NAME_BYTES: usize = 255;
 
 /// The marks that one survey records. A small cluster's are at most a second old, and a large one's cost
 /// the store no more than this many writes a second.
-const MARKS_PER_SURVEY: usize = 128;
+const COMMIT_SEQUENCES_PER_SURVEY: usize = 128;
 
 /// A process that waits for its name, or for a drive, to be recorded as its own.
 #[derive(Clone, Debug)]
-pub(super) struct Claim {
+pub(super) struct Registration {
     heartbeat: Heartbeat,
     first_at: Moment,
     last_at: Moment,
@@ -62,7 +62,7 @@ impl Planner {
             Some(incumbent) if !is_incumbent && heartbeat.replaces != Some(incumbent) => {
                 Err(Response::Incumbent(incumbent))
             }
-            _ => Err(self.claim(heartbeat)),
+            _ => Err(self.register(heartbeat)),
         }
     }
 
@@ -78,23 +78,24 @@ impl Planner {
             report.failure.is_none()
                 && record.is_none_or(|record| {
                     (Some(record.server), record.incarnation) != (server, heartbeat.incarnation)
-                        || report.opening > record.opening
+                        || report.open_sequence > record.open_sequence
                 })
         })
     }
 
-    fn claim(&mut self, heartbeat: &Heartbeat) -> Response {
+    fn register(&mut self, heartbeat: &Heartbeat) -> Response {
         if let Err(reason) = check_shape(heartbeat) {
             return Response::Refused(reason);
         }
-        let earlier = self.claims.get(&heartbeat.server);
-        if earlier.is_none() && self.claims.len() >= MAX_CLAIMS {
+        let earlier = self.registrations.get(&heartbeat.server);
+        if earlier.is_none() && self.registrations.len() >= MAX_REGISTRATIONS {
             return Response::NotYet;
         }
-        let earlier = earlier.filter(|claim| claim.heartbeat.incarnation == heartbeat.incarnation);
-        let first_at = earlier.map_or(self.now, |claim| claim.first_at);
-        let claim = Claim { heartbeat: heartbeat.clone(), first_at, last_at: self.now };
-        self.claims.insert(heartbeat.server.clone(), claim);
+        let earlier =
+            earlier.filter(|registration| registration.heartbeat.incarnation == heartbeat.incarnation);
+        let first_at = earlier.map_or(self.now, |registration| registration.first_at);
+        let registration = Registration { heartbeat: heartbeat.clone(), first_at, last_at: self.now };
+        self.registrations.insert(heartbeat.server.clone(), registration);
 
         // A run of heartbeats, since a single one may be a dead process's straggler.
         let persists =
@@ -121,24 +122,24 @@ impl Planner {
         hosts.filter(|host| host.record.name != heartbeat.server).chain(holder)
     }
 
-    pub(super) fn admit_claims(&mut self, batch: &mut Batch) {
-        for (name, claim) in std::mem::take(&mut self.claims) {
-            let heartbeat = &claim.heartbeat;
+    pub(super) fn admit_registrations(&mut self, batch: &mut Batch) {
+        for (name, registration) in std::mem::take(&mut self.registrations) {
+            let heartbeat = &registration.heartbeat;
             let is_current = self.holder_of(&name).is_none_or(|holder| {
                 heartbeat.replaces == Some(holder.record.incarnation)
                     || heartbeat.incarnation == holder.record.incarnation
                         && self.unrecorded(heartbeat).next().is_some()
             });
-            if !is_current || self.now - claim.last_at > self.settings.lease {
+            if !is_current || self.now - registration.last_at > self.settings.lease {
                 continue;
             }
             let is_contested =
                 self.rivals(heartbeat).any(|rival| !rival.dead || self.now < rival.lease_until)
                     || heartbeat.targets.iter().any(|report| batch.has(Key::Target(report.id)));
             if is_contested || batch.is_full() {
-                self.claims.insert(name, claim);
+                self.registrations.insert(name, registration);
             } else {
-                self.admit(claim.heartbeat, batch);
+                self.admit(registration.heartbeat, batch);
             }
         }
     }
@@ -159,7 +160,7 @@ impl Planner {
             }));
         }
         for report in self.unrecorded(&heartbeat) {
-            batch.put(Record::Target(self.next_life(report, id, heartbeat.incarnation)));
+            batch.put(Record::Target(self.next_drive_incarnation(report, id, heartbeat.incarnation)));
             if let Some(before) = self.started_over_as(report, &heartbeat) {
                 batch.put(Record::Target(TargetRecord {
                     incarnation: !heartbeat.incarnation,
@@ -175,7 +176,9 @@ impl Planner {
         let mut records =
             self.holder_of(&heartbeat.server)?.targets.iter().map(|id| &self.fleet.targets[id].record);
         let works = |id| heartbeat.targets.iter().any(|other| other.id == id && other.failure.is_none());
-        records.find(|it| (it.slot, it.incarnation) == (report.slot, heartbeat.incarnation) && !works(it.id))
+        records.find(|it| {
+            (it.drive_number, it.incarnation) == (report.drive_number, heartbeat.incarnation) && !works(it.id)
+        })
     }
 
     fn unused_server_id(&self, batch: &Batch) -> ServerId {
@@ -183,18 +186,26 @@ impl Planner {
         ServerId(used.max().map_or(0, |id| id.0 + 1))
     }
 
-    fn next_life(&self, report: &TargetReport, server: ServerId, incarnation: u64) -> TargetRecord {
+    fn next_drive_incarnation(
+        &self,
+        report: &TargetReport,
+        server: ServerId,
+        incarnation: u64,
+    ) -> TargetRecord {
         let mut record = TargetRecord::new(report, server, incarnation);
         if let Some(before) = self.fleet.targets.get(&report.id) {
-            let is_old_copy = report.mark_at_open < before.record.mark.max(before.report.mark)
+            let is_old_copy = report.commit_sequence_at_open
+                < before.record.commit_sequence.max(before.report.commit_sequence)
                 && !Bug::OldCopyTrusted.is_on();
-            record.life = before.record.life + u32::from(!Bug::RestartUnnoticed.is_on());
+            record.drive_incarnation =
+                before.record.drive_incarnation + u32::from(!Bug::RestartUnnoticed.is_on());
             record.trusted_from = before.record.trusted_from;
-            let is_unproven = report.stamp != before.record.stamp;
-            record.unproven_in = if is_unproven { record.life } else { before.record.unproven_in };
+            let is_unproven = report.continuity_token != before.record.continuity_token;
+            record.unproven_in =
+                if is_unproven { record.drive_incarnation } else { before.record.unproven_in };
             if is_old_copy {
                 warn!(target = %report.id, "a drive is an old copy of itself, and must join its chains afresh");
-                record.trusted_from = record.life;
+                record.trusted_from = record.drive_incarnation;
             }
             if before.record.intent == Intent::Drain {
                 record.intent = Intent::Drain;
@@ -206,23 +217,29 @@ impl Planner {
     /// The batch that admitted this process has been committed.
     pub(super) fn welcome(&mut self, id: ServerId, heartbeat: &Heartbeat) {
         let server = self.fleet.server_mut(id);
-        server.reseated = false;
+        server.has_current_memberships = false;
         self.last_arrival = self.now;
         self.fleet.hear(id);
         self.absorb(id, heartbeat);
         self.watch_server(id);
     }
 
-    pub(super) fn record_marks(&mut self, batch: &mut Batch) {
+    pub(super) fn record_commit_sequences(&mut self, batch: &mut Batch) {
         let targets = &self.fleet.targets;
-        let later = targets.range((Bound::Excluded(self.mark_cursor), Bound::Unbounded));
-        let in_turn = later.chain(targets.range(..=self.mark_cursor)).map(|(_, target)| target);
-        for target in in_turn.filter(|target| target.report.mark > target.record.mark).take(MARKS_PER_SURVEY)
+        let later = targets.range((Bound::Excluded(self.commit_sequence_cursor), Bound::Unbounded));
+        let in_turn = later.chain(targets.range(..=self.commit_sequence_cursor)).map(|(_, target)| target);
+        for target in in_turn
+            .filter(|target| target.report.commit_sequence > target.record.commit_sequence)
+            .take(COMMIT_SEQUENCES_PER_SURVEY)
         {
-            self.mark_cursor = target.record.id;
+            self.commit_sequence_cursor = target.record.id;
             if !batch.has(Key::Target(target.record.id)) {
-                let Report { mark, free_bytes, .. } = target.report;
-                batch.put(Record::Target(TargetRecord { mark, free_bytes, ..target.record.clone() }));
+                let Report { commit_sequence, free_bytes, .. } = target.report;
+                batch.put(Record::Target(TargetRecord {
+                    commit_sequence,
+                    free_bytes,
+                    ..target.record.clone()
+                }));
             }
         }
     }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use catena_types::heartbeat::{
-    BayInfo, Counters, GrantId, Holding, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
+    BayInfo, ChainInventory, Counters, GrantId, Note, Probe, ProbeSubject, ReplicaNote, TargetReport,
     low_space_bytes,
 };
 use catena_types::sabotage::Bug;
@@ -18,12 +18,12 @@ use catena_types::{ChainId, JoinStage, Moment, TargetId, Version};
 use tracing::{info, warn};
 
 use super::leases::{Withheld, with_drift};
-use super::progress::{LinkReport, Pace};
-use super::record::{ChainRecord, Intent, Key, Seat, ServerId, ServerRecord, TargetRecord};
-use super::vigil::Vigil;
+use super::progress::{LinkReport, WriteLag};
+use super::record::{ChainRecord, Intent, Key, Membership, ServerId, ServerRecord, TargetRecord};
+use super::standby::StandbyLiveness;
 
 /// What the repair of even an empty chain counts as, so that those spread out too.
-const LEAST_REPAIR_BYTES: u64 = 256 << 10;
+const MIN_REPAIR_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -39,7 +39,7 @@ pub(super) struct Fleet {
     /// A clock that stands still while the manager is paused, starved or unsure that it leads.
     listened: Duration,
     /// On that clock: until when verdicts wait because too many servers were silent.
-    doubt_until: Duration,
+    evictions_postponed_until: Duration,
     rates_measured_at: Moment,
 }
 
@@ -69,7 +69,7 @@ pub(super) struct Server {
     pub granted: Option<GrantId>,
     pub applied: Option<GrantId>,
     /// No chain counts on an earlier incarnation of it any more.
-    pub reseated: bool,
+    pub has_current_memberships: bool,
     pub unusable: Vec<BayInfo>,
 }
 
@@ -79,7 +79,7 @@ pub(super) struct Target {
     pub usage: Usage,
     pub report: Report,
     pub withheld: BTreeMap<ChainId, Withheld>,
-    pub pace: Pace,
+    pub write_lag: WriteLag,
 }
 
 /// A target's share of the chains, counting the batch in flight.
@@ -91,7 +91,7 @@ pub(super) struct Usage {
     pub memberships: i32,
     pub heads: i32,
     pub tails: i32,
-    pub turning: i32,
+    pub reordering: i32,
     /// The chains that are moving from it to another target.
     pub outgoing: i32,
     /// How many of its chains have a member on each other server.
@@ -111,66 +111,72 @@ pub(super) struct Joins {
 /// What the current incarnation has said of a target.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Report {
-    pub mark: u64,
+    pub commit_sequence: u64,
     pub free_bytes: u64,
     pub failure: Option<String>,
-    pub is_host_full: bool,
+    pub is_file_system_full: bool,
     pub refused_chains: Vec<ChainId>,
     pub has_lost_blocks: bool,
     pub warning: Option<String>,
-    pub holdings: Option<BTreeMap<ChainId, Holding>>,
+    pub inventory: Option<BTreeMap<ChainId, ChainInventory>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
     pub rates: Counters,
-    pub stuck_us: u64,
+    pub stalled_us: u64,
     counters_at_measure: Option<Counters>,
 }
 
 impl Report {
     /// A delayed heartbeat cannot lower the mark or undo a failure.
     pub fn absorb(&mut self, report: &TargetReport) {
-        self.mark = self.mark.max(report.mark);
+        self.commit_sequence = self.commit_sequence.max(report.commit_sequence);
         self.free_bytes = report.free_bytes;
         self.counters = report.counters;
-        self.is_host_full = report.is_host_full;
+        self.is_file_system_full = report.is_file_system_full;
         self.refused_chains.clone_from(&report.refused_chains);
         self.has_lost_blocks = report.has_lost_blocks;
         self.warning.clone_from(&report.warning);
-        self.stuck_us = report.stuck_us;
+        self.stalled_us = report.stalled_us;
         self.counters_at_measure.get_or_insert(report.counters);
         self.notes.clone_from(&report.notes);
         if self.failure.is_none() {
             self.failure.clone_from(&report.failure);
         }
-        if let Some(holdings) = &report.holdings {
-            self.holdings = Some(holdings.iter().map(|holding| (holding.chain, *holding)).collect());
+        if let Some(inventory) = &report.inventory {
+            self.inventory = Some(
+                inventory.iter().map(|chain_inventory| (chain_inventory.chain, *chain_inventory)).collect(),
+            );
             self.newest_committed = report.newest_committed.iter().copied().collect();
         }
     }
 
-    pub fn holding(&self, chain: ChainId) -> Option<Holding> {
-        self.holdings.as_ref()?.get(&chain).copied()
+    pub fn chain_inventory(&self, chain: ChainId) -> Option<ChainInventory> {
+        self.inventory.as_ref()?.get(&chain).copied()
     }
 }
 
 impl Target {
     pub fn is_nearly_full(&self) -> bool {
-        self.report.is_host_full || self.report.free_bytes < low_space_bytes(self.record.capacity_bytes)
+        self.report.is_file_system_full
+            || self.report.free_bytes < low_space_bytes(self.record.capacity_bytes)
     }
 
     /// Writes to the chain fail for as long as this target is in it.
     pub fn refuses_writes_to(&self, chain: ChainId) -> bool {
-        self.report.is_host_full || self.is_nearly_full() && self.report.refused_chains.contains(&chain)
+        self.report.is_file_system_full
+            || self.is_nearly_full() && self.report.refused_chains.contains(&chain)
     }
 
     /// It is nearly full, and will still be after discarding the chains that it has left. It hands over one chain at
     /// a time, so that no more data moves than is needed.
     pub fn should_shed_a_chain(&self) -> bool {
         let will_have_bytes = || {
-            let holdings = self.report.holdings.iter().flat_map(BTreeMap::values);
-            let left = holdings.filter(|holding| !self.usage.chains.contains(&holding.chain));
-            left.map(|holding| holding.bytes).fold(self.report.free_bytes, u64::saturating_add)
+            let inventory = self.report.inventory.iter().flat_map(BTreeMap::values);
+            let left =
+                inventory.filter(|chain_inventory| !self.usage.chains.contains(&chain_inventory.chain));
+            left.map(|chain_inventory| chain_inventory.bytes)
+                .fold(self.report.free_bytes, u64::saturating_add)
         };
         self.is_nearly_full()
             && self.usage.outgoing == 0
@@ -180,7 +186,9 @@ impl Target {
     /// It could take this many bytes of the chain, beside the copies that it is receiving, and still have twice the
     /// space at which it would shed a chain. The margin keeps chains from moving back and forth.
     pub fn has_ample_room(&self, chain: ChainId, bytes: u64) -> bool {
-        let missing = bytes.saturating_sub(self.report.holding(chain).map_or(0, |holding| holding.bytes));
+        let missing = bytes.saturating_sub(
+            self.report.chain_inventory(chain).map_or(0, |chain_inventory| chain_inventory.bytes),
+        );
         let arriving = bytes.saturating_mul(self.usage.inbound.copying as u64);
         let left = self.report.free_bytes.saturating_sub(missing).saturating_sub(arriving);
         left >= 2 * low_space_bytes(self.record.capacity_bytes)
@@ -198,16 +206,16 @@ impl Fleet {
             lease,
             now,
             listened: Duration::ZERO,
-            doubt_until: Duration::ZERO,
+            evictions_postponed_until: Duration::ZERO,
             rates_measured_at: now,
         }
     }
 
-    pub fn inherit(&mut self, anchor: Moment, vigil: &Vigil) {
+    pub fn inherit(&mut self, anchor: Moment, standby: &StandbyLiveness) {
         // Room on this clock for the silence that came before the term.
         self.listened += self.lease;
         for server in self.servers.values_mut() {
-            let silence = vigil.silence(&server.record.name, anchor, self.now);
+            let silence = standby.silence(&server.record.name, anchor, self.now);
             server.heard_listened = self.listened - silence.min(self.lease);
             server.lease_until = server.lease_until.min(anchor + with_drift(self.lease));
         }
@@ -248,15 +256,15 @@ impl Fleet {
             && !self.is_silent(&self.servers[&target.record.server])
     }
 
-    /// The seat's target is up, and has not restarted since it took the seat.
-    pub fn is_serving(&self, seat: Seat) -> bool {
-        let target = &self.targets[&seat.target];
-        seat.life == target.record.life && self.is_up(target)
+    /// The membership's target is up, and has not restarted since it took the membership.
+    pub fn is_serving(&self, membership: Membership) -> bool {
+        let target = &self.targets[&membership.target];
+        membership.drive_incarnation == target.record.drive_incarnation && self.is_up(target)
     }
 
-    /// The target has since turned out to be an old copy of the one that took the seat.
-    pub fn is_void(&self, seat: Seat) -> bool {
-        seat.life < self.targets[&seat.target].record.trusted_from
+    /// The target has since turned out to be an old copy of the one that took the membership.
+    pub fn is_void(&self, membership: Membership) -> bool {
+        membership.drive_incarnation < self.targets[&membership.target].record.trusted_from
     }
 
     /// The drive that has taken a missing one's slot.
@@ -265,7 +273,9 @@ impl Fleet {
             return None;
         }
         let siblings = self.servers[&target.record.server].targets.iter().map(|id| &self.targets[id]);
-        siblings.filter(|other| self.is_present(other)).find(|other| other.record.slot == target.record.slot)
+        siblings
+            .filter(|other| self.is_present(other))
+            .find(|other| other.record.drive_number == target.record.drive_number)
     }
 
     /// Nobody expects it back.
@@ -273,17 +283,21 @@ impl Fleet {
         target.record.intent == Intent::Forget || self.replacement(target).is_some()
     }
 
-    pub fn seat(&self, target: TargetId) -> Seat {
-        Seat { target, address: self.host(target).record.address, life: self.targets[&target].record.life }
+    pub fn membership(&self, target: TargetId) -> Membership {
+        Membership {
+            target,
+            address: self.host(target).record.address,
+            drive_incarnation: self.targets[&target].record.drive_incarnation,
+        }
     }
 
-    pub fn has_noted(&self, seat: Seat, chain: &ChainRecord, note: Note) -> bool {
-        let target = &self.targets[&seat.target];
+    pub fn has_noted(&self, membership: Membership, chain: &ChainRecord, note: Note) -> bool {
+        let target = &self.targets[&membership.target];
         let is_current =
             |noted: &ReplicaNote| noted.version == chain.version || Bug::LateReportBelieved.is_on();
         let mut notes =
             target.report.notes.iter().filter(|noted| (noted.chain, noted.note) == (chain.id, note));
-        seat.life == target.record.life && notes.any(is_current)
+        membership.drive_incarnation == target.record.drive_incarnation && notes.any(is_current)
     }
 
     pub fn listen_until(&mut self, now: Moment) {
@@ -312,36 +326,36 @@ impl Fleet {
         self.listened - server.heard_listened > self.lease / 2
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        self.listened < self.doubt_until
+    pub fn are_evictions_postponed(&self) -> bool {
+        self.listened < self.evictions_postponed_until
     }
 
-    pub fn doubt_silence(&mut self) {
-        self.doubt_until = self.listened + self.lease / 2;
+    pub fn postpone_evictions(&mut self) {
+        self.evictions_postponed_until = self.listened + self.lease / 2;
     }
 
     /// Returns the servers that count as dead from now on.
     ///
-    /// `hears_claims` says that a process is waiting to be admitted. It may be waiting for a silent server's death.
-    pub fn judge(&mut self, hears_claims: bool) -> Vec<ServerId> {
+    /// `hears_registrations` says that a process is waiting to be admitted. It may be waiting for a silent server's death.
+    pub fn judge(&mut self, hears_registrations: bool) -> Vec<ServerId> {
         let (now, listened, lease) = (self.now, self.listened, self.lease);
         let silence = |server: &Server| listened - server.heard_listened;
         let living = || self.servers.values().filter(|server| !server.dead);
         let (count, silent) = (living().count(), living().filter(|&server| self.is_silent(server)).count());
         if silent > (count / 2).min((count / 4).max(3)) {
-            self.doubt_silence();
+            self.postpone_evictions();
         }
-        if silent == count && count > 1 && !hears_claims {
+        if silent == count && count > 1 && !hears_registrations {
             // This manager may be the one that is cut off, and evictions could revive no chain anyway.
             for server in self.servers.values_mut() {
                 server.heard_listened = server.heard_listened.max(listened.saturating_sub(lease * 3 / 4));
             }
         }
-        let patience = if self.is_in_doubt() { lease * 5 / 2 } else { lease * 3 / 4 };
+        let timeout = if self.are_evictions_postponed() { lease * 5 / 2 } else { lease * 3 / 4 };
 
         let mut died = Vec::new();
         for server in self.servers.values_mut() {
-            if !server.dead && silence(server) > patience && now >= server.lease_until {
+            if !server.dead && silence(server) > timeout && now >= server.lease_until {
                 warn!(server = server.record.name, silent = ?now - server.heard_at, "a server counts as dead");
                 server.dead = true;
                 died.push(server.record.id);
@@ -387,7 +401,7 @@ impl Fleet {
             },
             granted: None,
             applied: None,
-            reseated: false,
+            has_current_memberships: false,
             unusable: Vec::new(),
         };
         self.servers.insert(server.record.id, server);
@@ -396,7 +410,9 @@ impl Fleet {
     pub fn adopt_target(&mut self, record: TargetRecord) {
         let (id, server) = (record.id, record.server);
         let target = match self.targets.remove(&id) {
-            Some(before) if before.record.life == record.life => Target { record, ..before },
+            Some(before) if before.record.drive_incarnation == record.drive_incarnation => {
+                Target { record, ..before }
+            }
             Some(before) => {
                 self.server_mut(before.record.server).targets.remove(&id);
                 self.server_mut(server).chains.extend(&before.usage.chains);
@@ -405,8 +421,8 @@ impl Fleet {
             None => {
                 self.target_list.push(id);
                 let report = Report { free_bytes: record.free_bytes, ..Report::default() };
-                let (usage, withheld, pace) = Default::default();
-                Target { record, usage, report, withheld, pace }
+                let (usage, withheld, write_lag) = Default::default();
+                Target { record, usage, report, withheld, write_lag }
             }
         };
         self.server_mut(server).targets.insert(id);
@@ -424,7 +440,7 @@ impl Fleet {
                 self.server_mut(target.record.server).targets.remove(&id);
                 self.target_list.retain(|&other| other != id);
             }
-            Key::Chain(_) | Key::Founding | Key::Volume(_) => unreachable!("{key:?} never goes away"),
+            Key::Chain(_) | Key::LineageId | Key::Volume(_) => unreachable!("{key:?} never goes away"),
         }
     }
 
@@ -440,9 +456,9 @@ impl Fleet {
 
     /// A chain's new version has been committed. Grants now carry it, so its leavers need no withholding.
     pub fn publish(&mut self, before: Option<&ChainRecord>, after: &ChainRecord) {
-        for seat in before.iter().flat_map(|before| &before.members) {
-            if !after.members.contains(seat) {
-                self.target_mut(seat.target).withheld.remove(&after.id);
+        for membership in before.iter().flat_map(|before| &before.members) {
+            if !after.members.contains(membership) {
+                self.target_mut(membership.target).withheld.remove(&after.id);
             }
         }
         for target in after.targets() {
@@ -455,21 +471,26 @@ impl Fleet {
     }
 
     fn count(&mut self, chain: &ChainRecord, sign: i32) {
-        let expected = chain.members_and_joiner().map(|seat| seat.target).chain(chain.former.iter().copied());
+        let expected = chain
+            .members_and_joiner()
+            .map(|membership| membership.target)
+            .chain(chain.former.iter().copied());
         for target in expected.filter(|&target| Some(target) != chain.outgoing).collect::<BTreeSet<_>>() {
             self.usage(target).load += sign;
         }
-        for seat in &chain.members {
-            let usage = self.usage(seat.target);
+        for membership in &chain.members {
+            let usage = self.usage(membership.target);
             usage.memberships += sign;
-            usage.outgoing += sign * i32::from(chain.outgoing == Some(seat.target));
-            usage.turning += sign * i32::from(chain.is_turning);
+            usage.outgoing += sign * i32::from(chain.outgoing == Some(membership.target));
+            usage.reordering += sign * i32::from(chain.is_reordering);
         }
-        for (seat, other) in
-            chain.members.iter().flat_map(|seat| chain.members.iter().map(move |other| (seat, other)))
+        for (membership, other) in chain
+            .members
+            .iter()
+            .flat_map(|membership| chain.members.iter().map(move |other| (membership, other)))
         {
-            if seat != other {
-                *self.usage(seat.target).partners.entry(other.address).or_default() += sign;
+            if membership != other {
+                *self.usage(membership.target).partners.entry(other.address).or_default() += sign;
             }
         }
         if !chain.former.is_empty() {
@@ -490,12 +511,12 @@ impl Fleet {
 
     fn count_repair(&mut self, chain: &ChainRecord, sign: i32) {
         let bytes = self.counted_sizes.remove(&chain.id).unwrap_or_else(|| {
-            let bytes = self.size_of(chain).unwrap_or(0).max(LEAST_REPAIR_BYTES);
+            let bytes = self.size_of(chain).unwrap_or(0).max(MIN_REPAIR_BYTES);
             *self.counted_sizes.entry(chain.id).or_insert(bytes)
         });
         let bytes = i128::from(bytes) * i128::from(sign);
-        for seat in &chain.members {
-            self.usage(seat.target).repair_bytes += bytes / chain.members.len() as i128;
+        for membership in &chain.members {
+            self.usage(membership.target).repair_bytes += bytes / chain.members.len() as i128;
         }
         if let Some((joiner, _)) = chain.joiner {
             self.usage(joiner.target).repair_bytes += bytes;
@@ -504,9 +525,13 @@ impl Fleet {
 
     /// As of a few seconds ago. Unknown until a member has reported its holdings in this term.
     pub fn size_of(&self, chain: &ChainRecord) -> Option<u64> {
-        let holdings =
-            chain.members.iter().filter_map(|seat| self.targets[&seat.target].report.holdings.as_ref());
-        holdings.map(|holdings| holdings.get(&chain.id).map_or(0, |holding| holding.bytes)).max()
+        let inventory = chain
+            .members
+            .iter()
+            .filter_map(|membership| self.targets[&membership.target].report.inventory.as_ref());
+        inventory
+            .map(|inventory| inventory.get(&chain.id).map_or(0, |chain_inventory| chain_inventory.bytes))
+            .max()
     }
 }
 

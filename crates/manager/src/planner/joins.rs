@@ -17,7 +17,7 @@ use super::Planner;
 use super::fleet::{Joins, Target};
 use super::membership::Outcome;
 use super::progress::Verdict;
-use super::record::{ChainRecord, Intent, Seat};
+use super::record::{ChainRecord, Intent, Membership};
 
 /// A chain of at most this size is copied in a moment.
 const SMALL_CHAIN_BYTES: u64 = 8 << 20;
@@ -56,17 +56,18 @@ impl Planner {
     ) {
         let is_steady = !outcome.waiting
             && !chain.members.is_empty()
-            && chain.members.iter().all(|&seat| self.fleet.is_serving(seat));
-        if let Some((seat, stage)) = chain.joiner {
-            if self.fleet.has_noted(seat, chain, Note::Broken) {
-                self.table[chain.id].barred = Some((seat.target, self.now + BROKEN_JOINER_BACKOFF));
+            && chain.members.iter().all(|&membership| self.fleet.is_serving(membership));
+        if let Some((membership, stage)) = chain.joiner {
+            if self.fleet.has_noted(membership, chain, Note::Broken) {
+                self.table[chain.id].barred = Some((membership.target, self.now + BROKEN_JOINER_BACKOFF));
             }
-            if self.must_drop(chain, seat) {
+            if self.must_drop(chain, membership) {
                 chain.joiner = None;
-            } else if is_steady && !outcome.changed && self.fleet.has_noted(seat, chain, Note::CaughtUp) {
-                self.advance_joiner(chain, seat, stage);
+            } else if is_steady && !outcome.changed && self.fleet.has_noted(membership, chain, Note::CaughtUp)
+            {
+                self.advance_joiner(chain, membership, stage);
             } else if stage == JoinStage::Copying && !chain.has_enough_to_write() {
-                chain.joiner = Some((seat, JoinStage::Live));
+                chain.joiner = Some((membership, JoinStage::Live));
             }
         }
         let copies = usize::from(self.settings.copies);
@@ -87,61 +88,62 @@ impl Planner {
     pub(super) fn lacks_urgent_joiner(&self, chain: &ChainRecord) -> bool {
         self.is_endangered(chain)
             && chain.joiner.is_none()
-            && chain.members.iter().any(|&seat| self.fleet.is_serving(seat))
+            && chain.members.iter().any(|&membership| self.fleet.is_serving(membership))
     }
 
     fn is_endangered(&self, chain: &ChainRecord) -> bool {
         !chain.has_enough_to_write() || chain.members.len() + 1 < usize::from(self.settings.copies)
     }
 
-    fn must_drop(&self, chain: &ChainRecord, joiner: Seat) -> bool {
+    fn must_drop(&self, chain: &ChainRecord, joiner: Membership) -> bool {
         let target = &self.fleet.targets[&joiner.target];
         chain.members.is_empty()
-            || joiner.life != target.record.life
+            || joiner.drive_incarnation != target.record.drive_incarnation
             || !self.fleet.is_presumed_up(target)
             || !self.is_welcome(chain, target)
     }
 
     /// Whether a target may join a chain, room and failure domains aside. A chain that cannot take writes
-    /// accepts a draining, slow or suspect one, and a stalled one if there is no other. One that has witnesses waits
+    /// accepts a draining, slow or suspect one, and a stalled one if there is no other. One that has unreconciled replicas waits
     /// for those.
     pub(super) fn is_welcome(&self, chain: &ChainRecord, target: &Target) -> bool {
         let server = target.record.server;
         let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
-        let is_cut =
-            |seat: &Seat| self.suspects.separate(server, self.fleet.targets[&seat.target].record.server);
+        let is_cut = |membership: &Membership| {
+            self.suspects.separate(server, self.fleet.targets[&membership.target].record.server)
+        };
         let is_last_resort = || {
             !chain.has_enough_to_write()
                 && (self.suspects.verdict_on(target) < Some(Verdict::Stalled)
                     || !self.has_substitute(chain, target.record.id))
         };
         let is_overlooked = Bug::FaultyJoinerKept.is_on() && target.record.intent == Intent::Serve;
-        (self.is_in_good_standing(target) || is_last_resort() || is_overlooked)
-            && (chain.witnesses.is_empty() && !chain.is_suspect
-                || chain.has_witness(target.record.id)
-                || self.has_waited_for_witnesses(chain))
+        (self.is_eligible(target) || is_last_resort() || is_overlooked)
+            && (chain.unreconciled.is_empty() && !chain.is_suspect
+                || chain.is_unreconciled(target.record.id)
+                || self.has_waited_for_reconciliation(chain))
             && !self.is_full_and_replaceable(chain, target)
             && !chain.protects(target.record.id)
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
             && !chain.members.iter().any(is_cut)
     }
 
-    pub(super) fn is_in_good_standing(&self, target: &Target) -> bool {
+    pub(super) fn is_eligible(&self, target: &Target) -> bool {
         target.record.intent == Intent::Serve
             && self.suspects.verdict_on(target).is_none()
             && !self.suspects.blames(target.record.server)
     }
 
-    fn advance_joiner(&self, chain: &mut ChainRecord, seat: Seat, stage: JoinStage) {
+    fn advance_joiner(&self, chain: &mut ChainRecord, membership: Membership, stage: JoinStage) {
         if stage == JoinStage::Copying && !Bug::EarlyPromotion.is_on() {
-            chain.joiner = Some((seat, JoinStage::Live));
+            chain.joiner = Some((membership, JoinStage::Live));
             return;
         }
         chain.joiner = None;
-        chain.members.push(seat);
+        chain.members.push(membership);
         chain.heirs.clear();
-        let is_whole = chain.members.len() >= usize::from(self.settings.copies);
-        chain.former.retain(|&target| target != seat.target && !is_whole);
+        let is_fully_replicated = chain.members.len() >= usize::from(self.settings.copies);
+        chain.former.retain(|&target| target != membership.target && !is_fully_replicated);
     }
 
     fn repair(&self, chain: &mut ChainRecord) {
@@ -149,7 +151,11 @@ impl Planner {
         let returned = former().find(|target| self.can_join(chain, target));
         let choice = match (chain.joiner, returned) {
             // A spare that has a long way to go makes way for a former member.
-            (Some((seat, _)), Some(_)) if chain.former.contains(&seat.target) || self.is_small(chain) => None,
+            (Some((membership, _)), Some(_))
+                if chain.former.contains(&membership.target) || self.is_small(chain) =>
+            {
+                None
+            }
             (_, Some(target)) => Some(target),
             (Some(_), None) => None,
             (None, None) => {
@@ -162,7 +168,7 @@ impl Planner {
             let takes_a_spares_turn = chain.joiner.is_some();
             if pass.fits(target.usage.inbound) && (takes_a_spares_turn || pass.fits(self.source_joins(chain)))
             {
-                chain.joiner = Some((self.fleet.seat(target.record.id), pass.stage));
+                chain.joiner = Some((self.fleet.membership(target.record.id), pass.stage));
             }
         }
     }
@@ -177,7 +183,7 @@ impl Planner {
                 || self.shares_domain(target.record.id, &chain.members);
             target.record.intent == Intent::Serve && !is_hopeless
         });
-        let members = chain.members.iter().map(|seat| &self.fleet.targets[&seat.target]);
+        let members = chain.members.iter().map(|membership| &self.fleet.targets[&membership.target]);
         let lasting = members.filter(|target| !self.is_due_for_replacement(target, &[]));
         let is_worth_waiting = chain.has_enough_to_write()
             && lasting.count() + awaited.count() >= usize::from(self.settings.copies)
@@ -190,7 +196,7 @@ impl Planner {
     }
 
     fn start_move(&self, chain: &mut ChainRecord, emptiest: Option<TargetId>) {
-        let members = || chain.members.iter().map(|seat| &self.fleet.targets[&seat.target]);
+        let members = || chain.members.iter().map(|membership| &self.fleet.targets[&membership.target]);
         let misplaced = members().find(|target| {
             target.record.intent != Intent::Serve
                 || self.shares_domain(target.record.id, &chain.members)
@@ -216,7 +222,8 @@ impl Planner {
         if let Some(spare) = self.pick_spare(&moving, Some(pass))
             && (misplaced.is_some() || is_improvement(spare))
         {
-            *chain = ChainRecord { joiner: Some((self.fleet.seat(spare.record.id), pass.stage)), ..moving };
+            *chain =
+                ChainRecord { joiner: Some((self.fleet.membership(spare.record.id), pass.stage)), ..moving };
         }
     }
 
@@ -239,7 +246,7 @@ impl Planner {
     fn is_within_reach(&self, target: TargetId) -> bool {
         let server = self.fleet.host(target);
         let was_away = |back: Moment| back > server.admitted_at && self.now - back < SHORT_ABSENCE;
-        !server.revived_at.is_some_and(was_away) && !self.was_cut_off(server.record.id)
+        !server.revived_at.is_some_and(was_away) && !self.was_partitioned(server.record.id)
     }
 
     fn source_joins(&self, chain: &ChainRecord) -> Joins {
@@ -259,8 +266,9 @@ impl Planner {
 }
 
 fn holds_small_chains(target: &Target) -> bool {
-    target.report.holdings.as_ref().is_some_and(|holdings| {
-        let bytes = holdings.values().map(|holding| holding.bytes).fold(0, u64::saturating_add);
+    target.report.inventory.as_ref().is_some_and(|inventory| {
+        let bytes =
+            inventory.values().map(|chain_inventory| chain_inventory.bytes).fold(0, u64::saturating_add);
         bytes <= SMALL_CHAIN_BYTES * target.usage.memberships as u64
     })
 }

@@ -16,7 +16,7 @@ use catena_wire::manager::Response;
 
 use super::Planner;
 use super::fleet::Server;
-use super::record::{ChainRecord, Key, Seat, ServerId};
+use super::record::{ChainRecord, Key, Membership, ServerId};
 
 /// The rates of two clocks differ by at most one part in this many.
 const DRIFT_DIVISOR: u32 = 20;
@@ -50,7 +50,7 @@ impl Planner {
             self.watch_server(id);
         }
         self.absorb(id, heartbeat);
-        if !self.is_reseated(id) {
+        if !self.has_current_memberships(id) {
             return Response::NotYet;
         }
         let mut grant = self.grant(id, heartbeat, hears_us);
@@ -63,23 +63,23 @@ impl Planner {
         for report in &heartbeat.targets {
             let Some(target) = self.fleet.targets.get_mut(&report.id) else { continue };
             if (target.record.server, target.record.incarnation) != (id, heartbeat.incarnation)
-                || report.opening < target.record.opening
+                || report.open_sequence < target.record.open_sequence
             {
                 continue;
             }
             if report.failure.is_some() && target.report.failure.is_none() {
                 tracing::warn!(
                     server = heartbeat.server,
-                    slot = report.slot,
+                    drive_number = report.drive_number,
                     report.failure,
                     "a drive has failed"
                 );
                 self.watched.extend(&target.usage.chains);
             }
-            if report.is_host_full && !target.report.is_host_full {
+            if report.is_file_system_full && !target.report.is_file_system_full {
                 tracing::warn!(
                     server = heartbeat.server,
-                    slot = report.slot,
+                    drive_number = report.drive_number,
                     "a drive's file system is full"
                 );
                 self.watched.extend(&target.usage.chains);
@@ -105,20 +105,22 @@ impl Planner {
         self.hear_complaints(id, heartbeat);
     }
 
-    fn is_reseated(&mut self, id: ServerId) -> bool {
+    fn has_current_memberships(&mut self, id: ServerId) -> bool {
         let server = &self.fleet.servers[&id];
-        let is_from_earlier_life = |seat: Seat| {
-            let target = &self.fleet.targets[&seat.target];
+        let is_from_earlier_incarnation = |membership: Membership| {
+            let target = &self.fleet.targets[&membership.target];
             target.record.server == id
-                && seat.life != target.record.life
+                && membership.drive_incarnation != target.record.drive_incarnation
                 && self.fleet.is_present(target)
                 && target.report.failure.is_none()
         };
-        let mut seats = server.chains.iter().flat_map(|&chain| self.table[chain].record.members_and_joiner());
-        let reseated = server.reseated || !seats.any(is_from_earlier_life);
-        drop(seats);
-        self.fleet.server_mut(id).reseated = reseated;
-        reseated
+        let mut memberships =
+            server.chains.iter().flat_map(|&chain| self.table[chain].record.members_and_joiner());
+        let has_current_memberships =
+            server.has_current_memberships || !memberships.any(is_from_earlier_incarnation);
+        drop(memberships);
+        self.fleet.server_mut(id).has_current_memberships = has_current_memberships;
+        has_current_memberships
     }
 
     fn grant(&mut self, id: ServerId, heartbeat: &Heartbeat, extend: bool) -> Grant {
@@ -140,7 +142,7 @@ impl Planner {
         });
         Grant {
             id: grant_id,
-            founding: self.lineages.founding,
+            lineage_id: self.lineages.lineage_id,
             lease,
             chains: self.news_for(server, heartbeat.applied),
             withheld: withheld.collect(),
@@ -167,33 +169,37 @@ impl Planner {
             chain.abandoned
                 || chain.targets().all(|target| target != report.id)
                     && chain.members.len() >= usize::from(self.settings.copies)
-                    && chain.members.iter().all(|&seat| self.fleet.is_serving(seat))
+                    && chain.members.iter().all(|&membership| self.fleet.is_serving(membership))
                     && !self.watched.contains(&chain.id)
                     && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
         };
-        let held = report.holdings.iter().flatten().filter_map(|holding| self.table.get(holding.chain));
+        let held = report
+            .inventory
+            .iter()
+            .flatten()
+            .filter_map(|chain_inventory| self.table.get(chain_inventory.chain));
         held.filter(move |entry| is_unneeded(&entry.record)).map(|entry| (report.id, entry.record.id))
     }
 
     /// Stops renewing a member's lease, and says whether the lease is over.
-    pub(super) fn withhold(&mut self, chain: ChainId, seat: Seat) -> bool {
-        let target = &self.fleet.targets[&seat.target];
-        if seat.life != target.record.life && target.report.failure.is_none()
+    pub(super) fn withhold(&mut self, chain: ChainId, membership: Membership) -> bool {
+        let target = &self.fleet.targets[&membership.target];
+        if membership.drive_incarnation != target.record.drive_incarnation && target.report.failure.is_none()
             || !self.fleet.is_present(target)
         {
-            // The process that took the seat has been replaced, and its successor is granted nothing yet.
+            // The process that took the membership has been replaced, and its successor is granted nothing yet.
             return true;
         }
-        let server = self.fleet.host(seat.target);
+        let server = self.fleet.host(membership.target);
         let applied = server.applied.filter(|applied| applied.term == self.term);
         let from_now = Withheld { after_serial: self.grant_serial, covered_until: server.lease_until };
-        let withheld = *self.fleet.target_mut(seat.target).withheld.entry(chain).or_insert(from_now);
+        let withheld = *self.fleet.target_mut(membership.target).withheld.entry(chain).or_insert(from_now);
         self.now >= withheld.covered_until
             || applied.is_some_and(|applied| applied.serial > withheld.after_serial)
     }
 
     /// Only for a member that no batch is removing.
-    pub(super) fn cover_again(&mut self, chain: ChainId, seat: Seat) {
-        self.fleet.target_mut(seat.target).withheld.remove(&chain);
+    pub(super) fn cover_again(&mut self, chain: ChainId, membership: Membership) {
+        self.fleet.target_mut(membership.target).withheld.remove(&chain);
     }
 }

@@ -16,7 +16,7 @@ use super::{Batch, Planner};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lineages {
-    pub founding: u64,
+    pub lineage_id: u64,
     pub volumes: BTreeMap<u32, Lineage>,
     /// The latest of each volume that was heard in this term, durable or not.
     noted: BTreeMap<u32, Lineage>,
@@ -44,7 +44,7 @@ impl Planner {
         Era::of_revision(self.table.revision())
     }
 
-    pub(super) fn reach(&mut self, era: Era) -> Response {
+    pub(super) fn advance_era(&mut self, era: Era) -> Response {
         self.lineages.wanted_era = self.lineages.wanted_era.max(era);
         if self.table.revision() >= era.first_revision() { Response::Done } else { Response::NotYet }
     }
@@ -64,10 +64,10 @@ impl Planner {
     }
 
     /// Answers `NotYet` until the lineage has been committed, and then `Done`; or `Refused`.
-    pub fn note_volume(&mut self, volume: u32, lineage: Lineage) -> Response {
+    pub fn record_volume(&mut self, volume: u32, lineage: Lineage) -> Response {
         let durable = self.volume(volume);
         let noted = self.lineages.noted.entry(volume).or_insert(durable.unwrap_or(lineage));
-        if noted.founding != lineage.founding {
+        if noted.lineage_id != lineage.lineage_id {
             return Response::Refused(format!("volume {volume} was founded in another store"));
         }
         if Era::of_revision(lineage.revision) < Era::of_revision(noted.revision) {
@@ -101,22 +101,22 @@ impl Planner {
         }
         // A stray drive must not stop a cluster that is in good order.
         let is_stranger = |report: &&TargetReport| {
-            report.lineage.is_some_and(|lineage| lineage.founding != self.lineages.founding)
+            report.lineage.is_some_and(|lineage| lineage.lineage_id != self.lineages.lineage_id)
         };
         heartbeat.targets.iter().find(is_stranger).map_or(Ok(()), |report| {
             Err(format!(
                 "drive {} of {} holds data under another chain table. Either the manager was started on the \
                  wrong --store, or the drive must be emptied before it can be used here",
-                report.slot, heartbeat.server
+                report.drive_number, heartbeat.server
             ))
         })
     }
 
     fn flaw_shown_by(&self, report: &TargetReport) -> Option<&'static str> {
         // A drive records its lineage a moment after its first chunks.
-        let has_served = report.lineage.is_some() || report.holdings.iter().flatten().next().is_some();
+        let has_served = report.lineage.is_some() || report.inventory.iter().flatten().next().is_some();
         let is_ahead = |lineage: Lineage| {
-            lineage.founding == self.lineages.founding && lineage.revision > self.table.revision()
+            lineage.lineage_id == self.lineages.lineage_id && lineage.revision > self.table.revision()
         };
         if self.table.revision() == 0 && has_served {
             Some("has no chains")

@@ -16,7 +16,7 @@
 //!   while a chain still counts on what its predecessor held in memory.
 //! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
 //! - After an outage of a whole chain, no holder gives up a version that the others lack, and none serves alone
-//!   unless something vouches for it (`witnesses`). Nor is a holder that returns late overwritten unseen (`absentees`).
+//!   unless something vouches for it (`unreconciled`). Nor is a holder that returns late overwritten unseen (`absentees`).
 //! - No server that has seen a table which this store lacks is ever granted or told anything (`lineage`).
 
 mod absentees;
@@ -29,15 +29,15 @@ mod lineage;
 mod membership;
 mod placement;
 mod progress;
+mod rebuild;
+mod reconcile;
 mod record;
-mod recount;
+mod reorder;
+mod standby;
 mod status;
 mod table;
 #[cfg(test)]
 mod tests;
-mod turns;
-mod vigil;
-mod witnesses;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,16 +47,16 @@ use catena_types::heartbeat::Heartbeat;
 use catena_types::{Chain, ChainId, ChainVersion, Moment, TargetId};
 use catena_wire::manager::{Resolution, Response};
 
-use self::admission::Claim;
+use self::admission::Registration;
 use self::fleet::Fleet;
 use self::lineage::Lineages;
 use self::progress::Suspects;
+pub use self::rebuild::TableRebuild;
 pub use self::record::{ChainRecord, Change, Key, Record, first_misfit};
 use self::record::{Intent, ServerId};
-pub use self::recount::Recount;
-use self::status::Outlook;
+pub use self::standby::StandbyLiveness;
+use self::status::Overview;
 use self::table::Table;
-pub use self::vigil::Vigil;
 
 /// No step adds to a batch beyond this, but for one server's admission. It bounds a commit's size, and the
 /// time for which planning keeps heartbeats waiting.
@@ -79,7 +79,7 @@ pub struct Settings {
     pub lease: Duration,
     pub chains_per_target: usize,
     /// How long after the last server's start chains may turn, so that a rolling restart can finish first.
-    pub turn_after: Duration,
+    pub reorder_after: Duration,
 }
 
 impl Default for Settings {
@@ -91,7 +91,7 @@ impl Default for Settings {
             rebuild_after: Duration::from_secs(600),
             lease: Duration::from_secs(2),
             chains_per_target: 32,
-            turn_after: Duration::from_secs(10),
+            reorder_after: Duration::from_secs(10),
         }
     }
 }
@@ -107,7 +107,7 @@ pub struct Planner {
     /// The revision that this term began with.
     inherited_revision: u64,
     grant_serial: u64,
-    claims: BTreeMap<String, Claim>,
+    registrations: BTreeMap<String, Registration>,
     orders: BTreeMap<TargetId, Intent>,
     /// Chains that the operator has asked to abandon.
     abandoning: BTreeSet<ChainId>,
@@ -116,16 +116,16 @@ pub struct Planner {
     /// What the operator has decided for chains that lost writes.
     resolving: BTreeMap<ChainId, Resolution>,
     /// The drive that was last allowed to give up its copies, and when.
-    condemned: Option<(TargetId, Moment)>,
+    last_reformat: Option<(TargetId, Moment)>,
     suspects: Suspects,
-    outlook: Outlook,
+    overview: Overview,
     /// Chains that something has happened to, or that wait for something to happen soon.
     watched: BTreeSet<ChainId>,
     watch_cursor: ChainId,
     /// Chains that calls are stuck on, and when a client last said so.
     awaited: BTreeMap<ChainId, Moment>,
     sweep_cursor: usize,
-    mark_cursor: TargetId,
+    commit_sequence_cursor: TargetId,
     next_sweep: Moment,
     next_survey: Moment,
     /// Varies the sample from which spares are picked.
@@ -178,19 +178,19 @@ impl Planner {
             lineages: Lineages::default(),
             inherited_revision: 0,
             grant_serial: 0,
-            claims: BTreeMap::new(),
+            registrations: BTreeMap::new(),
             orders: BTreeMap::new(),
             abandoning: BTreeSet::new(),
             trusting: BTreeSet::new(),
             resolving: BTreeMap::new(),
-            condemned: None,
+            last_reformat: None,
             suspects: Suspects::default(),
-            outlook: Outlook::default(),
+            overview: Overview::default(),
             watched: BTreeSet::new(),
             watch_cursor: ChainId::default(),
             awaited: BTreeMap::new(),
             sweep_cursor: 0,
-            mark_cursor: TargetId::default(),
+            commit_sequence_cursor: TargetId::default(),
             next_sweep: now,
             next_survey: now,
             round: 0,
@@ -214,8 +214,8 @@ impl Planner {
 
     /// Shortens the waits that a new planner begins with, by what its process learnt as a standby. No earlier leader
     /// timed a lease from later than `anchor`.
-    pub fn inherit(mut self, anchor: Moment, vigil: &Vigil) -> Self {
-        self.fleet.inherit(anchor, vigil);
+    pub fn inherit(mut self, anchor: Moment, standby: &StandbyLiveness) -> Self {
+        self.fleet.inherit(anchor, standby);
         self.update_advice();
         self
     }
@@ -237,9 +237,9 @@ impl Planner {
     }
 
     /// A standby reaches nodes that this manager does not, so silent servers get a few seconds more to be heard.
-    pub fn doubt_silence(&mut self, now: Moment) {
+    pub fn postpone_evictions(&mut self, now: Moment) {
         self.advance(now);
-        self.fleet.doubt_silence();
+        self.fleet.postpone_evictions();
     }
 
     /// The next changes to commit, all or none. There are none while an earlier batch is out.
@@ -253,7 +253,7 @@ impl Planner {
         self.weigh_complaints();
 
         let mut batch = Batch::default();
-        self.admit_claims(&mut batch);
+        self.admit_registrations(&mut batch);
         self.record_orders(&mut batch);
         self.record_volumes(&mut batch);
         self.review_awaited(&mut batch);
@@ -309,7 +309,7 @@ impl Planner {
         match record {
             Record::Server(record) => self.fleet.adopt_server(record),
             Record::Target(record) => self.fleet.adopt_target(record),
-            Record::Founding(founding) => self.lineages.founding = founding,
+            Record::LineageId(lineage_id) => self.lineages.lineage_id = lineage_id,
             Record::Volume(volume, lineage) => _ = self.lineages.volumes.insert(volume, lineage),
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
@@ -321,7 +321,7 @@ impl Planner {
     }
 
     fn notice_deaths(&mut self) {
-        for server in self.fleet.judge(!self.claims.is_empty()) {
+        for server in self.fleet.judge(!self.registrations.is_empty()) {
             self.watch_server(server);
         }
     }
@@ -387,10 +387,13 @@ impl Planner {
         let outcome = self.settle_members(&mut next);
         self.settle_absentees(&mut next);
         self.settle_joiner(&mut next, outcome, emptiest);
-        self.settle_witnesses(&mut next);
-        self.settle_turn(&mut next, outcome, emptiest.is_some());
+        self.settle_reconciliation(&mut next);
+        self.settle_reorder(&mut next, outcome, emptiest.is_some());
 
-        if outcome.waiting || next.is_turning || !next.witnesses.is_empty() || self.lacks_urgent_joiner(&next)
+        if outcome.waiting
+            || next.is_reordering
+            || !next.unreconciled.is_empty()
+            || self.lacks_urgent_joiner(&next)
         {
             self.watched.insert(id);
         } else {
@@ -414,7 +417,7 @@ impl Planner {
     fn survey(&mut self, batch: &mut Batch) {
         self.fleet.measure_rates();
         self.update_progress();
-        self.record_marks(batch);
+        self.record_commit_sequences(batch);
         self.drop_unused_records(batch);
     }
 }

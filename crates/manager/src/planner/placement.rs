@@ -13,7 +13,7 @@ use catena_types::{ChainId, TargetId};
 use super::fleet::Target;
 use super::joins::Pass;
 use super::progress::Part;
-use super::record::{ChainRecord, Seat};
+use super::record::{ChainRecord, Membership};
 use super::{Batch, Planner};
 
 const SAMPLE_TARGETS: usize = 48;
@@ -73,7 +73,8 @@ impl Planner {
             return Some(reason.into());
         }
         let is_first = self.table.len() == 0;
-        let has_settled = self.now - self.last_arrival >= self.settings.lease && self.claims.is_empty();
+        let has_settled =
+            self.now - self.last_arrival >= self.settings.lease && self.registrations.is_empty();
         let servers = self.fleet.servers.values().filter(|server| self.fleet.answers(server)).count();
         match self.settings.expect_servers.filter(|_| is_first) {
             Some(expected) if servers < expected => {
@@ -95,23 +96,21 @@ impl Planner {
     }
 
     fn usable_targets(&self) -> impl Iterator<Item = &Target> {
-        self.fleet
-            .targets
-            .values()
-            .filter(|target| self.fleet.is_up(target) && self.is_in_good_standing(target))
+        self.fleet.targets.values().filter(|target| self.fleet.is_up(target) && self.is_eligible(target))
     }
 
     fn new_chain(&self, id: ChainId) -> Option<ChainRecord> {
         let mut chain = ChainRecord { id, min_copies: self.settings.min_copies, ..ChainRecord::default() };
         for _ in 0..self.settings.copies {
             let spare = self.pick_spare(&chain, None)?;
-            chain.members.push(self.fleet.seat(spare.record.id));
+            chain.members.push(self.fleet.membership(spare.record.id));
         }
         // Heads order the writes and tails answer version queries, so both duties are shared out evenly.
-        let usage = |seat: &Seat| &self.fleet.targets[&seat.target].usage;
+        let usage = |membership: &Membership| &self.fleet.targets[&membership.target].usage;
         let copies = i32::from(self.settings.copies);
-        chain.members.sort_by_key(|seat| usage(seat).heads * copies - usage(seat).load);
-        chain.members[1..].sort_by_key(|seat| usage(seat).load - usage(seat).tails * copies);
+        chain.members.sort_by_key(|membership| usage(membership).heads * copies - usage(membership).load);
+        chain.members[1..]
+            .sort_by_key(|membership| usage(membership).load - usage(membership).tails * copies);
         Some(chain)
     }
 
@@ -122,11 +121,11 @@ impl Planner {
         let is_repair = pass.is_some() && chain.outgoing.is_none();
         let rank = |target: &Target| {
             // What is left of an interrupted join need not be copied again.
-            let is_new = target.report.holding(chain.id).is_none();
+            let is_new = target.report.chain_inventory(chain.id).is_none();
             // A rebuild lasts as long as its busiest drive.
             let traffic = if is_repair { target.usage.repair_bytes } else { 0 };
             (
-                !self.is_in_good_standing(target),
+                !self.is_eligible(target),
                 !target.has_ample_room(chain.id, bytes),
                 is_new,
                 traffic,
@@ -159,22 +158,23 @@ impl Planner {
         let address = self.fleet.host(target.record.id).record.address;
         let shared =
             |target: &Target, with| target.usage.partners.get(&with).map_or(0, |count| count * count);
-        let both_ways =
-            |seat: &Seat| shared(target, seat.address) + shared(&self.fleet.targets[&seat.target], address);
+        let both_ways = |membership: &Membership| {
+            shared(target, membership.address) + shared(&self.fleet.targets[&membership.target], address)
+        };
         chain.members.iter().map(both_ways).sum()
     }
 
     pub(super) fn can_join(&self, chain: &ChainRecord, target: &Target) -> bool {
         let id = target.record.id;
         let domain = &self.fleet.host(id).record.domain;
-        let mut staying = chain.members.iter().filter(|seat| Some(seat.target) != chain.outgoing);
+        let mut staying = chain.members.iter().filter(|membership| Some(membership.target) != chain.outgoing);
         // A server that comes back on a bad link would only hold writes up again, so it passes a trial first.
         let is_on_trial =
             self.suspects.has(Part::Link(target.record.server)) && !Bug::FaultyJoinerKept.is_on();
         self.fleet.is_up(target)
             && !(is_on_trial && chain.has_enough_to_write())
             && !chain.has_member(id)
-            && (staying.all(|seat| self.fleet.host(seat.target).record.domain != *domain)
+            && (staying.all(|membership| self.fleet.host(membership.target).record.domain != *domain)
                 || self.may_share_domain(chain, id))
             && self.is_welcome(chain, target)
     }
@@ -185,16 +185,17 @@ impl Planner {
     }
 
     pub(super) fn substitutes(&self, chain: &ChainRecord, leaver: TargetId) -> impl Iterator<Item = &Target> {
-        let members = chain.members.iter().copied().filter(|seat| seat.target != leaver).collect();
+        let members =
+            chain.members.iter().copied().filter(|membership| membership.target != leaver).collect();
         let rest = ChainRecord { members, ..chain.clone() };
         self.usable_targets().filter(move |target| !target.is_nearly_full() && self.can_join(&rest, target))
     }
 
-    pub(super) fn shares_domain(&self, target: TargetId, members: &[Seat]) -> bool {
+    pub(super) fn shares_domain(&self, target: TargetId, members: &[Membership]) -> bool {
         let domain = &self.fleet.host(target).record.domain;
-        members
-            .iter()
-            .any(|seat| seat.target != target && self.fleet.host(seat.target).record.domain == *domain)
+        members.iter().any(|membership| {
+            membership.target != target && self.fleet.host(membership.target).record.domain == *domain
+        })
     }
 
     pub(super) fn emptiest_target(&self) -> Option<TargetId> {
@@ -206,7 +207,7 @@ impl Planner {
         chain
             .members
             .iter()
-            .map(|seat| &self.fleet.targets[&seat.target])
+            .map(|membership| &self.fleet.targets[&membership.target])
             .max_by_key(|target| fullness(target, 0))
     }
 

@@ -6,7 +6,7 @@
 //!
 //! Invariants:
 //! - Every version, revision and term is in an [`Era`] that no drive has been in.
-//! - A seat stands only if its process had a grant from the lost manager. Any other is admitted as a restart.
+//! - A membership stands only if its process had a grant from the lost manager. Any other is admitted as a restart.
 //! - A joiner is never kept: nothing says how far it had come.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use catena_types::heartbeat::{Heartbeat, TargetReport};
 use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
 
-use super::record::{ChainRecord, Intent, Record, Seat, ServerId, ServerRecord, TargetRecord};
+use super::record::{ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord};
 
 /// For a process that has had no grant. It then claims its name as any restarted one does.
 const EARLIER_INCARNATION: u64 = 0;
@@ -22,8 +22,8 @@ const EARLIER_INCARNATION: u64 = 0;
 const ABSENT_INCARNATION: u64 = 1;
 
 #[derive(Debug, Default)]
-pub struct Recount {
-    founding: u64,
+pub struct TableRebuild {
+    lineage_id: u64,
     servers: BTreeMap<String, ServerRecord>,
     targets: BTreeMap<TargetId, TargetRecord>,
     /// The highest version of each.
@@ -33,22 +33,22 @@ pub struct Recount {
     heard: BTreeMap<String, Heartbeat>,
 }
 
-impl Recount {
+impl TableRebuild {
     pub fn new(backup: impl IntoIterator<Item = Record>) -> Self {
-        let mut recount = Self::default();
+        let mut rebuild = Self::default();
         for record in backup {
             match record {
-                Record::Founding(founding) => recount.founding = founding,
-                Record::Server(server) => _ = recount.servers.insert(server.name.clone(), server),
-                Record::Target(target) => _ = recount.targets.insert(target.id, target),
+                Record::LineageId(lineage_id) => rebuild.lineage_id = lineage_id,
+                Record::Server(server) => _ = rebuild.servers.insert(server.name.clone(), server),
+                Record::Target(target) => _ = rebuild.targets.insert(target.id, target),
                 Record::Chain(chain) => {
-                    recount.era = recount.era.max(Era::of_revision(chain.revision));
-                    recount.learn(&chain.chain());
+                    rebuild.era = rebuild.era.max(Era::of_revision(chain.revision));
+                    rebuild.learn(&chain.chain());
                 }
-                Record::Volume(..) => recount.volumes.push(record),
+                Record::Volume(..) => rebuild.volumes.push(record),
             }
         }
-        recount
+        rebuild
     }
 
     /// Returns whether the server is news.
@@ -57,7 +57,7 @@ impl Recount {
             return false;
         }
         let mut heartbeat = heartbeat.clone();
-        heartbeat.targets.retain(|report| report.lineage.is_none_or(|it| it.founding == self.founding));
+        heartbeat.targets.retain(|report| report.lineage.is_none_or(|it| it.lineage_id == self.lineage_id));
         for report in &heartbeat.targets {
             report.chains.iter().flatten().for_each(|chain| self.learn(chain));
             self.era = self.era.max(Era::of_revision(report.lineage.map_or(0, |lineage| lineage.revision)));
@@ -91,16 +91,16 @@ impl Recount {
             return Err("no drive has served under the chain table of this backup; is it another cluster's?");
         }
         let era = self.era.next()?;
-        self.targets
-            .values_mut()
-            .for_each(|target| (target.life, target.trusted_from, target.unproven_in) = (0, 0, 0));
+        self.targets.values_mut().for_each(|target| {
+            (target.drive_incarnation, target.trusted_from, target.unproven_in) = (0, 0, 0)
+        });
         self.heard.clone().values().for_each(|heartbeat| self.enrol(heartbeat));
         let chains = self.chain_records(era);
         let servers = self.servers.into_values().map(Record::Server);
         let targets = self.targets.into_values().map(Record::Target);
         let mut records: Vec<_> =
             servers.chain(targets).chain(chains.into_iter().map(Record::Chain)).collect();
-        records.extend(self.volumes.into_iter().chain([Record::Founding(self.founding)]));
+        records.extend(self.volumes.into_iter().chain([Record::LineageId(self.lineage_id)]));
         Ok((era, records))
     }
 
@@ -129,8 +129,12 @@ impl Recount {
             // Its admission has yet to find out whether it is an old copy.
             let unvetted = before.filter(|_| !was_granted);
             let record = TargetRecord {
-                stamp: unvetted.map_or(report.stamp, |before| before.stamp),
-                mark: if was_granted { report.mark } else { unvetted.map_or(0, |before| before.mark) },
+                continuity_token: unvetted.map_or(report.continuity_token, |before| before.continuity_token),
+                commit_sequence: if was_granted {
+                    report.commit_sequence
+                } else {
+                    unvetted.map_or(0, |before| before.commit_sequence)
+                },
                 intent: before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve),
                 ..TargetRecord::new(report, id, incarnation)
             };
@@ -141,13 +145,17 @@ impl Recount {
     fn chain_records(&self, era: Era) -> Vec<ChainRecord> {
         let addresses: BTreeMap<_, _> =
             self.servers.values().map(|server| (server.id, server.address)).collect();
-        let seat = |target| {
-            Some(Seat { target, address: *addresses.get(&self.targets.get(&target)?.server)?, life: 0 })
+        let membership = |target| {
+            Some(Membership {
+                target,
+                address: *addresses.get(&self.targets.get(&target)?.server)?,
+                drive_incarnation: 0,
+            })
         };
         let mut holders = BTreeMap::<ChainId, Vec<TargetId>>::new();
         for report in self.reports() {
             report
-                .holdings
+                .inventory
                 .iter()
                 .flatten()
                 .for_each(|it| holders.entry(it.chain).or_default().push(report.id));
@@ -163,9 +171,9 @@ impl Recount {
                 version: ChainVersion(era.first_revision()),
                 revision: era.first_revision() + u64::from(id.0),
                 min_copies: chain.min_copies,
-                members: chain.members.iter().filter_map(|member| seat(member.target)).collect(),
-                heirs: chain.heirs.iter().filter_map(|&heir| seat(heir)).collect(),
-                witnesses: chain.witnesses.iter().filter_map(|&witness| seat(witness)).collect(),
+                members: chain.members.iter().filter_map(|member| membership(member.target)).collect(),
+                heirs: chain.heirs.iter().filter_map(|&heir| membership(heir)).collect(),
+                unreconciled: chain.unreconciled.iter().filter_map(|&replica| membership(replica)).collect(),
                 withholds_reads: chain.withholds_reads,
                 // Drives are not told why reads are withheld, so the worse reason is assumed.
                 is_suspect: chain.withholds_reads,

@@ -1,7 +1,7 @@
 //! After an outage of a whole chain, no one drive's word is final.
 //!
 //! The holder that takes over may have been restored from a copy, taken too late for its mark to give it away.
-//! So the other holders become *witnesses*, and join one by one without giving up any version that is newer than
+//! So the other holders become *unreconciled replicas*, and join one by one without giving up any version that is newer than
 //! the chain's. One that has such a version ends up with all that both had, and takes the chain over in turn.
 //!
 //! Until two holders agree, and every other that is up and able to join, the chain takes no writes. What a lone survivor
@@ -17,13 +17,15 @@ use super::Planner;
 use super::record::ChainRecord;
 
 /// In leases. However soon chains are rebuilt, servers that went down together get this long to return.
-const LEAST_WAIT: u32 = 5;
+const MIN_WAIT: u32 = 5;
 
 impl Planner {
     /// `successor` is about to become the only member.
     pub(super) fn note_suspicion(&self, chain: &mut ChainRecord, successor: TargetId) {
         let unproven_in = self.fleet.targets[&successor].record.unproven_in;
-        let is_unproven = chain.holders().any(|seat| seat.target == successor && seat.life < unproven_in);
+        let is_unproven = chain
+            .holders()
+            .any(|membership| membership.target == successor && membership.drive_incarnation < unproven_in);
         chain.is_suspect |= is_unproven && !Bug::LoneSurvivorTrusted.is_on();
     }
 
@@ -38,73 +40,78 @@ impl Planner {
     /// The holder that is up, if the chain is suspect and there is nobody to compare it with.
     pub(super) fn unproven_survivor(&self, chain: &ChainRecord) -> Option<TargetId> {
         let [survivor] = chain.members[..] else { return None };
-        let is_alone = || !chain.witnesses.iter().any(|seat| self.may_testify(chain, seat.target));
+        let is_alone =
+            || !chain.unreconciled.iter().any(|membership| self.may_reconcile(chain, membership.target));
         (chain.is_suspect && self.fleet.is_serving(survivor) && is_alone()).then_some(survivor.target)
     }
 
-    fn may_testify(&self, chain: &ChainRecord, witness: TargetId) -> bool {
-        !self.is_down(&self.fleet.targets[&witness])
-            && (!self.shares_domain(witness, &chain.members) || self.may_share_domain(chain, witness))
+    fn may_reconcile(&self, chain: &ChainRecord, replica: TargetId) -> bool {
+        !self.is_down(&self.fleet.targets[&replica])
+            && (!self.shares_domain(replica, &chain.members) || self.may_share_domain(chain, replica))
     }
 
-    /// An outage in the middle of a move can leave a witness in the only member's failure domain. Two drives there are
-    /// likelier to have lost the same writes, so witnesses elsewhere get time to return first. Then it joins all the same,
+    /// An outage in the middle of a move can leave an unreconciled replica in the only member's failure domain. Two drives there are
+    /// likelier to have lost the same writes, so unreconciled replicas elsewhere get time to return first. Then it joins all the same,
     /// and a later move separates the two copies.
     pub(super) fn may_share_domain(&self, chain: &ChainRecord, target: TargetId) -> bool {
-        let are_all_there = || chain.witnesses.iter().all(|it| self.shares_domain(it.target, &chain.members));
-        chain.members.len() == 1 && chain.has_witness(target) && (are_all_there() || self.is_wait_over(chain))
+        let are_all_there =
+            || chain.unreconciled.iter().all(|it| self.shares_domain(it.target, &chain.members));
+        chain.members.len() == 1
+            && chain.is_unreconciled(target)
+            && (are_all_there() || self.is_wait_over(chain))
     }
 
     /// Call it once the members and the joiner are settled.
-    pub(super) fn settle_witnesses(&self, chain: &mut ChainRecord) {
-        if chain.witnesses.is_empty() && !chain.withholds_reads && !chain.is_suspect {
+    pub(super) fn settle_reconciliation(&self, chain: &mut ChainRecord) {
+        if chain.unreconciled.is_empty() && !chain.withholds_reads && !chain.is_suspect {
             return;
         }
         if chain.awaits_absentee() {
             chain.withholds_reads = true;
             return;
         }
-        let was_in_doubt = !chain.witnesses.is_empty();
-        let mut witnesses = std::mem::take(&mut chain.witnesses);
-        witnesses.retain(|&seat| {
-            let is_gone =
-                self.fleet.is_void(seat) || self.fleet.is_retired(&self.fleet.targets[&seat.target]);
-            !is_gone && !chain.has_member(seat.target)
+        let was_reconciling = !chain.unreconciled.is_empty();
+        let mut unreconciled = std::mem::take(&mut chain.unreconciled);
+        unreconciled.retain(|&membership| {
+            let is_gone = self.fleet.is_void(membership)
+                || self.fleet.is_retired(&self.fleet.targets[&membership.target]);
+            !is_gone && !chain.has_member(membership.target)
         });
-        chain.witnesses = witnesses;
-        let has_waited = self.has_waited_for_witnesses(chain);
-        let can_ask = chain.witnesses.iter().any(|seat| {
-            let witness = &self.fleet.targets[&seat.target];
+        chain.unreconciled = unreconciled;
+        let has_waited = self.has_waited_for_reconciliation(chain);
+        let can_ask = chain.unreconciled.iter().any(|membership| {
+            let replica = &self.fleet.targets[&membership.target];
             if has_waited {
-                self.can_join(chain, witness)
+                self.can_join(chain, replica)
             } else {
-                self.may_testify(chain, seat.target)
-                    && (chain.members.len() < 2 || self.is_welcome(chain, witness))
+                self.may_reconcile(chain, membership.target)
+                    && (chain.members.len() < 2 || self.is_welcome(chain, replica))
             }
         });
         let enough = if has_waited { usize::from(chain.min_copies) } else { 2 };
-        let is_whole = chain.members.len() >= usize::from(self.settings.copies);
-        let may_resume = is_whole || chain.members.len() >= enough && !can_ask || chain.witnesses.is_empty();
-        if let Some(newest) = self.newest_among_members(chain).filter(|_| was_in_doubt && may_resume) {
+        let is_fully_replicated = chain.members.len() >= usize::from(self.settings.copies);
+        let may_resume =
+            is_fully_replicated || chain.members.len() >= enough && !can_ask || chain.unreconciled.is_empty();
+        if let Some(newest) = self.newest_among_members(chain).filter(|_| was_reconciling && may_resume) {
             self.note_absentees(chain, newest);
-            chain.witnesses.clear();
+            chain.unreconciled.clear();
         }
         if chain.has_enough_to_write() {
             chain.heirs.clear();
         }
         // Whoever lets a chain write with one copy has chosen to take one drive's word.
-        chain.is_suspect &= !chain.witnesses.is_empty() || chain.members.len() < 2 && chain.min_copies > 1;
-        chain.withholds_reads = chain.is_suspect || !chain.witnesses.is_empty() && can_ask;
+        chain.is_suspect &= !chain.unreconciled.is_empty() || chain.members.len() < 2 && chain.min_copies > 1;
+        chain.withholds_reads = chain.is_suspect || !chain.unreconciled.is_empty() && can_ask;
     }
 
     /// From now on the chain may take a spare.
-    pub(super) fn has_waited_for_witnesses(&self, chain: &ChainRecord) -> bool {
+    pub(super) fn has_waited_for_reconciliation(&self, chain: &ChainRecord) -> bool {
         !chain.is_suspect && self.is_wait_over(chain)
     }
 
     fn is_wait_over(&self, chain: &ChainRecord) -> bool {
-        let wait = self.settings.rebuild_after.max(self.settings.lease * LEAST_WAIT);
-        let since = self.table[chain.id].in_doubt_since;
+        let wait = self.settings.rebuild_after.max(self.settings.lease * MIN_WAIT);
+        let since = self.table[chain.id].reconciling_since;
         since.is_some_and(|since| self.now - since >= wait)
     }
 }

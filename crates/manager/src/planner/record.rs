@@ -20,7 +20,7 @@ pub enum Key {
     Server(ServerId),
     Target(TargetId),
     Chain(ChainId),
-    Founding,
+    LineageId,
     Volume(u32),
 }
 
@@ -31,7 +31,7 @@ pub enum Record {
     Target(TargetRecord),
     Chain(ChainRecord),
     /// Tells this store's chain table from any other. The first leader draws it.
-    Founding(u64),
+    LineageId(u64),
     Volume(u32, Lineage),
 }
 
@@ -41,7 +41,7 @@ impl Record {
             Self::Server(server) => Key::Server(server.id),
             Self::Target(target) => Key::Target(target.id),
             Self::Chain(chain) => Key::Chain(chain.id),
-            Self::Founding(_) => Key::Founding,
+            Self::LineageId(_) => Key::LineageId,
             Self::Volume(volume, _) => Key::Volume(*volume),
         }
     }
@@ -61,7 +61,7 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
                     && chain.is_possible()
                     && chain.targets().all(|target| keys.contains(&Key::Target(target)))
             }
-            Record::Server(_) | Record::Founding(_) | Record::Volume(..) => true,
+            Record::Server(_) | Record::LineageId(_) | Record::Volume(..) => true,
         };
         !(fits && keys.insert(record.key()))
     });
@@ -84,24 +84,24 @@ pub struct ServerRecord {
 pub struct TargetRecord {
     pub id: TargetId,
     pub server: ServerId,
-    pub slot: u16,
+    pub drive_number: u16,
     pub capacity_bytes: u64,
-    /// As old as `mark`. It stands in until a new leader hears from the server.
+    /// As old as `commit_sequence`. It stands in until a new leader hears from the server.
     pub free_bytes: u64,
     /// The last incarnation of the server that came up with this drive.
     pub incarnation: u64,
     /// Counts the times that an incarnation has opened it.
-    pub life: u32,
-    /// The life in which it last turned out to be an old copy. Seats from before that are void.
+    pub drive_incarnation: u32,
+    /// The life in which it last turned out to be an old copy. Memberships from before that are void.
     pub trusted_from: u32,
     /// The last life that began with nothing to vouch for the drive. It may lack the last writes of earlier ones.
     pub unproven_in: u32,
-    pub stamp: u64,
+    pub continuity_token: u64,
     /// A mark that it has reported, though seldom the latest.
-    pub mark: u64,
+    pub commit_sequence: u64,
     pub intent: Intent,
     /// Which opening of the drive by that incarnation began this life. Last, since older records end before it.
-    pub opening: u32,
+    pub open_sequence: u32,
 }
 
 impl TargetRecord {
@@ -110,17 +110,17 @@ impl TargetRecord {
         Self {
             id: report.id,
             server,
-            slot: report.slot,
+            drive_number: report.drive_number,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
             incarnation,
-            life: 0,
+            drive_incarnation: 0,
             trusted_from: 0,
             unproven_in: 0,
-            stamp: report.stamp,
-            mark: report.mark,
+            continuity_token: report.continuity_token,
+            commit_sequence: report.commit_sequence,
             intent: Intent::Serve,
-            opening: report.opening,
+            open_sequence: report.open_sequence,
         }
     }
 }
@@ -134,15 +134,15 @@ pub enum Intent {
 }
 
 /// A target's place in a chain. It names the life in which the target took it, so that one record that
-/// admits a restart marks all of the target's seats at once.
+/// admits a restart marks all of the target's memberships at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Membership {
     pub target: TargetId,
     pub address: SocketAddr,
-    pub life: u32,
+    pub drive_incarnation: u32,
 }
 
-impl Seat {
+impl Membership {
     fn member(self) -> Member {
         Member { target: self.target, address: self.address }
     }
@@ -155,10 +155,10 @@ pub struct ChainRecord {
     /// Of the whole table, when this version was made. No two chains have the same.
     pub revision: u64,
     pub min_copies: u8,
-    pub members: Vec<Seat>,
-    pub joiner: Option<(Seat, JoinStage)>,
-    pub heirs: Vec<Seat>,
-    pub witnesses: Vec<Seat>,
+    pub members: Vec<Membership>,
+    pub joiner: Option<(Membership, JoinStage)>,
+    pub heirs: Vec<Membership>,
+    pub unreconciled: Vec<Membership>,
     pub withholds_reads: bool,
     /// Nothing vouched for the holder that took it over, and neither a second holder nor the operator has yet.
     pub is_suspect: bool,
@@ -168,7 +168,7 @@ pub struct ChainRecord {
     pub outgoing: Option<TargetId>,
     pub abandoned: bool,
     /// Older records end before this field, or after it.
-    pub is_turning: bool,
+    pub is_reordering: bool,
     pub absentees: Vec<Absentee>,
     /// It has served without writes that it had committed, and the operator has not yet responded.
     pub has_lost_writes: bool,
@@ -184,7 +184,7 @@ pub struct Absentee {
     /// The newest version that the members held when the chain resumed.
     pub resumed_at: Version,
     /// It was a holder until the outage, so even a version that it has only staged may have been acknowledged.
-    pub was_witness: bool,
+    pub was_holder: bool,
     pub stage: AbsenteeStage,
 }
 
@@ -194,7 +194,7 @@ pub enum AbsenteeStage {
     Away,
     /// It has newer versions. The chain has stopped, to learn whether it has taken a write since it resumed.
     Pausing,
-    /// It is joining as a witness.
+    /// It is joining as an unreconciled replica.
     Merging,
     /// Each side has writes that the other lacks. Its copy is left alone until the operator decides.
     Diverged,
@@ -205,50 +205,51 @@ impl ChainRecord {
         Chain {
             id: self.id,
             version: self.version,
-            members: self.members.iter().map(|seat| seat.member()).collect(),
-            joiner: self.joiner.map(|(seat, stage)| Joiner { member: seat.member(), stage }),
-            heirs: self.heirs.iter().map(|seat| seat.target).collect(),
-            witnesses: self.witnesses.iter().map(|seat| seat.target).collect(),
+            members: self.members.iter().map(|membership| membership.member()).collect(),
+            joiner: self.joiner.map(|(membership, stage)| Joiner { member: membership.member(), stage }),
+            heirs: self.heirs.iter().map(|membership| membership.target).collect(),
+            unreconciled: self.unreconciled.iter().map(|membership| membership.target).collect(),
             withholds_reads: self.withholds_reads,
             min_copies: self.min_copies,
             abandoned: self.abandoned,
-            is_turning: self.is_turning,
+            is_reordering: self.is_reordering,
         }
     }
 
     fn is_possible(&self) -> bool {
-        let mut seated = BTreeSet::new();
-        self.members_and_joiner().all(|seat| seated.insert(seat.target))
+        let mut placed = BTreeSet::new();
+        self.members_and_joiner().all(|membership| placed.insert(membership.target))
             && (self.members.len() <= 1 || self.heirs.is_empty())
             && self.version.0.max(self.revision) < 1 << 62
     }
 
     pub(super) fn has_member(&self, target: TargetId) -> bool {
-        self.members.iter().any(|seat| seat.target == target)
+        self.members.iter().any(|membership| membership.target == target)
     }
 
     pub(super) fn has_heir(&self, target: TargetId) -> bool {
-        self.heirs.iter().any(|seat| seat.target == target)
+        self.heirs.iter().any(|membership| membership.target == target)
     }
 
-    pub(super) fn has_witness(&self, target: TargetId) -> bool {
-        self.witnesses.iter().any(|seat| seat.target == target)
+    pub(super) fn is_unreconciled(&self, target: TargetId) -> bool {
+        self.unreconciled.iter().any(|membership| membership.target == target)
     }
 
-    pub(super) fn members_and_joiner(&self) -> impl Iterator<Item = Seat> + '_ {
-        self.members.iter().copied().chain(self.joiner.map(|(seat, _)| seat))
+    pub(super) fn members_and_joiner(&self) -> impl Iterator<Item = Membership> + '_ {
+        self.members.iter().copied().chain(self.joiner.map(|(membership, _)| membership))
     }
 
     /// The members and the heirs: any one of them is enough to bring the chain back.
-    pub(super) fn holders(&self) -> impl Iterator<Item = Seat> + '_ {
+    pub(super) fn holders(&self) -> impl Iterator<Item = Membership> + '_ {
         self.members.iter().chain(&self.heirs).copied()
     }
 
     /// Every target that the record mentions, some of them twice.
     pub(super) fn targets(&self) -> impl Iterator<Item = TargetId> + '_ {
-        let seats = self.members_and_joiner().chain(self.heirs.iter().chain(&self.witnesses).copied());
+        let memberships =
+            self.members_and_joiner().chain(self.heirs.iter().chain(&self.unreconciled).copied());
         let absentees = self.absentees.iter().map(|absentee| absentee.target);
-        seats.map(|seat| seat.target).chain(self.former.iter().copied()).chain(absentees)
+        memberships.map(|membership| membership.target).chain(self.former.iter().copied()).chain(absentees)
     }
 
     /// Whether a join would overwrite a copy that may hold lost writes.
@@ -263,6 +264,6 @@ impl ChainRecord {
     }
 
     pub(super) fn has_enough_to_write(&self) -> bool {
-        self.members.len() >= usize::from(self.min_copies) && self.witnesses.is_empty()
+        self.members.len() >= usize::from(self.min_copies) && self.unreconciled.is_empty()
     }
 }

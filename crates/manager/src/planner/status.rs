@@ -18,7 +18,7 @@ const CHAINS_PER_PAGE: usize = 4096;
 
 /// What takes a look at every target or chain to know, as of the last survey.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Outlook {
+pub(super) struct Overview {
     avoid: Vec<TargetId>,
     slow: Vec<TargetId>,
     space: Space,
@@ -46,9 +46,9 @@ impl Planner {
             more: revision < self.table.revision(),
             chain_count: self.table.len() as u32,
             chains: page.into_iter().map(|(_, chain)| chain.clone()).collect(),
-            avoid: self.outlook.avoid.clone(),
-            slow: self.outlook.slow.clone(),
-            space: self.outlook.space,
+            avoid: self.overview.avoid.clone(),
+            slow: self.overview.slow.clone(),
+            space: self.overview.space,
         }
     }
 
@@ -97,26 +97,26 @@ impl Planner {
     pub(super) fn update_advice(&mut self) {
         let targets = self.fleet.targets.values().filter(|target| target.usage.memberships > 0);
         let slow = targets.clone().filter(|target| self.suspects.avoids(target));
-        self.outlook.slow = slow.map(|target| target.record.id).collect();
+        self.overview.slow = slow.map(|target| target.record.id).collect();
         let avoid = targets.filter(|target| {
             !self.fleet.is_presumed_up(target) || target.is_nearly_full() || self.suspects.avoids(target)
         });
-        self.outlook.avoid = avoid.map(|target| target.record.id).collect();
-        self.outlook.space = self.space();
+        self.overview.avoid = avoid.map(|target| target.record.id).collect();
+        self.overview.space = self.space();
     }
 
     pub(super) fn update_progress(&mut self) {
         let rates = self.fleet.targets.values().map(|target| target.report.rates.copied_bytes);
-        let (rate, before) = (rates.fold(0, u64::saturating_add), self.outlook.copied_bytes_per_second);
-        self.outlook.copied_bytes_per_second = if before == 0 { rate } else { before / 4 * 3 + rate / 4 };
-        if self.outlook.has_work || self.outlook.revision != self.table.revision() {
+        let (rate, before) = (rates.fold(0, u64::saturating_add), self.overview.copied_bytes_per_second);
+        self.overview.copied_bytes_per_second = if before == 0 { rate } else { before / 4 * 3 + rate / 4 };
+        if self.overview.has_work || self.overview.revision != self.table.revision() {
             let peak = |kind, work: Work| {
-                self.outlook.peaks.get(&kind).map_or(work.chains, |&peak| work.chains.max(peak))
+                self.overview.peaks.get(&kind).map_or(work.chains, |&peak| work.chains.max(peak))
             };
-            self.outlook.peaks =
+            self.overview.peaks =
                 self.work().into_iter().map(|(kind, work)| (kind, peak(kind, work))).collect();
-            self.outlook.has_work = !self.outlook.peaks.is_empty();
-            self.outlook.revision = self.table.revision();
+            self.overview.has_work = !self.overview.peaks.is_empty();
+            self.overview.revision = self.table.revision();
         }
     }
 
@@ -143,18 +143,19 @@ impl Planner {
         let mut health = ChainHealth { total, unavailable: unmade, ..ChainHealth::default() };
         let mut unavailable = Vec::new();
         for chain in self.table.records().filter(|chain| !chain.abandoned) {
-            let serving = chain.members.iter().filter(|&&seat| self.fleet.is_serving(seat)).count();
+            let serving =
+                chain.members.iter().filter(|&&membership| self.fleet.is_serving(membership)).count();
             if serving == 0 {
                 health.unavailable += 1;
-                let holders = chain.holders().filter(|&seat| !self.fleet.is_void(seat));
-                let waiting_for = holders.map(|seat| seat.target).collect();
+                let holders = chain.holders().filter(|&membership| !self.fleet.is_void(membership));
+                let waiting_for = holders.map(|membership| membership.target).collect();
                 unavailable.push(UnavailableChain { chain: chain.id, waiting_for });
-            } else if serving < usize::from(chain.min_copies) || !chain.witnesses.is_empty() {
+            } else if serving < usize::from(chain.min_copies) || !chain.unreconciled.is_empty() {
                 health.read_only += 1;
             } else if serving < usize::from(self.settings.copies).max(chain.members.len()) {
                 health.degraded += 1;
             } else {
-                health.whole += 1;
+                health.healthy += 1;
             }
         }
         (health, unavailable)
@@ -163,11 +164,11 @@ impl Planner {
     fn unproven(&self) -> impl Iterator<Item = UnprovenChain> {
         self.table.records().filter_map(|chain| {
             let survivor = self.unproven_survivor(chain)?;
-            let (server, slot) =
-                (&self.fleet.host(survivor).record.name, self.fleet.targets[&survivor].record.slot);
+            let (server, drive_number) =
+                (&self.fleet.host(survivor).record.name, self.fleet.targets[&survivor].record.drive_number);
             Some(UnprovenChain {
                 chain: chain.id,
-                survivor: Drives { server: server.clone(), slot: Some(slot) },
+                survivor: Drives { server: server.clone(), drive_number: Some(drive_number) },
             })
         })
     }
@@ -177,19 +178,22 @@ impl Planner {
         let copies = usize::from(self.settings.copies);
         for chain in self.table.records().filter(|chain| !chain.members.is_empty()) {
             let is_draining = |target| self.fleet.targets[&target].record.intent == Intent::Drain;
-            let (kind, missing) = match chain.members.iter().filter(|seat| is_draining(seat.target)).count() {
-                _ if chain.members.len() < copies => (ActivityKind::Repair, copies - chain.members.len()),
-                0 if chain.joiner.is_none() && chain.members.len() == copies => continue,
-                0 => (ActivityKind::Rebalance, 1),
-                draining => (ActivityKind::Drain, draining),
-            };
-            let copied =
-                chain.joiner.and_then(|(seat, _)| self.fleet.targets[&seat.target].report.holding(chain.id));
+            let (kind, missing) =
+                match chain.members.iter().filter(|membership| is_draining(membership.target)).count() {
+                    _ if chain.members.len() < copies => (ActivityKind::Repair, copies - chain.members.len()),
+                    0 if chain.joiner.is_none() && chain.members.len() == copies => continue,
+                    0 => (ActivityKind::Rebalance, 1),
+                    draining => (ActivityKind::Drain, draining),
+                };
+            let copied = chain.joiner.and_then(|(membership, _)| {
+                self.fleet.targets[&membership.target].report.chain_inventory(chain.id)
+            });
             let bytes = self.fleet.size_of(chain).unwrap_or(0).saturating_mul(missing as u64);
             let work = work.entry(kind).or_default();
             work.chains += 1;
-            work.bytes =
-                work.bytes.saturating_add(bytes.saturating_sub(copied.map_or(0, |holding| holding.bytes)));
+            work.bytes = work.bytes.saturating_add(
+                bytes.saturating_sub(copied.map_or(0, |chain_inventory| chain_inventory.bytes)),
+            );
         }
         // Moves are chosen as they start, so those still to come are taken to be like those under way.
         if let Some(moves) = work.get_mut(&ActivityKind::Rebalance) {
@@ -202,10 +206,10 @@ impl Planner {
     }
 
     fn activity(&self, kind: ActivityKind, work: Work) -> Activity {
-        let bytes_per_second = self.outlook.copied_bytes_per_second;
+        let bytes_per_second = self.overview.copied_bytes_per_second;
         Activity {
             kind,
-            chains_done: self.outlook.peaks.get(&kind).map_or(0, |peak| peak.saturating_sub(work.chains)),
+            chains_done: self.overview.peaks.get(&kind).map_or(0, |peak| peak.saturating_sub(work.chains)),
             chains_left: work.chains,
             bytes_left: work.bytes,
             bytes_per_second,
@@ -219,7 +223,7 @@ impl Planner {
             target.usage.memberships > 0 || self.fleet.is_up(target) || !self.fleet.is_retired(target)
         });
         let mut targets: Vec<TargetStatus> = shown.map(|target| self.target_status(target)).collect();
-        targets.sort_by_key(|target| target.slot);
+        targets.sort_by_key(|target| target.drive_number);
         ServerStatus {
             name: server.record.name.clone(),
             domain: server.record.domain.clone(),
@@ -232,17 +236,17 @@ impl Planner {
 
     fn target_status(&self, target: &Target) -> TargetStatus {
         let (state, reason) = self.state_of(target);
-        let holdings = target.report.holdings.iter().flat_map(BTreeMap::values);
+        let inventory = target.report.inventory.iter().flat_map(BTreeMap::values);
         TargetStatus {
             id: target.record.id,
-            slot: target.record.slot,
+            drive_number: target.record.drive_number,
             state,
             reason,
             has_lost_blocks: target.report.has_lost_blocks && target.usage.memberships > 0,
             chains: target.usage.memberships as u32,
             heads: target.usage.heads as u32,
             joining: target.usage.inbound.all as u32,
-            stored_bytes: holdings.map(|holding| holding.bytes).fold(0, u64::saturating_add),
+            stored_bytes: inventory.map(|chain_inventory| chain_inventory.bytes).fold(0, u64::saturating_add),
             capacity_bytes: target.record.capacity_bytes,
             free_bytes: target.report.free_bytes,
             counters: target.report.counters,
@@ -270,7 +274,10 @@ impl Planner {
         } else if self.suspects.blames(target.record.server) {
             let opponents = self.opponents(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
             let names: Vec<&str> = opponents.map(|server| server.record.name.as_str()).collect();
-            (TargetState::CutOff, Some(format!("nothing gets through between it and {}", names.join(", "))))
+            (
+                TargetState::Partitioned,
+                Some(format!("nothing gets through between it and {}", names.join(", "))),
+            )
         } else {
             (if is_draining { TargetState::Draining } else { TargetState::Up }, target.report.warning.clone())
         }
@@ -290,10 +297,10 @@ impl Planner {
                 format!("{} cannot use drive {number}, at {directory}: {problem}", server.record.name)
             }));
         }
-        let in_doubt = self.table.records().filter(|chain| !chain.witnesses.is_empty()).count();
-        if in_doubt > 0 {
+        let reconciling = self.table.records().filter(|chain| !chain.unreconciled.is_empty()).count();
+        if reconciling > 0 {
             warnings.push(format!(
-                "{in_doubt} chains lost all their members at once, and wait to compare their copies. Start the \
+                "{reconciling} chains lost all their members at once, and wait to compare their copies. Start the \
                  servers that are down, or `catena forget` those that will not return."
             ));
         }
@@ -305,12 +312,14 @@ impl Planner {
             ));
         }
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
-        if self.fleet.is_in_doubt() && !self.fleet.servers.values().any(|server| self.fleet.answers(server)) {
+        if self.fleet.are_evictions_postponed()
+            && !self.fleet.servers.values().any(|server| self.fleet.answers(server))
+        {
             warnings.push(
                 "This manager hears no storage server: either all are down, or it is cut off from them."
                     .into(),
             );
-        } else if self.fleet.is_in_doubt() {
+        } else if self.fleet.are_evictions_postponed() {
             warnings.push("Many servers fell silent at once, so evictions wait a few seconds longer.".into());
         }
         warnings

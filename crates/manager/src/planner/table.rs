@@ -20,8 +20,8 @@ pub(super) struct Entry {
     pub record: ChainRecord,
     /// Since when, in this term, it has been short of copies.
     pub short_since: Option<Moment>,
-    /// Since when, in this term, it has had witnesses.
-    pub in_doubt_since: Option<Moment>,
+    /// Since when, in this term, it has had unreconciled replicas.
+    pub reconciling_since: Option<Moment>,
     /// A joiner that gave up, and when it may try again.
     pub barred: Option<(TargetId, Moment)>,
 }
@@ -59,19 +59,19 @@ impl Table {
 
     pub fn adopt(&mut self, record: ChainRecord, copies: u8, now: Moment) {
         let is_short = record.members.len() < usize::from(copies);
-        let is_in_doubt = !record.witnesses.is_empty();
+        let is_reconciling = !record.unreconciled.is_empty();
         self.by_revision.insert(record.revision, (record.id, PackedChain::new(&record.chain())));
         self.abandoned.extend(record.abandoned.then_some(record.id));
         if let Some(entry) = self.entries.get_mut(record.id.0 as usize) {
             assert!(record.version > entry.record.version, "versions rise: {record:?}");
             self.by_revision.remove(&entry.record.revision);
             entry.short_since = is_short.then(|| entry.short_since.unwrap_or(now));
-            entry.in_doubt_since = is_in_doubt.then(|| entry.in_doubt_since.unwrap_or(now));
+            entry.reconciling_since = is_reconciling.then(|| entry.reconciling_since.unwrap_or(now));
             entry.record = record;
         } else {
             assert_eq!(record.id.0 as usize, self.entries.len(), "chains are numbered without gaps");
-            let (short_since, in_doubt_since) = (is_short.then_some(now), is_in_doubt.then_some(now));
-            self.entries.push(Entry { record, short_since, in_doubt_since, barred: None });
+            let (short_since, reconciling_since) = (is_short.then_some(now), is_reconciling.then_some(now));
+            self.entries.push(Entry { record, short_since, reconciling_since, barred: None });
         }
     }
 }

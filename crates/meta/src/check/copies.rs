@@ -7,16 +7,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Error, Patience};
+use catena_chunk_client::{ChunkClient, Deadline, Error};
 use catena_types::{ChainId, ChunkId, TargetId, Version};
-use catena_wire::storage::{ChunkCopy, Condition, Inspection};
+use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 
 use super::Flaw;
 
 /// Far longer than a chain's failover: a server that is short of processors must not pass for one that is down.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// Reading the data yields to clients.
-const PATIENCE_FOR_DATA: Duration = Duration::from_secs(120);
+const TIMEOUT_FOR_DATA: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 pub struct Inspector<'a> {
@@ -37,9 +37,9 @@ pub type Answers<T> = Vec<(TargetId, T)>;
 impl Inspector<'_> {
     /// Calls `see` for each chunk that some member has, fences aside.
     pub fn scan(self, chain: ChainId, scan: &mut Scan, mut see: impl FnMut(ChunkId)) -> Result<(), Error> {
-        let (patience, mut after) = (if self.reads_data { PATIENCE_FOR_DATA } else { PATIENCE }, None);
+        let (deadline, mut after) = (if self.reads_data { TIMEOUT_FOR_DATA } else { TIMEOUT }, None);
         loop {
-            let pages = self.chunks.inspect(chain, after, self.reads_data, Patience::within(patience))?;
+            let pages = self.chunks.inspect(chain, after, self.reads_data, Deadline::within(deadline))?;
             scan.note_conditions(&pages);
             // Every member has been heard up to here.
             after = pages.iter().filter_map(|(_, page)| page.reached).min();
@@ -77,20 +77,20 @@ impl Inspector<'_> {
     }
 
     fn versions(self, chain: ChainId, chunk: ChunkId) -> Result<Answers<Option<Version>>, Error> {
-        self.chunks.versions(chain, chunk, Patience::within(PATIENCE))
+        self.chunks.versions(chain, chunk, Deadline::within(TIMEOUT))
     }
 }
 
 impl Scan {
-    /// Also beyond where the pages end together: a copy that has been mended will not say so again.
+    /// Also beyond where the pages end together: a copy that has been repaired will not say so again.
     fn note_conditions(&mut self, pages: &Answers<Inspection>) {
         for (target, copy) in
             pages.iter().flat_map(|(target, page)| page.copies.iter().map(|copy| (*target, copy)))
         {
             let flaw = match copy.condition {
-                Condition::Sound => continue,
-                Condition::Mended => Flaw::Mended,
-                Condition::Corrupt => Flaw::Corrupt,
+                CopyCondition::Intact => continue,
+                CopyCondition::Repaired => Flaw::Repaired,
+                CopyCondition::Corrupt => Flaw::Corrupt,
             };
             let targets = self.flaws.entry((flaw, copy.chunk)).or_default();
             targets.extend((!targets.contains(&target)).then_some(target));

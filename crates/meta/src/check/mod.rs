@@ -27,7 +27,7 @@ use serde::Serialize;
 
 use self::copies::{Inspector, Scan};
 use self::expected::Expected;
-use self::snapshot::{Snapshot, Standing};
+use self::snapshot::{ChunkStatus, Snapshot};
 use crate::restore::Image;
 use crate::worker::in_parallel;
 
@@ -39,7 +39,7 @@ const THREADS: usize = 32;
 pub enum Flaw {
     /// A layout names a chunk that no member has.
     Missing,
-    /// A copy fails its checksums, and could not be mended.
+    /// A copy fails its checksums, and could not be repaired.
     Corrupt,
     /// Members serve different versions of a chunk, or different bytes as one version.
     Divergent,
@@ -52,8 +52,8 @@ pub enum Flaw {
     Stray,
     /// A chunk that no file names, and that the volume's next sweep will delete. Writers that die leave these.
     Orphaned,
-    /// A copy failed its checksums, and its server has mended it.
-    Mended,
+    /// A copy failed its checksums, and its server has repaired it.
+    Repaired,
 }
 
 impl Flaw {
@@ -182,19 +182,21 @@ impl Check<'_> {
             return Ok(());
         }
         let mut snapshot = self.snapshot(volume)?;
-        unnamed.retain(|&suspect| matches!(snapshot.standing(suspect), Standing::Orphaned | Standing::Stray));
+        unnamed.retain(|&suspect| {
+            matches!(snapshot.status(suspect), ChunkStatus::Orphaned | ChunkStatus::Stray)
+        });
         for suspect in self.those_that(true, &unnamed, case) {
             let flaw =
-                if snapshot.standing(suspect) == Standing::Stray { Flaw::Stray } else { Flaw::Orphaned };
+                if snapshot.status(suspect) == ChunkStatus::Stray { Flaw::Stray } else { Flaw::Orphaned };
             case.convict(flaw, suspect);
         }
-        unseen.retain(|&suspect| snapshot.standing(suspect) == Standing::Named);
+        unseen.retain(|&suspect| snapshot.status(suspect) == ChunkStatus::Named);
         let absent = self.those_that(false, &unseen, case);
         if !absent.is_empty() {
             drop(snapshot);
             snapshot = self.snapshot(volume)?;
         }
-        let missing = absent.into_iter().filter(|&suspect| snapshot.standing(suspect) == Standing::Named);
+        let missing = absent.into_iter().filter(|&suspect| snapshot.status(suspect) == ChunkStatus::Named);
         missing.for_each(|suspect| case.convict(Flaw::Missing, suspect));
 
         let paths = snapshot.paths(&case.inodes_of(volume));

@@ -18,7 +18,7 @@ pub struct Snapshot {
 
 /// What a chunk is to the volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum ChunkStatus {
     Named,
     /// It may yet be published, is about to be deleted, or is kept after a restore.
     InHand,
@@ -28,7 +28,7 @@ pub enum Standing {
 
 /// The entries that name an inode, and those that are in it.
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct EntryCounts {
     names: u64,
     subdirectories: u64,
     has_path: bool,
@@ -56,43 +56,46 @@ impl Snapshot {
     }
 
     pub fn flaws(&self) -> Vec<(Flaw, InodeId)> {
-        let (mut flaws, mut tallies) = (Vec::new(), HashMap::<InodeId, Tally>::new());
+        let (mut flaws, mut entry_counts) = (Vec::new(), HashMap::<InodeId, EntryCounts>::new());
         for (&(directory, _), link) in &self.tree.entries {
-            tallies.entry(directory).or_default().subdirectories += u64::from(link.kind == Kind::Directory);
+            entry_counts.entry(directory).or_default().subdirectories +=
+                u64::from(link.kind == Kind::Directory);
             let is_graft =
                 VolumeId::of(link.inode) > self.volume && link.inode == VolumeId::of(link.inode).root();
             if self.bears_out(directory, link) {
-                let tally = tallies.entry(link.inode).or_default();
-                tally.names += 1;
-                tally.has_path |= self.reachable.contains(&directory);
+                let counts = entry_counts.entry(link.inode).or_default();
+                counts.names += 1;
+                counts.has_path |= self.reachable.contains(&directory);
             } else if !is_graft {
                 flaws.push((Flaw::Dangling, link.inode));
             }
         }
-        let root = tallies.entry(self.volume.root()).or_default();
+        let root = entry_counts.entry(self.volume.root()).or_default();
         (root.names, root.has_path) = (1, true);
         for (id, inode) in self.tree.inodes.iter() {
             flaws.extend(
-                flaw_of(&inode.record, tallies.get(&id).copied().unwrap_or_default()).map(|flaw| (flaw, id)),
+                flaw_of(&inode.record, entry_counts.get(&id).copied().unwrap_or_default())
+                    .map(|flaw| (flaw, id)),
             );
         }
         flaws
     }
 
-    pub fn standing(&self, (chain, ChunkId { inode, generation, index }): (ChainId, ChunkId)) -> Standing {
+    pub fn status(&self, (chain, ChunkId { inode, generation, index }): (ChainId, ChunkId)) -> ChunkStatus {
         let place = self.tree.inodes.get(&inode).and_then(|file| file.layout.place(index));
-        let is_open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation);
+        let is_open =
+            self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.epoch.0 == generation);
         if place == Some(Place { generation, chain }) {
-            Standing::Named
+            ChunkStatus::Named
         } else if is_open
             || self.with_garbage.contains(&inode)
             || inode < self.volume.inode(self.tree.spared_below)
         {
-            Standing::InHand
+            ChunkStatus::InHand
         } else if inode < self.volume.inode(self.tree.next_number) {
-            Standing::Orphaned
+            ChunkStatus::Orphaned
         } else {
-            Standing::Stray
+            ChunkStatus::Stray
         }
     }
 
@@ -124,10 +127,10 @@ impl Snapshot {
 }
 
 /// An inode with no links is one that was removed while open.
-fn flaw_of(record: &Record, tally: Tally) -> Option<Flaw> {
-    let is_linked_directory = record.kind == Kind::Directory && tally.names > 0;
-    let links = tally.names + if is_linked_directory { 1 + tally.subdirectories } else { 0 };
-    if record.links > 0 && !tally.has_path {
+fn flaw_of(record: &Record, counts: EntryCounts) -> Option<Flaw> {
+    let is_linked_directory = record.kind == Kind::Directory && counts.names > 0;
+    let links = counts.names + if is_linked_directory { 1 + counts.subdirectories } else { 0 };
+    if record.links > 0 && !counts.has_path {
         Some(Flaw::Unreachable)
     } else {
         (u64::from(record.links) != links).then_some(Flaw::LinkCount)

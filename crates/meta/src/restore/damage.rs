@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use catena_chunk_client::{ChunkClient, Error, Outcome, Patience, Piece};
+use catena_chunk_client::{ChunkClient, Deadline, Error, Outcome, Piece};
 use catena_types::{
     CHUNK_BYTES, ChainId, ChunkId, Epoch, InodeId, Layout, Operation, Patch, Payload, Place, Refusal, Run,
 };
@@ -20,7 +20,7 @@ use crate::tree::{Change, Tree};
 use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// No chunk has it.
 const LOST_GENERATION: u64 = 0;
 
@@ -32,11 +32,11 @@ pub fn find_damage(
     epoch: Epoch,
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
-    chunks.wait_for_table(Patience::within(PATIENCE))?;
+    chunks.wait_for_table(Deadline::within(TIMEOUT))?;
     let found = tree.inodes.iter().map(|(inode, _)| (inode, AtomicU64::new(0))).collect();
-    let survey = Survey { tree, volume, epoch, chunks, found };
+    let search = DamageSearch { tree, volume, epoch, chunks, found };
     let chains = Vec::from_iter((0..chunks.chain_count()).map(ChainId));
-    let shortened = in_parallel(&chains, THREADS, |&chain| survey.search(chain)).into_iter();
+    let shortened = in_parallel(&chains, THREADS, |&chain| search.search(chain)).into_iter();
     let shortened = shortened.collect::<Result<Vec<_>, _>>();
     let shortened =
         shortened.context("every chain must serve, or be abandoned: see 'catena status'")?.concat();
@@ -44,7 +44,7 @@ pub fn find_damage(
     let is_short = |(inode, found): &&(InodeId, AtomicU64)| {
         found.load(Relaxed) < tree.inodes[inode].layout.chunk_count()
     };
-    let mut damaged = BTreeSet::from_iter(survey.found.iter().filter(is_short).map(|(inode, _)| *inode));
+    let mut damaged = BTreeSet::from_iter(search.found.iter().filter(is_short).map(|(inode, _)| *inode));
     for (chain, ChunkId { inode, index, .. }) in shortened {
         let bound = Layout::from_iter([Run::single(index, Place { generation: LOST_GENERATION, chain })]);
         tree.apply(Change::Layout { inode, unbound: 0..0, bound });
@@ -54,7 +54,7 @@ pub fn find_damage(
     Ok(entries.map(|(&(directory, _), link)| tree.path(directory, &link.name)).collect())
 }
 
-struct Survey<'a> {
+struct DamageSearch<'a> {
     tree: &'a Tree,
     volume: VolumeId,
     epoch: Epoch,
@@ -63,13 +63,13 @@ struct Survey<'a> {
     found: Vec<(InodeId, AtomicU64)>,
 }
 
-impl Survey<'_> {
+impl DamageSearch<'_> {
     /// Counts the chain's chunks, and returns those that have been shortened.
     fn search(&self, chain: ChainId) -> Result<Vec<(ChainId, ChunkId)>, Error> {
         let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
         let (mut of_file, mut shortened) = (Vec::<ChunkId>::new(), Vec::new());
         while after.is_some_and(|chunk| chunk.inode <= self.volume.last_inode()) {
-            let page = self.chunks.list(chain, after, MAX_LISTED, Patience::within(PATIENCE))?;
+            let page = self.chunks.list(chain, after, MAX_LISTED, Deadline::within(TIMEOUT))?;
             after = page.last().copied();
             for chunk in page {
                 if of_file.first().is_some_and(|first| first.inode != chunk.inode) {
@@ -106,8 +106,8 @@ impl Survey<'_> {
     fn was_fenced_since(&self, chain: ChainId, inode: InodeId) -> Result<bool, Error> {
         let chunk = ChunkId { inode, generation: LOST_GENERATION, index: 0 };
         let operation = Operation::Patch { patch: Patch::EMPTY, create: false };
-        let patience = Patience::within(PATIENCE);
-        match self.chunks.write(chain, chunk, self.epoch, operation, &Payload::default(), patience) {
+        let deadline = Deadline::within(TIMEOUT);
+        match self.chunks.write(chain, chunk, self.epoch, operation, &Payload::default(), deadline) {
             Err(Error::Refused { refusal: Refusal::Fenced, .. }) => Ok(true),
             Err(Error::Refused { refusal: Refusal::Absent, .. }) | Ok(_) => Ok(false),
             Err(error) => Err(error),
@@ -117,7 +117,7 @@ impl Survey<'_> {
     fn is_short(&self, chain: ChainId, chunk: ChunkId) -> Result<bool, Error> {
         let rest = self.tree.inodes[&chunk.inode].record.size - chunk.index * u64::from(CHUNK_BYTES);
         let (last, mut byte) = (rest.min(CHUNK_BYTES.into()) as u32 - 1, [0]);
-        match self.chunks.read(&mut [Piece::new(chain, chunk, last, &mut byte)], Patience::within(PATIENCE)) {
+        match self.chunks.read(&mut [Piece::new(chain, chunk, last, &mut byte)], Deadline::within(TIMEOUT)) {
             Ok(outcomes) => Ok(matches!(outcomes[..], [Outcome::Filled { bytes: 0, .. }])),
             // Reading it is an error already.
             Err(Error::Corrupt { .. }) => Ok(false),

@@ -4,10 +4,10 @@
 //! - The volume goes on in a new [`Era`], so no inode, generation or epoch is used twice, and from then on the
 //!   manager refuses any store of an earlier one.
 //! - Every session is gone, and its lease has run out, before the store can be served from.
-//! - Bytes that are lost read as an error (`survey`). Bytes that were added are cut off before a file grows.
+//! - Bytes that are lost read as an error (`search`). Bytes that were added are cut off before a file grows.
 //! - No chunk that the backup does not know is deleted until the operator has finished the restore.
 
-mod survey;
+mod damage;
 
 use std::time::Duration;
 
@@ -20,10 +20,10 @@ use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lineage::{Witness, write_founding};
+use crate::lineage::{LineageGuard, write_lineage_id};
 use crate::log::{Group, Reader, Writer};
 use crate::tree::{Change, Detail, Record, Tree};
-use crate::volume::{LAPSE_AFTER, indexes};
+use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// The manager lists a meta server for ten seconds after it has stopped.
 const DEPARTURE: Duration = Duration::from_secs(15);
@@ -44,7 +44,7 @@ pub struct Restored {
 
 impl Image {
     pub fn add(&mut self, page: &BackupPage) -> Result<()> {
-        self.origin.get_or_insert((page.founding, page.epoch));
+        self.origin.get_or_insert((page.lineage_id, page.epoch));
         page.segments.iter().try_for_each(|segment| self.reader.read(segment))
     }
 
@@ -60,48 +60,48 @@ impl Image {
         chunks: &ChunkClient,
         replace: bool,
     ) -> Result<Restored> {
-        let (founding, epoch) =
+        let (lineage_id, epoch) =
             self.origin.with_context(|| format!("the backup has no volume {}", volume.0))?;
         let role = crate::role(store, volume);
-        let witness = Witness { volume, role: &role, manager: chunks.manager() };
+        let lineage_guard = LineageGuard { volume, role: &role, manager: chunks.manager() };
         ensure!(
-            replace || witness.founding().await?.is_none(),
+            replace || lineage_guard.lineage_id().await?.is_none(),
             "the store holds volume {}. To erase that, and all that is newer than the backup, add --replace",
             volume.0
         );
-        let leases_end = Instant::now() + LAPSE_AFTER;
-        let era = new_era(&witness, Lineage { founding, revision: self.reader.revision() }).await?;
-        await_departure(&witness).await?;
+        let leases_end = Instant::now() + LEASE_EXPIRES_AFTER;
+        let era = new_era(&lineage_guard, Lineage { lineage_id, revision: self.reader.revision() }).await?;
+        await_departure(&lineage_guard).await?;
         // Until then a mount may still be writing. The drives have recorded the era by then, too.
         sleep_until(leases_end).await;
 
         let mut tree = self.reader.into_tree();
         begin_anew(&mut tree, era);
-        let damaged = tokio::task::block_in_place(|| survey::find_damage(&mut tree, volume, epoch, chunks))?;
-        write(&witness, &role, &tree, era, founding).await?;
+        let damaged = tokio::task::block_in_place(|| damage::find_damage(&mut tree, volume, epoch, chunks))?;
+        write(&lineage_guard, &role, &tree, era, lineage_id).await?;
         Ok(Restored { files: tree.inodes.len() as u64, damaged })
     }
 }
 
 /// One that the cluster has begun, and that the volume has not been in.
-async fn new_era(witness: &Witness<'_>, backup: Lineage) -> Result<Era> {
-    let known = witness.known().await?.unwrap_or(backup);
+async fn new_era(lineage_guard: &LineageGuard<'_>, backup: Lineage) -> Result<Era> {
+    let known = lineage_guard.known().await?.unwrap_or(backup);
     ensure!(
-        known.founding == backup.founding,
+        known.lineage_id == backup.lineage_id,
         "the backup is of another cluster's volume {}",
-        witness.volume.0
+        lineage_guard.volume.0
     );
     let least = Era::of_revision(known.revision.max(backup.revision)).next().map_err(|why| anyhow!(why))?;
-    match witness.ask(&Request::Admin(Admin::Reach(least))).await? {
+    match lineage_guard.ask(&Request::Admin(Admin::AdvanceEra(least))).await? {
         Response::Refused(reason) => bail!("the manager refuses: {reason}"),
-        _ => witness.era().await,
+        _ => lineage_guard.era().await,
     }
 }
 
-async fn await_departure(witness: &Witness<'_>) -> Result<()> {
+async fn await_departure(lineage_guard: &LineageGuard<'_>) -> Result<()> {
     let deadline = Instant::now() + DEPARTURE;
-    while let Response::Metas(metas) = witness.ask(&Request::Metas).await?
-        && let Some(meta) = metas.iter().find(|meta| meta.volume == u32::from(witness.volume.0))
+    while let Response::Metas(metas) = lineage_guard.ask(&Request::Metas).await?
+        && let Some(meta) = metas.iter().find(|meta| meta.volume == u32::from(lineage_guard.volume.0))
     {
         ensure!(
             Instant::now() < deadline,
@@ -119,7 +119,8 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
-    (tree.periods, tree.overwritable, tree.writers, tree.reservations, tree.appending) = Default::default();
+    (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
+        Default::default();
     tree.range_leases.clear();
     (tree.next_number, tree.spared_below) = (era.first_number(), era.first_number());
     let written =
@@ -133,19 +134,25 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
 }
 
 /// The founding comes last: until then a meta server takes the store for empty.
-async fn write(witness: &Witness<'_>, role: &Role, tree: &Tree, era: Era, founding: u64) -> Result<()> {
+async fn write(
+    lineage_guard: &LineageGuard<'_>,
+    role: &Role,
+    tree: &Tree,
+    era: Era,
+    lineage_id: u64,
+) -> Result<()> {
     let leader =
         role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
     let revision = write_log(&leader, tree, era).await?;
-    witness.note(Lineage { founding, revision }).await?;
-    write_founding(&leader, founding).await?;
+    lineage_guard.note(Lineage { lineage_id, revision }).await?;
+    write_lineage_id(&leader, lineage_id).await?;
     leader.resign().await;
     Ok(())
 }
 
 async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
     let (mut log, mut full) = (Writer::restating(era), Batch::default());
-    while log.has_chores() {
+    while log.needs_compaction() {
         for batch in log.write(Group::default(), tree) {
             if !full.has_room_for(batch.len(), batch.bytes()) {
                 leader.commit(std::mem::take(&mut full)).await?;

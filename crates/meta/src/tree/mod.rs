@@ -44,8 +44,8 @@ pub struct Tree {
     /// By directory and cookie.
     pub entries: BTreeMap<(InodeId, u64), Link>,
     pub xattrs: BTreeMap<(InodeId, Name), Bytes>,
-    pub periods: BTreeMap<InodeId, Period>,
-    /// Only for files that have a period.
+    pub write_epochs: BTreeMap<InodeId, WriteEpoch>,
+    /// Only for files that have a write epoch.
     pub overwritable: BTreeMap<InodeId, u64>,
     pub writers: BTreeSet<(InodeId, ClientId)>,
     /// In bytes.
@@ -55,7 +55,7 @@ pub struct Tree {
     pub appending: BTreeMap<InodeId, Serial>,
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
-    pub sessions: BTreeMap<ClientId, Standing>,
+    pub sessions: BTreeMap<ClientId, SessionState>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
     pub garbage: BTreeMap<u64, Garbage>,
     pub quota: Quota,
@@ -87,11 +87,11 @@ impl Tree {
                 let weigh = |(_, name): &(InodeId, Name), value: &Bytes| Totals::of_xattr(name, value);
                 set_counted(&mut self.xattrs, (inode, name), value, &mut self.totals, weigh);
             }
-            Change::Period { inode, period } => {
-                if period.is_none() {
+            Change::WriteEpoch { inode, write_epoch } => {
+                if write_epoch.is_none() {
                     self.overwritable.remove(&inode);
                 }
-                set(&mut self.periods, inode, period);
+                set(&mut self.write_epochs, inode, write_epoch);
             }
             Change::Overwritable { inode, below } => _ = self.overwritable.insert(inode, below),
             Change::Writer { inode, client, present } => include(&mut self.writers, (inode, client), present),
@@ -103,11 +103,11 @@ impl Tree {
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
             }
-            Change::Session { client, standing } => {
-                if standing.is_none() {
+            Change::Session { client, state } => {
+                if state.is_none() {
                     self.forget_outcomes(client, u64::MAX);
                 }
-                set(&mut self.sessions, client, standing);
+                set(&mut self.sessions, client, state);
             }
             Change::Outcome { client, sequence, settled, outcome } => {
                 self.forget_outcomes(client, settled);

@@ -83,7 +83,7 @@ pub struct Link {
 /// A stretch of a file's life in which it is written under one epoch. It lasts while anyone may write, and
 /// then until its taint has been repaired.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Period {
+pub struct WriteEpoch {
     /// Also the generation of the chunks that are created in it.
     pub epoch: Epoch,
     pub owned: bool,
@@ -97,7 +97,7 @@ pub enum Taint {
     #[default]
     Clean,
     /// Bytes lie past the size, or may yet land there. The file can be read, but must not grow.
-    Ragged,
+    DirtyTail,
     /// A writer's patch may yet land anywhere. Nobody may rely on the file's bytes until it is fenced.
     Suspect,
 }
@@ -109,10 +109,10 @@ pub struct HeldLock {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum SessionState {
     Active,
     /// Its lease has run out, so nobody waits for it. It still keeps these unlinked files.
-    Lapsed {
+    Expired {
         orphans: Vec<InodeId>,
     },
     /// It has a lease again, but may not have heard that its caches are void.
@@ -170,9 +170,9 @@ pub enum Change {
         name: Name,
         value: Option<Bytes>,
     },
-    Period {
+    WriteEpoch {
         inode: InodeId,
-        period: Option<Period>,
+        write_epoch: Option<WriteEpoch>,
     },
     Writer {
         inode: InodeId,
@@ -191,7 +191,7 @@ pub enum Change {
     },
     Session {
         client: ClientId,
-        standing: Option<Standing>,
+        state: Option<SessionState>,
     },
     /// Also forgets the session's outcomes below `settled`.
     Outcome {
@@ -211,7 +211,7 @@ pub enum Change {
         from: Option<Serial>,
     },
     SparedBelow(u64),
-    /// Until the file's period ends, its shared writers may overwrite anything below this offset.
+    /// Until the file's write epoch ends, its shared writers may overwrite anything below this offset.
     Overwritable {
         inode: InodeId,
         below: u64,

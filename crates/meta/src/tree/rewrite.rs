@@ -59,11 +59,11 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
         Change::Quota(tree.quota),
         Change::SparedBelow(tree.spared_below),
     ];
-    for (&client, standing) in &tree.sessions {
-        changes.push(Change::Session { client, standing: Some(standing.clone()) });
+    for (&client, state) in &tree.sessions {
+        changes.push(Change::Session { client, state: Some(state.clone()) });
     }
-    for (&inode, &period) in &tree.periods {
-        changes.push(Change::Period { inode, period: Some(period) });
+    for (&inode, &write_epoch) in &tree.write_epochs {
+        changes.push(Change::WriteEpoch { inode, write_epoch: Some(write_epoch) });
     }
     for (&inode, &below) in &tree.overwritable {
         changes.push(Change::Overwritable { inode, below });

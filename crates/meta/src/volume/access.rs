@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A guest cannot speak for a writer, whatever it knows: their sessions' identities differ in the top bit.
 //! - A guest has no lock, and cannot keep a right that is wanted for longer than two leases. It is not trusted to
-//!   answer recalls, so while it owes one for too long its lease is not renewed, and it lapses like a dead host.
+//!   answer recalls, so while it owes one for too long its lease is not renewed, and it expires like a dead host.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,10 +16,10 @@ use catena_wire::Scope;
 use catena_wire::meta::{Error, Listing, Operation, Reply, Request, VolumeId, Want};
 
 use super::namespace::entry;
-use super::{LAPSE_AFTER, Ticket, Time, Volume};
+use super::{LEASE_EXPIRES_AFTER, Ticket, Time, Volume};
 use crate::tree::Link;
 
-pub const GUEST_PATIENCE: Duration = Duration::from_secs(5);
+pub const GUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const GUEST_BIT: u64 = 1 << 63;
 
 pub fn is_guest(client: ClientId) -> bool {
@@ -56,7 +56,7 @@ impl Volume {
         match request {
             Request::Join(join) if join.appends.is_empty() => self.check_owes_nothing(join.client),
             Request::Poll(poll) => self.check_owes_nothing(poll.client),
-            Request::Usage | Request::Survey { .. } if may_read => Ok(()),
+            Request::Usage | Request::FilesOnChains { .. } if may_read => Ok(()),
             Request::Call(call) if matches!(call.operation, Operation::Release | Operation::Leave) => Ok(()),
             Request::Call(call) if may_read => check_only_reads(&call.operation),
             Request::Call(call) => return self.screen_passer(scope, &mut call.operation),
@@ -73,7 +73,7 @@ impl Volume {
         };
         let is_allowed = match operation {
             Operation::Lookup { parent, name, want: Want::Name | Want::Status } => may_look_up(*parent, name),
-            Operation::Walk { parent, name, ahead, .. } => {
+            Operation::LookupWithPrefetch { parent, name, ahead, .. } => {
                 *ahead = 0;
                 may_look_up(*parent, name)
             }
@@ -106,8 +106,8 @@ impl Volume {
     fn check_owes_nothing(&self, client: ClientId) -> Result<(), Error> {
         let mut recalls =
             self.sessions.get(&client).into_iter().flat_map(|session| session.recalled.values());
-        let is_late = recalls.any(|&since| self.ticked - since >= GUEST_PATIENCE)
-            || self.unreclaimed.contains(&client) && self.ticked - self.began >= LAPSE_AFTER;
+        let is_late = recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT)
+            || self.unreclaimed.contains(&client) && self.ticked - self.began >= LEASE_EXPIRES_AFTER;
         if is_late { Err(Error::Busy) } else { Ok(()) }
     }
 }
@@ -119,7 +119,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         {
             Ok(())
         }
-        Operation::Walk { .. }
+        Operation::LookupWithPrefetch { .. }
         | Operation::Locate { .. }
         | Operation::List { .. }
         | Operation::CheckNames { .. }

@@ -20,23 +20,23 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{CHUNK_BYTES, ClientId, FILE_BYTES_MAX, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, MAX_FILE_BYTES, Moment};
 use catena_wire::meta::{
-    APPEND_BYTES_MAX, DIRECT_APPEND_BYTES_MAX, Error, Operation, Ordered, Reply, SHARED_IDLE, Serial,
-    Unwritten,
+    Error, MAX_APPEND_BYTES, MAX_DIRECT_APPEND_BYTES, Operation, Ordered, PendingAppend, Reply, SHARED_IDLE,
+    Serial,
 };
 
 use super::calls::Waiter;
 use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
 use super::{Attempt, Halt, Volume};
-use crate::tree::{Change, Loss, Outcome, Period};
+use crate::tree::{Change, Loss, Outcome, WriteEpoch};
 
 const BATCH_BYTES: usize = 16 << 20;
-const BACKLOG_BYTES_MAX: usize = 2 * BATCH_BYTES;
+const MAX_BACKLOG_BYTES: usize = 2 * BATCH_BYTES;
 /// Past this much in all, each file gets one record at a time, so that those which are stuck keep out no other.
-const CROWDED_BYTES: usize = 256 << 20;
-const ALL_BACKLOGS_BYTES_MAX: usize = 1 << 30;
+const BUSY_BYTES: usize = 256 << 20;
+const MAX_ALL_BACKLOGS_BYTES: usize = 1 << 30;
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -90,14 +90,14 @@ impl Volume {
     }
 
     /// Takes a record that a joining client was told had its place. A client's records come in their order.
-    pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: Unwritten) {
-        let Unwritten { inode, sequence, serial, bytes, direct_length } = unwritten;
+    pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: PendingAppend) {
+        let PendingAppend { inode, sequence, serial, bytes, direct_length } = unwritten;
         let record = Record { client, sequence, serial, bytes, is_promised: true, direct_length };
         let is_awaited = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode]
             && !self.session(client).lost_appends.contains_key(&inode)
-            && record.bytes.len() <= direct_length.map_or(APPEND_BYTES_MAX, |_| 0)
-            && direct_length.is_none_or(|length| (1..=DIRECT_APPEND_BYTES_MAX).contains(&length));
+            && record.bytes.len() <= direct_length.map_or(MAX_APPEND_BYTES, |_| 0)
+            && direct_length.is_none_or(|length| (1..=MAX_DIRECT_APPEND_BYTES).contains(&length));
         let is_known = self.session(client).backlogged.contains(&sequence);
         match self.tree.outcomes.get(&(client, sequence)) {
             Some(&Outcome::Lost(loss)) => self.lose(inode, &record, loss),
@@ -126,7 +126,7 @@ impl Volume {
             return Err(Halt::Wait(inode));
         }
         self.check_none_lost(client, inode, oldest)?;
-        if bytes.len() > APPEND_BYTES_MAX {
+        if bytes.len() > MAX_APPEND_BYTES {
             return Err(Error::Invalid.into());
         }
         self.admit_append(client, inode, bytes.len() as u64)?;
@@ -175,7 +175,7 @@ impl Volume {
         self.tree.inodes[&inode].record.size + self.backlogs.get(&inode).map_or(0, length)
     }
 
-    /// Succeeds once an overwrite that ends at `end` can overtake no append, now or later in the period.
+    /// Succeeds once an overwrite that ends at `end` can overtake no append, now or later in the write epoch.
     pub(super) fn admit_overwrite(&mut self, inode: InodeId, end: u64) -> Attempt {
         let below = end.next_multiple_of(CHUNK_BYTES.into());
         if below <= self.tree.inodes[&inode].record.size {
@@ -352,7 +352,7 @@ impl Volume {
         self.backlogs.entry(inode).or_default().marked = self.journal.gate();
     }
 
-    /// Done only when the file is wanted, since a writer that has lapsed loses its records by it.
+    /// Done only when the file is wanted, since a writer that has expired loses its records by it.
     pub(super) fn complete_backlog(&mut self, inode: InodeId) -> Attempt {
         let Some(backlog) = self.backlogs.get_mut(&inode).filter(|backlog| backlog.is_incomplete) else {
             return Ok(());
@@ -372,30 +372,30 @@ impl Volume {
         let size = self.file(inode)?.record.size;
         let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
         let end = self.end_of_backlog(inode) + length;
-        if end > FILE_BYTES_MAX {
+        if end > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge.into());
         }
         self.check_room_to_grow(inode, &(size..end))?;
         self.note_shared_use(inode, client);
         self.complete_backlog(inode)?;
-        let all_bytes_max = if cost_bytes == 0 { ALL_BACKLOGS_BYTES_MAX } else { CROWDED_BYTES };
+        let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
         if self.barred.contains(&inode)
-            || cost_bytes >= BACKLOG_BYTES_MAX
-            || self.backlog_bytes >= all_bytes_max
+            || cost_bytes >= MAX_BACKLOG_BYTES
+            || self.backlog_bytes >= max_all_bytes
         {
             return Err(Halt::Wait(inode));
         }
         self.begin_sequencing(inode)
     }
 
-    /// Brings the file into a period in which the leader alone writes past the end.
+    /// Brings the file into a write epoch in which the leader alone writes past the end.
     pub(super) fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
         self.recall_ranges_past_end(inode)?;
         self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.bar(inode))?;
         self.share(inode)?;
-        let period = self.tree.periods[&inode];
-        if !period.sequenced {
-            self.set_period(inode, Period { sequenced: true, ..period });
+        let write_epoch = self.tree.write_epochs[&inode];
+        if !write_epoch.sequenced {
+            self.set_write_epoch(inode, WriteEpoch { sequenced: true, ..write_epoch });
         }
         self.shared.insert(inode, self.now.moment);
         Ok(())

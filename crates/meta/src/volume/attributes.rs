@@ -1,23 +1,23 @@
 //! Permissions, owners, times, sizes and extended attributes.
 
 use bytes::Bytes;
-use catena_types::{FILE_BYTES_MAX, InodeId};
-use catena_wire::meta::{AttributeChanges, Error, NAME_BYTES_MAX, Reply, SetTime, XattrMode};
+use catena_types::{InodeId, MAX_FILE_BYTES};
+use catena_wire::meta::{AttributeChanges, Error, MAX_NAME_BYTES, Reply, SetTime, XattrMode};
 
 use super::leases::Right;
 use super::{Attempt, Volume};
 use crate::tree::Change;
 
 /// Linux's limits on one value, and on the list of names.
-const XATTR_VALUE_BYTES_MAX: usize = 64 << 10;
-const XATTR_NAMES_BYTES_MAX: usize = 64 << 10;
-const XATTR_TOTAL_BYTES_MAX: usize = 1 << 20;
+const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
+const MAX_XATTR_NAMES_BYTES: usize = 64 << 10;
+const MAX_XATTR_TOTAL_BYTES: usize = 1 << 20;
 
 impl Volume {
     pub(super) fn set_attributes(&mut self, inode: InodeId, mut changes: AttributeChanges) -> Attempt {
         self.inode(inode)?;
         if let Some(size) = changes.size {
-            if size > FILE_BYTES_MAX {
+            if size > MAX_FILE_BYTES {
                 return Err(Error::FileTooLarge.into());
             }
             // An owner can only have made it longer still.
@@ -85,16 +85,16 @@ impl Volume {
     }
 
     fn check_room_for_xattr(&self, inode: InodeId, name: &[u8], value: &Bytes) -> Attempt {
-        if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains(&0) {
+        if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(&0) {
             return Err(Error::Invalid.into());
         }
         let others = self.tree.xattrs_of(inode).filter(|(other, _)| *other != name);
         let (names, values) = others.fold((name.len() + 1, value.len()), |(names, values), (name, value)| {
             (names + name.len() + 1, values + value.len())
         });
-        let fits = value.len() <= XATTR_VALUE_BYTES_MAX
-            && names <= XATTR_NAMES_BYTES_MAX
-            && values <= XATTR_TOTAL_BYTES_MAX;
+        let fits = value.len() <= MAX_XATTR_VALUE_BYTES
+            && names <= MAX_XATTR_NAMES_BYTES
+            && values <= MAX_XATTR_TOTAL_BYTES;
         if fits { self.check_room_for_records() } else { Err(Error::NoSpace.into()) }
     }
 }

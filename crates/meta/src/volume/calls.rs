@@ -2,7 +2,8 @@
 
 use catena_types::{ClientId, Epoch, InodeId, Moment};
 use catena_wire::meta::{
-    Call, Commit, Error, Mode, Node, Operation, Reply, Response, Serial, Tenure, UNLIMITED, Want,
+    AfterCommit, Call, Commit, Error, InodeInfo, LeaseMode, Operation, Reply, Response, Serial, UNLIMITED,
+    Want,
 };
 
 use super::grants::Asker;
@@ -12,11 +13,11 @@ use crate::tree::{Change, Outcome};
 
 /// Only calls that have to wait count against this, and they leave the client's connection room for the rest.
 /// Otherwise the commit or the unlock that they are waiting for could be stuck behind them.
-pub const WAITING_CALLS_MAX: usize = catena_wire::MAX_CALLS / 2;
+pub const MAX_WAITING_CALLS: usize = catena_wire::MAX_CALLS / 2;
 /// A large call holds its share of the server's memory for such calls while it waits, and must leave others some.
-pub const WAITING_BYTES_MAX: usize = catena_wire::LARGE_FRAME_BUDGET_BYTES / 2;
+pub const MAX_WAITING_BYTES: usize = catena_wire::LARGE_FRAME_BUDGET_BYTES / 2;
 /// Calls are turned away while this much waits for the store.
-const OPEN_GROUP_BYTES_MAX: usize = 32 << 20;
+const MAX_OPEN_GROUP_BYTES: usize = 32 << 20;
 
 #[derive(Debug)]
 pub struct Waiter {
@@ -39,7 +40,7 @@ impl Waiter {
         let reads_only = matches!(
             self.operation,
             Operation::Lookup { .. }
-                | Operation::Walk { .. }
+                | Operation::LookupWithPrefetch { .. }
                 | Operation::Acquire { .. }
                 | Operation::Locate { .. }
         );
@@ -54,7 +55,7 @@ impl Volume {
             return self.reply_when_durable(ticket, Err(error));
         }
         releases.into_iter().for_each(|release| self.release(client, release));
-        let crowded = self.journal.open_bytes() > OPEN_GROUP_BYTES_MAX;
+        let busy = self.journal.open_bytes() > MAX_OPEN_GROUP_BYTES;
         let session = self.session(client);
         session.settle(settled);
         match operation {
@@ -68,13 +69,13 @@ impl Volume {
                 self.end_session(client);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
-            _ if crowded => self.reply(ticket, Err(Error::Busy)),
+            _ if busy => self.reply(ticket, Err(Error::Busy)),
             operation => match session.tickets.insert(sequence, ticket) {
                 // A retry of a call that is waiting takes over its place.
                 Some(earlier) => self.reply(earlier, Err(Error::Busy)),
                 None => {
                     let (since, arrived) = (self.now.moment, Serial(self.serial));
-                    let may_wait = self.session(client).tickets.len() <= WAITING_CALLS_MAX;
+                    let may_wait = self.session(client).tickets.len() <= MAX_WAITING_CALLS;
                     self.attempt(Waiter { client, sequence, operation, since, arrived }, may_wait);
                 }
             },
@@ -83,7 +84,7 @@ impl Volume {
 
     pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
         let bulk_bytes = waiter.bulk_bytes();
-        let may_wait = may_wait && self.waiting_bytes + bulk_bytes <= WAITING_BYTES_MAX;
+        let may_wait = may_wait && self.waiting_bytes + bulk_bytes <= MAX_WAITING_BYTES;
         match self.resume(&waiter).map_err(|halt| self.await_room(halt, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
@@ -120,36 +121,38 @@ impl Volume {
     fn gate(&self, waiter: &Waiter, response: &Response) -> Gate {
         match (&waiter.operation, response) {
             (
-                Operation::Lookup { parent, name, .. } | Operation::Walk { parent, name, .. },
+                Operation::Lookup { parent, name, .. } | Operation::LookupWithPrefetch { parent, name, .. },
                 Err(Error::NotFound),
             ) if !self.tree.orphans.contains(parent) => self.journal.gate_of_absence(*parent, name),
-            (Operation::Lookup { name, .. } | Operation::Walk { name, .. }, _) if name == b".." => {
+            (Operation::Lookup { name, .. } | Operation::LookupWithPrefetch { name, .. }, _)
+                if name == b".." =>
+            {
                 self.journal.gate()
             }
             (
                 Operation::Lookup { .. } | Operation::Acquire { .. } | Operation::Locate { .. },
-                Ok(Reply::Node(node)),
-            ) => self.gate_of_node(node),
-            (_, Ok(Reply::Found(found))) => self.gate_of_node(&found.node),
-            (Operation::Allow { .. }, Ok(_)) => Gate::default(),
+                Ok(Reply::InodeInfo(info)),
+            ) => self.gate_of_info(info),
+            (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
+            (Operation::RequestQuota { .. }, Ok(_)) => Gate::default(),
             (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
             (Operation::OrderDirect { inode, .. }, Ok(Reply::OrderedDirect { .. })) => {
                 self.gate_of_order(*inode)
             }
             (Operation::PlaceDirect { inode, .. }, Ok(Reply::Placed(_))) => {
-                self.journal.gate_of_period(*inode)
+                self.journal.gate_of_write_epoch(*inode)
             }
             _ => self.journal.gate(),
         }
     }
 
-    fn gate_of_node(&self, node: &Node) -> Gate {
-        let durable = self.durable_directory(node.inode).is_some();
-        if durable { Gate::default() } else { self.journal.gate_of_inode(node.inode) }
+    fn gate_of_info(&self, info: &InodeInfo) -> Gate {
+        let durable = self.durable_directory(info.inode).is_some();
+        if durable { Gate::default() } else { self.journal.gate_of_inode(info.inode) }
     }
 
     fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {
-        let session = self.sessions.get(&waiter.client).ok_or(Error::Expired)?;
+        let session = self.sessions.get(&waiter.client).ok_or(Error::SessionEnded)?;
         session.check(session.floor)?;
         if waiter.sequence < session.settled {
             return Err(Error::Invalid.into());
@@ -171,8 +174,14 @@ impl Volume {
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.asker(), *parent, name, *want);
             }
-            Operation::Walk { parent, name, expected, ahead, sweep } => {
-                return self.walk(waiter.asker(), (*parent, name), *expected, *ahead, *sweep);
+            Operation::LookupWithPrefetch { parent, name, expected, ahead, scan_cursor } => {
+                return self.lookup_with_prefetch(
+                    waiter.asker(),
+                    (*parent, name),
+                    *expected,
+                    *ahead,
+                    *scan_cursor,
+                );
             }
             Operation::Acquire { inode, want } => {
                 return self.acquire(waiter.asker(), *inode, *want).map(reply);
@@ -185,8 +194,13 @@ impl Volume {
             Operation::GetXattr { inode, name } => return Ok(self.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.list_xattrs(*inode)?),
             Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
-            Operation::Allow { inode, epoch, allocated_bytes } => {
-                return Ok(Reply::Allowance(self.allow(client, *inode, *epoch, *allocated_bytes)?));
+            Operation::RequestQuota { inode, epoch, allocated_bytes } => {
+                return Ok(Reply::QuotaGrant(self.request_quota(
+                    client,
+                    *inode,
+                    *epoch,
+                    *allocated_bytes,
+                )?));
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
             Operation::Order { inode, bytes, oldest } => return self.order(waiter, *inode, bytes, *oldest),
@@ -247,14 +261,14 @@ impl Volume {
     pub(super) fn explain(&mut self, waiter: &Waiter, outcome: Outcome) -> Attempt<Reply> {
         match (&waiter.operation, outcome) {
             (Operation::Create { parent, name, inode: new }, Outcome::Created(inode)) => {
-                let mut node = self.new_entry(waiter.asker(), *parent, name, inode)?;
-                if node.grant.is_none() {
-                    self.restate_ownership(waiter.client, &mut node);
+                let mut info = self.new_entry(waiter.asker(), *parent, name, inode)?;
+                if info.grant.is_none() {
+                    self.restate_ownership(waiter.client, &mut info);
                 }
                 Ok(if new.renew_parent {
-                    self.with_parent(waiter.asker(), (*parent, name), node)
+                    self.with_parent(waiter.asker(), (*parent, name), info)
                 } else {
-                    reply(node)
+                    reply(info)
                 })
             }
             (Operation::Link { inode, parent, name }, _) => {
@@ -275,10 +289,10 @@ impl Volume {
                 self.check_still_shares(waiter.client, *inode, *epoch)?;
                 Ok(self.leased(*inode, needed, start..end)?)
             }
-            (&Operation::Commit(Commit { inode, then: Tenure::Keep, .. }), _) => {
-                match self.allowance(inode) {
+            (&Operation::Commit(Commit { inode, then: AfterCommit::Keep, .. }), _) => {
+                match self.quota_grant(inode) {
                     UNLIMITED => Ok(Reply::Done),
-                    allowance => Ok(Reply::Allowance(allowance)),
+                    quota_grant => Ok(Reply::QuotaGrant(quota_grant)),
                 }
             }
             (_, Outcome::Lost(loss)) => Err(Error::from(loss).into()),
@@ -288,18 +302,25 @@ impl Volume {
     }
 
     fn check_still_shares(&self, client: ClientId, inode: InodeId, epoch: Epoch) -> Result<(), Error> {
-        let shares = self.leases.get(inode, client).is_some_and(|hold| hold.mode == Mode::SharedWrite(epoch));
+        let shares =
+            self.leases.get(inode, client).is_some_and(|hold| hold.mode == LeaseMode::SharedWrite(epoch));
         if shares { Ok(()) } else { Err(Error::Recalled) }
     }
 
-    fn new_entry(&mut self, asker: Asker, parent: InodeId, name: &[u8], inode: InodeId) -> Attempt<Node> {
-        let mut node = self.acquire(asker, inode, Want::Name)?;
+    fn new_entry(
+        &mut self,
+        asker: Asker,
+        parent: InodeId,
+        name: &[u8],
+        inode: InodeId,
+    ) -> Attempt<InodeInfo> {
+        let mut info = self.acquire(asker, inode, Want::Name)?;
         // By the time of a retry, the entry may have been renamed.
-        node.names &= self.tree.find(parent, name).is_some_and(|(_, link)| link.inode == inode);
-        Ok(node)
+        info.names &= self.tree.find(parent, name).is_some_and(|(_, link)| link.inode == inode);
+        Ok(info)
     }
 }
 
-pub fn reply(node: Node) -> Reply {
-    Reply::Node(Box::new(node))
+pub fn reply(info: InodeInfo) -> Reply {
+    Reply::InodeInfo(Box::new(info))
 }

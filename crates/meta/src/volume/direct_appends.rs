@@ -5,12 +5,12 @@
 //! of its chunks. Writers fill their placements in parallel, and the leader grows the file over the records in order.
 //!
 //! A writer that dies leaves no hole, because a placement is provisional. When the dead writer's record reaches the
-//! front of the backlog it is dropped, and the period is tainted, which cancels every placement. The repair fences the
+//! front of the backlog it is dropped, and the write epoch is tainted, which cancels every placement. The repair fences the
 //! writers and clears what lies past the size. The other records keep their order, and are placed and written again.
 //! A new leader does the same, so placements are not stored.
 //!
 //! Invariants:
-//! - A file with placements is in a clean, sequenced period, which was durable before any writer learned of one.
+//! - A file with placements is in a clean, sequenced write epoch, which was durable before any writer learned of one.
 //! - A placement never moves: no record leaves the backlog unwritten while the file has placements.
 //! - The direct records that have placements come before those that do not.
 //! - A chunk is bound only when a record in it is published, so a bound chunk exists.
@@ -20,7 +20,9 @@ use std::ops::Range;
 
 use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Run, Stripe};
-use catena_wire::meta::{DIRECT_APPEND_BYTES_MAX, Error, Filled, Ordered, Placement, Reply, Serial};
+use catena_wire::meta::{
+    Error, MAX_DIRECT_APPEND_BYTES, Ordered, Placement, PlacementOutcome, Reply, Serial,
+};
 
 use super::calls::Waiter;
 use super::writing::indexes;
@@ -28,11 +30,11 @@ use super::{Attempt, Halt, Volume};
 use crate::tree::{Loss, Outcome, Taint};
 
 /// For each file. These bound the wait of a `stat`, and the work that is repeated when a writer is lost.
-const RECORDS_MAX: usize = 1024;
-const BYTES_MAX: u64 = 1 << 30;
-const STRIPE_CHAINS_MAX: usize = 1024;
+const MAX_RECORDS: usize = 1024;
+const MAX_BYTES: u64 = 1 << 30;
+const MAX_STRIPE_CHAINS: usize = 1024;
 /// A file takes a new stripe after this many chunks, so that a large one spreads over the fleet in few runs.
-const STRIPE_CHUNKS_MAX: u64 = 4096;
+const MAX_STRIPE_CHUNKS: u64 = 4096;
 
 /// A writer, and the sequence number of the call that ordered its record.
 pub(super) type Key = (ClientId, u64);
@@ -63,7 +65,7 @@ struct Placed {
     id: Serial,
     offset: u64,
     /// Its writer's report, once there is one.
-    filled: Option<Filled>,
+    filled: Option<PlacementOutcome>,
 }
 
 impl DirectRecords {
@@ -112,10 +114,10 @@ impl Volume {
     ) -> Attempt<Reply> {
         let key = (waiter.client, waiter.sequence);
         let direct = self.backlogs.get(&inode).map(|backlog| &backlog.direct);
-        let is_full = direct.is_some_and(|it| it.records.len() >= RECORDS_MAX || it.bytes >= BYTES_MAX);
+        let is_full = direct.is_some_and(|it| it.records.len() >= MAX_RECORDS || it.bytes >= MAX_BYTES);
         let ordered = match direct.and_then(|direct| direct.records.get(&key)) {
             Some(record) => Ordered { serial: record.serial, durable_below: Serial(0) },
-            None if !(1..=DIRECT_APPEND_BYTES_MAX).contains(&length)
+            None if !(1..=MAX_DIRECT_APPEND_BYTES).contains(&length)
                 || self.sessions[&key.0].backlogged.contains(&key.1) =>
             {
                 return Err(Error::Invalid.into());
@@ -134,12 +136,12 @@ impl Volume {
         inode: InodeId,
         ordered_by: u64,
         offered: &Stripe,
-        report: Option<(Serial, Filled)>,
+        report: Option<(Serial, PlacementOutcome)>,
     ) -> Attempt<Reply> {
         let key = (waiter.client, ordered_by);
         if let Some(&outcome) = self.tree.outcomes.get(&key) {
             return self.explain(waiter, outcome);
-        } else if !(1..=STRIPE_CHAINS_MAX).contains(&offered.width()) {
+        } else if !(1..=MAX_STRIPE_CHAINS).contains(&offered.width()) {
             return Err(Error::Invalid.into());
         }
         let direct = &mut self.backlogs.get_mut(&inode).ok_or(Error::Revoked)?.direct;
@@ -147,7 +149,8 @@ impl Volume {
             (Some(placed), Some((id, filled))) if placed.id == id => {
                 if placed.filled.is_none() {
                     placed.filled = Some(filled);
-                    direct.wants_new_stripe |= filled == Filled::Written { has_poor_chain: true };
+                    direct.wants_new_stripe |=
+                        filled == PlacementOutcome::Written { has_unhealthy_chain: true };
                     self.unwritten.insert(inode);
                 }
                 return Err(Halt::Wait(inode));
@@ -165,14 +168,15 @@ impl Volume {
         let DirectRecord { length, placed, .. } = self.backlogs[&inode].direct.records[&key];
         let loss = match placed {
             Some(Placed { offset, filled: Some(filled), .. })
-                if matches!(filled, Filled::Written { .. }) || Bug::UnwrittenAppendPublished.is_on() =>
+                if matches!(filled, PlacementOutcome::Written { .. })
+                    || Bug::UnwrittenAppendPublished.is_on() =>
             {
                 if self.publish_direct(inode, key, offset..offset + length) {
                     return true;
                 }
                 None
             }
-            Some(Placed { filled: Some(Filled::Refused { is_full }), .. }) => {
+            Some(Placed { filled: Some(PlacementOutcome::Refused { is_full }), .. }) => {
                 Some(if is_full { Loss::NoSpace } else { Loss::Damaged })
             }
             Some(Placed { filled: Some(_), .. }) => None,
@@ -182,7 +186,7 @@ impl Volume {
         if Bug::CancelledAppendsUnfenced.is_on() {
             self.cancel_placements(inode);
         } else {
-            self.add_taint(inode, Taint::Ragged);
+            self.add_taint(inode, Taint::DirtyTail);
         }
         loss.inspect(|&loss| self.lose_records_of(inode, key.0, loss)).is_some()
     }
@@ -190,7 +194,7 @@ impl Volume {
     /// For a file that has been tainted, since its repair will clear whatever was written to them.
     pub(super) fn cancel_placements(&mut self, inode: InodeId) {
         if self.backlogs.get_mut(&inode).is_some_and(|backlog| backlog.direct.cancel_placements()) {
-            self.littered.insert(inode);
+            self.needs_sweep.insert(inode);
             self.woken.insert(inode);
         }
     }
@@ -202,7 +206,7 @@ impl Volume {
             waiters.any(|waiter| waiter.client != client) || self.has_backlog_of_others(inode, client)
         };
         let is_forgotten = || self.tree.orphans.contains(&inode) && self.leases.get(inode, client).is_none();
-        !self.sessions.contains_key(&client) || self.is_lapsed(client) && (is_wanted() || is_forgotten())
+        !self.sessions.contains_key(&client) || self.is_expired(client) && (is_wanted() || is_forgotten())
     }
 
     /// Returns false if a write into a hole has had one of the record's chunks bound on another chain.
@@ -228,7 +232,7 @@ impl Volume {
         let indexes = indexes(&(offset..offset + length));
         Placement {
             id,
-            epoch: self.tree.periods[&inode].epoch,
+            epoch: self.tree.write_epochs[&inode].epoch,
             offset,
             chunks: direct.planned.slice(indexes.clone()),
             bound: self.tree.inodes[&inode].layout.slice(indexes),
@@ -259,7 +263,7 @@ impl Volume {
     }
 
     fn plan_chunks(&mut self, inode: InodeId, indexes: Range<u64>, offered: &Stripe) {
-        let generation = self.tree.periods[&inode].epoch.0;
+        let generation = self.tree.write_epochs[&inode].epoch.0;
         let stripe = self.next_stripe(inode, generation, offered);
         let mut chunks = Layout::from_iter([Run { indexes: indexes.clone(), generation, stripe }]);
         chunks.overlay(&self.tree.inodes[&inode].layout.slice(indexes.clone()));
@@ -277,7 +281,7 @@ impl Volume {
         let used = published.filter(|run| run.stripe == latest.stripe).map_or(0, Run::length);
         let is_unwanted = std::mem::take(&mut direct.wants_new_stripe) && used >= offered.width() as u64;
         let is_narrow = 2 * latest.stripe.width() <= offered.width();
-        if is_unwanted || is_narrow || used >= STRIPE_CHUNKS_MAX { offered } else { &latest.stripe }.clone()
+        if is_unwanted || is_narrow || used >= MAX_STRIPE_CHUNKS { offered } else { &latest.stripe }.clone()
     }
 
     fn direct_mut(&mut self, inode: InodeId) -> &mut DirectRecords {

@@ -16,7 +16,7 @@ use crate::tree::{Change, Garbage};
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
-const REAPED_PER_TICK_MAX: usize = 4096;
+const MAX_REAPED_PER_TICK: usize = 4096;
 
 /// A position among the chunks that wait to be deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,9 +71,10 @@ impl Volume {
         if self.inode(inode).is_err() {
             return generation <= self.serial || chunk.is_fence();
         }
-        let open = self.tree.periods.get(&inode).is_some_and(|period| period.epoch.0 == generation)
-            && (self.is_being_written(inode) || self.is_busy(inode))
-            && !Bug::UnpublishedSwept.is_on();
+        let open =
+            self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.epoch.0 == generation)
+                && (self.is_being_written(inode) || self.is_busy(inode))
+                && !Bug::UnpublishedSwept.is_on();
         generation <= self.serial && !open && !self.names_chunk(inode, index, Place { generation, chain })
     }
 
@@ -83,10 +84,10 @@ impl Volume {
     }
 
     /// The files that are worth searching the chains for. One that is still written is kept for later.
-    pub fn take_littered(&mut self) -> BTreeSet<InodeId> {
-        let littered = std::mem::take(&mut self.littered).into_iter();
+    pub fn take_files_to_sweep(&mut self) -> BTreeSet<InodeId> {
+        let needs_sweep = std::mem::take(&mut self.needs_sweep).into_iter();
         let quiet;
-        (self.littered, quiet) = littered.partition(|&inode| self.is_being_written(inode));
+        (self.needs_sweep, quiet) = needs_sweep.partition(|&inode| self.is_being_written(inode));
         quiet
     }
 
@@ -99,9 +100,9 @@ impl Volume {
 
     /// An inode has lost its last link.
     pub(super) fn orphaned(&mut self, inode: InodeId) {
-        self.room.last_unlink = self.now.moment;
+        self.quota_ledger.last_unlink = self.now.moment;
         for client in self.leases.holders(inode).collect::<Vec<_>>() {
-            if self.is_lapsed(client) {
+            if self.is_expired(client) {
                 self.evict(inode, client);
             } else {
                 self.tell_unlinked(inode, client);
@@ -124,7 +125,7 @@ impl Volume {
         self.reminded = self.now.moment;
         let holds = |&inode: &InodeId| self.leases.holders(inode).map(move |client| (inode, client));
         for (inode, client) in self.tree.orphans.iter().flat_map(holds).collect::<Vec<_>>() {
-            if !self.is_lapsed(client) {
+            if !self.is_expired(client) {
                 self.tell_unlinked(inode, client);
             }
         }
@@ -137,7 +138,7 @@ impl Volume {
             return;
         }
         let now = self.now.moment;
-        for _ in 0..REAPED_PER_TICK_MAX {
+        for _ in 0..MAX_REAPED_PER_TICK {
             let Some((_, inode)) = self.doomed.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE) else {
                 break;
             };
@@ -158,8 +159,8 @@ impl Volume {
         for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.change(Change::Xattr { inode, name, value: None });
         }
-        if self.tree.periods.contains_key(&inode) {
-            self.change(Change::Period { inode, period: None });
+        if self.tree.write_epochs.contains_key(&inode) {
+            self.change(Change::WriteEpoch { inode, write_epoch: None });
         }
         if let Some(proposal) = self.drop_proposal(inode) {
             self.discard(inode, proposal.layout());

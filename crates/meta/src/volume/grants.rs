@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{Attributes, Kind, Mode, Node, Notice, SHARED_IDLE, Serial, Timestamp, Want};
+use catena_wire::meta::{
+    Attributes, InodeInfo, Kind, LeaseMode, Notice, SHARED_IDLE, Serial, Timestamp, Want,
+};
 
 use super::journal::Gate;
 use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
@@ -24,9 +26,9 @@ pub const CONTENTION: Duration = Duration::from_secs(2);
 pub const WITHHOLD: Duration = Duration::from_secs(1);
 /// Every path through a directory costs a call while its lease is withheld. So that lasts only as long again as the
 /// directory has been busy, from this up to [`WITHHOLD`].
-const WITHHOLD_DIRECTORY_LEAST: Duration = Duration::from_millis(50);
+const MIN_WITHHOLD_DIRECTORY: Duration = Duration::from_millis(50);
 /// A layout with more runs is sent only to a client that asks to read or write.
-const UNASKED_RUNS_MAX: usize = 64;
+const MAX_UNASKED_RUNS: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Asker {
@@ -68,7 +70,7 @@ impl Heat {
 }
 
 impl Volume {
-    pub(super) fn acquire(&mut self, asker: Asker, inode: InodeId, want: Want) -> Attempt<Node> {
+    pub(super) fn acquire(&mut self, asker: Asker, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
         let client = asker.client;
         self.inode(inode)?;
         if matches!(want, Want::Status | Want::Read) {
@@ -85,21 +87,21 @@ impl Volume {
                 Some(self.wanted_mode(client, inode, want)?)
             }
         };
-        let mut node = self.grant(client, inode, mode);
+        let mut info = self.grant(client, inode, mode);
         if let Some(record) = self.durable_directory(inode).filter(|_| asker.reads_only) {
-            node.attributes = self.attributes(inode, record);
+            info.attributes = self.attributes(inode, record);
         }
-        if let Some((size, modified)) = status.filter(|(size, _)| *size >= node.attributes.size) {
-            let attributes = &mut node.attributes;
+        if let Some((size, modified)) = status.filter(|(size, _)| *size >= info.attributes.size) {
+            let attributes = &mut info.attributes;
             attributes.allocated_bytes = attributes.allocated_bytes.saturating_add(size - attributes.size);
             (attributes.size, attributes.modified) = (size, modified);
             attributes.changed = attributes.changed.max(modified);
         }
-        Ok(node)
+        Ok(info)
     }
 
     /// As for `Want::Read`, once no write that has returned is hidden in a hole or past the size within `bytes`.
-    pub(super) fn locate(&mut self, asker: Asker, inode: InodeId, bytes: &Range<u64>) -> Attempt<Node> {
+    pub(super) fn locate(&mut self, asker: Asker, inode: InodeId, bytes: &Range<u64>) -> Attempt<InodeInfo> {
         let past_end = bytes.end > self.file(inode)?.record.size;
         let end = if past_end { self.recall_ranges_past_end(inode) } else { Ok(()) };
         let holes = if Bug::ReadIgnoresRangeLeases.is_on() { 0..0 } else { indexes(bytes) };
@@ -108,12 +110,12 @@ impl Volume {
     }
 
     /// For the reply to a create, which made its caller the owner.
-    pub(super) fn restate_ownership(&mut self, client: ClientId, node: &mut Node) {
-        let hold = self.leases.get(node.inode, client).copied().unwrap_or_default();
-        if matches!(hold.mode, Mode::Owned(_)) && !hold.mode_recalled {
-            self.edit_hold(node.inode, client, |hold| hold.mode_granted = hold.described);
-            node.grant = Some((hold.mode, self.tree.inodes[&node.inode].layout.clone()));
-            node.allowance = self.top_up_allowance(node.inode, 0);
+    pub(super) fn restate_ownership(&mut self, client: ClientId, info: &mut InodeInfo) {
+        let hold = self.leases.get(info.inode, client).copied().unwrap_or_default();
+        if matches!(hold.mode, LeaseMode::Owned(_)) && !hold.mode_recalled {
+            self.edit_hold(info.inode, client, |hold| hold.mode_granted = hold.described);
+            info.grant = Some((hold.mode, self.tree.inodes[&info.inode].layout.clone()));
+            info.quota_grant = self.top_up_quota_grant(info.inode, 0);
         }
     }
 
@@ -147,9 +149,9 @@ impl Volume {
 
     pub(super) fn withhold_cache(&mut self, inode: InodeId) {
         let (now, heat) = (self.now.moment, self.heat.entry(inode).or_default());
-        heat.busy_since.take_if(|_| now >= heat.no_cache_until + WITHHOLD_DIRECTORY_LEAST);
+        heat.busy_since.take_if(|_| now >= heat.no_cache_until + MIN_WITHHOLD_DIRECTORY);
         let since = *heat.busy_since.get_or_insert(now);
-        heat.no_cache_until = now + (now - since).clamp(WITHHOLD_DIRECTORY_LEAST, WITHHOLD);
+        heat.no_cache_until = now + (now - since).clamp(MIN_WITHHOLD_DIRECTORY, WITHHOLD);
     }
 
     /// A shared file counts as contended for as long as its users take turns.
@@ -175,7 +177,7 @@ impl Volume {
             if readers.is_none() && !written {
                 self.shared.remove(&inode);
             } else if !self.is_contended(inode) {
-                let mut live_writers = holders(Right::SharedWrite).filter(|&client| !self.is_lapsed(client));
+                let mut live_writers = holders(Right::SharedWrite).filter(|&client| !self.is_expired(client));
                 let (first, second) = (live_writers.next(), live_writers.next());
                 drop(live_writers);
                 let alone = readers.is_none() && first.is_some() && second.is_none();
@@ -191,7 +193,7 @@ impl Volume {
     fn unshare(&mut self, inode: InodeId) {
         let holders = |right| self.leases.holders_of(inode, right);
         for client in holders(Right::SharedRead).chain(holders(Right::SharedWrite)).collect::<Vec<_>>() {
-            if self.is_lapsed(client) {
+            if self.is_expired(client) {
                 self.take_mode(inode, client, true);
             } else {
                 self.send_recall(inode, client, false, true);
@@ -217,7 +219,7 @@ impl Volume {
         let Some(owner) = self.leases.owner(inode).filter(|&owner| owner != asker.client) else {
             return Ok(None);
         };
-        if self.is_lapsed(owner) {
+        if self.is_expired(owner) {
             // An answer that ignores its buffered writes is right only if they are lost for good.
             self.take_mode(inode, owner, true);
             return Ok(None);
@@ -236,9 +238,9 @@ impl Volume {
     }
 
     /// `Cached`, if that costs nobody anything.
-    fn free_mode(&self, client: ClientId, inode: InodeId) -> Option<Mode> {
+    fn free_mode(&self, client: ClientId, inode: InodeId) -> Option<LeaseMode> {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
-        let free = matches!(hold.mode, Mode::None | Mode::Cached)
+        let free = matches!(hold.mode, LeaseMode::None | LeaseMode::Cached)
             && !hold.mode_recalled
             && !self.barred.contains(&inode)
             && !self.is_being_written(inode)
@@ -247,18 +249,18 @@ impl Volume {
             && self.taint(inode) < Taint::Suspect
             && !self.is_contended(inode)
             && self.may_cache(inode)
-            && self.tree.inodes[&inode].layout.runs().len() <= UNASKED_RUNS_MAX;
-        free.then_some(Mode::Cached)
+            && self.tree.inodes[&inode].layout.runs().len() <= MAX_UNASKED_RUNS;
+        free.then_some(LeaseMode::Cached)
     }
 
-    fn wanted_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<Mode> {
+    fn wanted_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
         self.file(inode)?;
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let enough = match hold.mode {
-            Mode::None => false,
-            Mode::Cached | Mode::SharedRead => want == Want::Read,
-            Mode::SharedWrite(_) => want != Want::Own,
-            Mode::Owned(_) => true,
+            LeaseMode::None => false,
+            LeaseMode::Cached | LeaseMode::SharedRead => want == Want::Read,
+            LeaseMode::SharedWrite(_) => want != Want::Own,
+            LeaseMode::Owned(_) => true,
         };
         if hold.mode_recalled {
             return Err(Halt::Wait(inode));
@@ -272,13 +274,13 @@ impl Volume {
         } else {
             self.writing_mode(client, inode, want)?
         };
-        if matches!(mode, Mode::SharedRead | Mode::SharedWrite(_)) && self.is_being_written(inode) {
+        if matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_)) && self.is_being_written(inode) {
             self.note_shared_use(inode, client);
         }
         Ok(mode)
     }
 
-    fn reading_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<Mode> {
+    fn reading_mode(&mut self, client: ClientId, inode: InodeId) -> Attempt<LeaseMode> {
         self.note_conflict(inode, client, &[Right::Owned]);
         self.recall(inode, &[Right::Owned], None)?;
         self.repair(inode, Taint::Suspect)?;
@@ -286,28 +288,28 @@ impl Volume {
             || self.is_busy(inode)
             || self.has_backlog(inode)
             || self.is_contended(inode);
-        Ok(if shared { Mode::SharedRead } else { Mode::Cached })
+        Ok(if shared { LeaseMode::SharedRead } else { LeaseMode::Cached })
     }
 
-    fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<Mode> {
+    fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
         self.note_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
         if want == Want::WriteSlice
-            && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.is_lapsed(owner))
+            && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.is_expired(owner))
         {
             self.heat.entry(inode).or_default().conflict(self.now.moment);
         }
         let has_company =
-            self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.is_lapsed(other));
+            self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.is_expired(other));
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_company = has_company || self.has_backlog_of_others(inode, client);
         if want != Want::Own && (has_company || self.is_contended(inode)) {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
-            return Ok(Mode::SharedWrite(epoch));
+            return Ok(LeaseMode::SharedWrite(epoch));
         }
         self.quiesce(inode, Some(client))?;
-        self.repair(inode, Taint::Ragged)?;
-        Ok(Mode::Owned(self.own(inode, client)))
+        self.repair(inode, Taint::DirtyTail)?;
+        Ok(LeaseMode::Owned(self.own(inode, client)))
     }
 
     /// Counts a conflict once, though the call that meets it is attempted many times.
@@ -321,7 +323,7 @@ impl Volume {
         }
     }
 
-    fn grant(&mut self, client: ClientId, inode: InodeId, mode: Option<Mode>) -> Node {
+    fn grant(&mut self, client: ClientId, inode: InodeId, mode: Option<LeaseMode>) -> InodeInfo {
         let serial = self.next_serial();
         let now = self.now.moment;
         let names = self.heat.get(&inode).is_none_or(|heat| heat.no_names_until <= now)
@@ -335,11 +337,12 @@ impl Volume {
                 (hold.mode, hold.mode_granted, hold.until) = (mode, serial, now + DIRECTORY_LEASE_WAIT);
             }
         });
-        let allowance = if let Some(Mode::Owned(_)) = mode { self.top_up_allowance(inode, 0) } else { 0 };
+        let quota_grant =
+            if let Some(LeaseMode::Owned(_)) = mode { self.top_up_quota_grant(inode, 0) } else { 0 };
         let stored = &self.tree.inodes[&inode];
         let attributes = self.attributes(inode, &stored.record);
         let grant = mode.map(|mode| (mode, stored.layout.clone()));
-        Node { inode, serial, attributes, target: stored.record.target(), names, grant, allowance }
+        InodeInfo { inode, serial, attributes, target: stored.record.target(), names, grant, quota_grant }
     }
 
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {

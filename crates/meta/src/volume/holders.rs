@@ -24,21 +24,21 @@ pub struct Leases {
 enum Holders {
     One(ClientId, Hold),
     /// Never empty.
-    Many(Crowd),
+    Many(HolderSet),
 }
 
 #[derive(Debug, Default)]
-struct Crowd {
+struct HolderSet {
     holds: BTreeMap<ClientId, Hold>,
     /// Finds the few holders of one right.
     rights: BTreeSet<(Right, ClientId)>,
 }
 
-impl Crowd {
+impl HolderSet {
     fn of(client: ClientId, hold: Hold) -> Self {
-        let mut crowd = Self { holds: [(client, hold)].into(), ..Self::default() };
-        crowd.index(client, Rights::default(), hold.rights());
-        crowd
+        let mut set = Self { holds: [(client, hold)].into(), ..Self::default() };
+        set.index(client, Rights::default(), hold.rights());
+        set
     }
 
     fn index(&mut self, client: ClientId, before: Rights, after: Rights) {
@@ -53,7 +53,7 @@ impl Leases {
     pub fn get(&self, inode: InodeId, client: ClientId) -> Option<&Hold> {
         match self.inodes.get(&inode)? {
             Holders::One(holder, hold) => (*holder == client).then_some(hold),
-            Holders::Many(crowd) => crowd.holds.get(&client),
+            Holders::Many(set) => set.holds.get(&client),
         }
     }
 
@@ -62,18 +62,17 @@ impl Leases {
     }
 
     pub fn holders(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
-        let (one, crowd) = self.split(inode);
+        let (one, set) = self.split(inode);
         one.map(|(client, _)| client)
             .into_iter()
-            .chain(crowd.into_iter().flat_map(|it| it.holds.keys().copied()))
+            .chain(set.into_iter().flat_map(|it| it.holds.keys().copied()))
     }
 
     pub fn holders_of(&self, inode: InodeId, right: Right) -> impl Iterator<Item = ClientId> {
-        let (one, crowd) = self.split(inode);
+        let (one, set) = self.split(inode);
         let one = one.filter(|(_, hold)| hold.rights().contains(&Some(right))).map(|(client, _)| client);
-        let many = crowd
-            .into_iter()
-            .flat_map(move |it| it.rights.range((right, FIRST_CLIENT)..=(right, LAST_CLIENT)));
+        let many =
+            set.into_iter().flat_map(move |it| it.rights.range((right, FIRST_CLIENT)..=(right, LAST_CLIENT)));
         one.into_iter().chain(many.map(|(_, client)| *client))
     }
 
@@ -94,16 +93,16 @@ impl Leases {
         if let Holders::One(other, hold) = *holders
             && other != client
         {
-            *holders = Holders::Many(Crowd::of(other, hold));
+            *holders = Holders::Many(HolderSet::of(other, hold));
         }
         let hold = match holders {
             Holders::One(_, hold) => hold,
-            Holders::Many(crowd) => crowd.holds.entry(client).or_default(),
+            Holders::Many(set) => set.holds.entry(client).or_default(),
         };
         edit(hold);
         let after = hold.rights();
-        if let Holders::Many(crowd) = holders {
-            crowd.index(client, before.unwrap_or_default(), after);
+        if let Holders::Many(set) = holders {
+            set.index(client, before.unwrap_or_default(), after);
         }
         (before, after)
     }
@@ -115,15 +114,15 @@ impl Leases {
         };
         self.count -= 1;
         match entry.get_mut() {
-            Holders::Many(crowd) if crowd.holds.len() > 1 => _ = crowd.holds.remove(&client),
+            Holders::Many(set) if set.holds.len() > 1 => _ = set.holds.remove(&client),
             _ => _ = entry.remove(),
         }
     }
 
-    fn split(&self, inode: InodeId) -> (Option<(ClientId, &Hold)>, Option<&Crowd>) {
+    fn split(&self, inode: InodeId) -> (Option<(ClientId, &Hold)>, Option<&HolderSet>) {
         match self.inodes.get(&inode) {
             Some(Holders::One(client, hold)) => (Some((*client, hold)), None),
-            Some(Holders::Many(crowd)) => (None, Some(crowd)),
+            Some(Holders::Many(set)) => (None, Some(set)),
             None => (None, None),
         }
     }

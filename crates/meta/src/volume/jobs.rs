@@ -1,7 +1,7 @@
 //! The chunk writes that the leader makes itself: binding holes, appending, and repairing.
 //!
 //! A file has one job at a time, and all the calls that arrive meanwhile share the next. A job starts only
-//! once the period that licenses it is durable, so a later leader knows what may still be on its way.
+//! once the write epoch that licenses it is durable, so a later leader knows what may still be on its way.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -61,12 +61,12 @@ impl Volume {
             (Running::Write { appends, .. }, _) => self.finish_write(inode, appends, result.clone()),
             (Running::Repair, Ok(found)) => {
                 self.conclude_proposal(inode, !found.is_empty());
-                self.change(Change::Period { inode, period: None });
+                self.change(Change::WriteEpoch { inode, write_epoch: None });
             }
             (Running::Repair, Err(_)) => {}
         }
         self.failure = result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
-        self.end_period_if_over(inode);
+        self.end_write_epoch_if_over(inode);
         self.woken.insert(inode);
         self.run();
     }
@@ -102,7 +102,7 @@ impl Volume {
     }
 
     pub(super) fn start_write(&mut self, inode: InodeId, records: Vec<Bytes>, holes: BTreeSet<u64>) {
-        let epoch = self.tree.periods[&inode].epoch;
+        let epoch = self.tree.write_epochs[&inode].epoch;
         let file = &self.tree.inodes[&inode];
         let (offset, length) = (file.record.size, records.iter().map(Bytes::len).sum::<usize>());
         let written = indexes(&(offset..offset + length as u64));
@@ -117,7 +117,7 @@ impl Volume {
 
     /// Succeeds once the file's taint is below `intolerable`.
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
-        if intolerable == Taint::Ragged
+        if intolerable == Taint::DirtyTail
             && self.tree.inodes[&inode].record.detail.as_deref() == Some(&Detail::Restored)
         {
             self.update(inode, |record| record.detail = None);
@@ -130,7 +130,7 @@ impl Volume {
         self.stop_writers(inode, None)?;
         let size = self.tree.inodes[&inode].record.size;
         // Now, while nobody holds the layout: readers may come back before the job ends.
-        self.cut(inode, size);
+        self.truncate(inode, size);
         let proposal = self.tree.proposals.get(&inode);
         let trim = match proposal {
             Some(proposal) => Some((0, proposal.place(), proposal.size as u32)),
@@ -145,7 +145,7 @@ impl Volume {
             _ => trim.iter().map(|(_, place, _)| place.chain).collect(),
         };
         if fence.is_empty() {
-            self.change(Change::Period { inode, period: None });
+            self.change(Change::WriteEpoch { inode, write_epoch: None });
             return Ok(());
         }
         let epoch = self.next_epoch();
@@ -157,7 +157,7 @@ impl Volume {
         // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A trim
         // destroys bytes, so the size that it trims to must be durable.
         let gate = match running {
-            Running::Write { .. } => self.journal.gate_of_period(job.inode),
+            Running::Write { .. } => self.journal.gate_of_write_epoch(job.inode),
             Running::Repair => self.journal.gate_of_inode(job.inode),
         };
         let earlier = self.running.insert(job.inode, running);
@@ -174,9 +174,9 @@ impl Volume {
                 }
             }
             Err(error) => {
-                self.littered.insert(inode);
+                self.needs_sweep.insert(inode);
                 if appends > 0 {
-                    self.add_taint(inode, Taint::Ragged);
+                    self.add_taint(inode, Taint::DirtyTail);
                     reported(error).inspect(|&error| self.lose_backlog(inode, error));
                 }
             }

@@ -19,7 +19,7 @@ pub struct Gate(u64);
 struct Footprint {
     /// Each inode's record from before the group.
     inodes: BTreeMap<InodeId, Option<Record>>,
-    periods: BTreeSet<InodeId>,
+    write_epochs: BTreeSet<InodeId>,
     /// The [`digest`] of each name that was removed.
     removed: BTreeSet<u64>,
     held: Vec<Output>,
@@ -41,13 +41,13 @@ impl Journal {
         match *change {
             Change::Inode { inode, .. }
             | Change::Layout { inode, .. }
-            | Change::Period { inode, .. }
+            | Change::WriteEpoch { inode, .. }
             | Change::Appending { inode, .. }
             | Change::Proposal { inode, .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());
                 self.open.inodes.entry(inode).or_insert_with(before);
-                self.open.periods.extend(matches!(change, Change::Period { .. }).then_some(inode));
+                self.open.write_epochs.extend(matches!(change, Change::WriteEpoch { .. }).then_some(inode));
             }
             Change::Entry { directory, cookie, link: None } => {
                 self.open.removed.insert(digest(directory, &tree.entries[&(directory, cookie)].name));
@@ -69,8 +69,8 @@ impl Journal {
         self.gate_of(|footprint| footprint.inodes.contains_key(&inode))
     }
 
-    pub fn gate_of_period(&self, inode: InodeId) -> Gate {
-        self.gate_of(|footprint| footprint.periods.contains(&inode))
+    pub fn gate_of_write_epoch(&self, inode: InodeId) -> Gate {
+        self.gate_of(|footprint| footprint.write_epochs.contains(&inode))
     }
 
     pub fn gate_of_absence(&self, directory: InodeId, name: &[u8]) -> Gate {

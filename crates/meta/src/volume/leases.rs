@@ -3,7 +3,7 @@
 //! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{DIRECTORY_LEASE, Kind, Mode, Notice, Recall, Release, Serial, Timestamp};
+use catena_wire::meta::{DIRECTORY_LEASE, Kind, LeaseMode, Notice, Recall, Release, Serial, Timestamp};
 
 use super::access::is_guest;
 use super::holders::Rights;
@@ -26,13 +26,13 @@ pub enum Right {
 impl Right {
     pub const MODES: &[Self] = &[Self::Cached, Self::SharedRead, Self::SharedWrite, Self::Owned];
 
-    fn of(mode: Mode) -> Option<Self> {
+    fn of(mode: LeaseMode) -> Option<Self> {
         match mode {
-            Mode::None => None,
-            Mode::Cached => Some(Self::Cached),
-            Mode::SharedRead => Some(Self::SharedRead),
-            Mode::SharedWrite(_) => Some(Self::SharedWrite),
-            Mode::Owned(_) => Some(Self::Owned),
+            LeaseMode::None => None,
+            LeaseMode::Cached => Some(Self::Cached),
+            LeaseMode::SharedRead => Some(Self::SharedRead),
+            LeaseMode::SharedWrite(_) => Some(Self::SharedWrite),
+            LeaseMode::Owned(_) => Some(Self::Owned),
         }
     }
 }
@@ -47,7 +47,7 @@ pub struct Names {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hold {
     pub names: Names,
-    pub mode: Mode,
+    pub mode: LeaseMode,
     pub mode_granted: Serial,
     pub mode_recalled: bool,
     /// The last node sent. A release that has not seen it cannot end the hold.
@@ -59,14 +59,14 @@ pub struct Hold {
 }
 
 impl Hold {
-    /// Keeps only a write mode. Notices are dropped with the lapse, so nothing is outstanding.
-    pub fn lapse(&mut self) {
-        let mode = if self.mode.epoch().is_some() { self.mode } else { Mode::None };
+    /// Keeps only a write mode. Notices are dropped with the expiry, so nothing is outstanding.
+    pub fn expire(&mut self) {
+        let mode = if self.mode.epoch().is_some() { self.mode } else { LeaseMode::None };
         *self = Self { mode, ..Self::default() };
     }
 
     pub fn end_mode(&mut self) {
-        (self.mode, self.mode_recalled, self.query) = (Mode::None, false, None);
+        (self.mode, self.mode_recalled, self.query) = (LeaseMode::None, false, None);
     }
 
     pub fn rights(&self) -> Rights {
@@ -169,8 +169,8 @@ impl Volume {
     fn take(&mut self, inode: InodeId, right: Right, client: ClientId) -> bool {
         let run_out = self.is_directory(inode)
             && self.leases.get(inode, client).is_some_and(|hold| hold.until <= self.now.moment);
-        // A lapsed session has nothing left but write modes.
-        if right != Right::Names && (run_out || self.is_lapsed(client)) {
+        // An expired session has nothing left but write modes.
+        if right != Right::Names && (run_out || self.is_expired(client)) {
             self.take_mode(inode, client, true);
             return true;
         }
@@ -194,7 +194,7 @@ impl Volume {
             self.session(client).recalled.extend(rights.map(|right| ((inode, right), now)));
         }
         // If the recall could overtake a grant of ownership, two rivals might never get to write.
-        let owned = mode && matches!(hold.mode, Mode::Owned(_));
+        let owned = mode && matches!(hold.mode, LeaseMode::Owned(_));
         let gate = if owned { self.journal.gate_of_inode(inode) } else { Gate::default() };
         let serial = self.next_serial();
         self.notify(client, gate, Notice::Recall(Recall { inode, serial, names, mode, unlinked: false }));

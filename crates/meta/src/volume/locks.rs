@@ -10,7 +10,7 @@ use crate::tree::{Change, HeldLock};
 
 /// How long a call waits for a lock before it goes back to look for signals.
 pub const LOCK_WAIT: Duration = Duration::from_secs(1);
-const LOCKS_PER_FILE_MAX: usize = 16_384;
+const MAX_LOCKS_PER_FILE: usize = 16_384;
 
 impl HeldLock {
     fn same_holder(&self, other: &Self) -> bool {
@@ -65,16 +65,16 @@ impl Volume {
     ) -> Attempt {
         let wanted = HeldLock { client, lock };
         if self.blocker(inode, wanted)?.is_some() {
-            let patient = waiting_since.is_some_and(|since| self.now.moment - since < LOCK_WAIT);
-            if lock.flock && patient {
+            let may_wait = waiting_since.is_some_and(|since| self.now.moment - since < LOCK_WAIT);
+            if lock.flock && may_wait {
                 // As on Linux, or two readers that both convert would wait for each other for ever.
                 let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
                 self.set_locks(inode, with_lock(self.locks(inode), unlock));
             }
-            return Err(if patient { Halt::Wait(inode) } else { Error::WouldBlock.into() });
+            return Err(if may_wait { Halt::Wait(inode) } else { Error::WouldBlock.into() });
         }
         let locks = with_lock(self.locks(inode), wanted);
-        if locks.len() > LOCKS_PER_FILE_MAX {
+        if locks.len() > MAX_LOCKS_PER_FILE {
             return Err(Error::TooManyLocks.into());
         }
         self.set_locks(inode, locks);
@@ -100,7 +100,7 @@ impl Volume {
         );
     }
 
-    /// The first live lock in the way. A lapsed session in the way loses all its locks on the inode.
+    /// The first live lock in the way. An expired session in the way loses all its locks on the inode.
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
         self.inode(inode)?;
         if wanted.lock.first > wanted.lock.last {
@@ -108,7 +108,7 @@ impl Volume {
         }
         loop {
             match self.locks(inode).iter().find(|held| held.blocks(&wanted)) {
-                Some(held) if self.is_lapsed(held.client) => self.drop_locks(inode, held.client),
+                Some(held) if self.is_expired(held.client) => self.drop_locks(inode, held.client),
                 blocker => return Ok(blocker.copied()),
             }
         }

@@ -8,9 +8,9 @@
 //! Invariants:
 //! - Nothing leaves that depends on a change that is not durable (`journal`), but for an append's place,
 //!   which its writer remembers (`appends`).
-//! - Nothing changes that a lease covers, unless its session has lapsed in an earlier change (`leases`).
+//! - Nothing changes that a lease covers, unless its session has expired in an earlier change (`leases`).
 //! - A call's outcome is stored in the same group as its effect, so it takes effect once (`calls`).
-//! - A file with no period has no bytes past its size, and no write in flight (`writing`).
+//! - A file with no write epoch has no bytes past its size, and no write in flight (`writing`).
 //!
 //! The caller must prove that it still leads *after* taking a reply, and before sending it.
 
@@ -29,10 +29,10 @@ mod leases;
 mod locks;
 mod namespace;
 mod proposals;
+mod quota;
 mod range_leases;
-mod room;
+mod search;
 mod sessions;
-mod survey;
 #[cfg(test)]
 mod tests;
 mod writing;
@@ -45,7 +45,7 @@ use catena_types::{ClientId, Epoch, InodeId, Moment};
 use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
-pub use sessions::LAPSE_AFTER;
+pub use sessions::LEASE_EXPIRES_AFTER;
 pub use writing::indexes;
 
 use self::appends::Backlog;
@@ -55,7 +55,7 @@ use self::grants::Heat;
 use self::holders::Leases;
 use self::jobs::Running;
 use self::journal::{Gate, Journal};
-use self::room::Room;
+use self::quota::QuotaLedger;
 use self::sessions::Session;
 use crate::log::Writer;
 use crate::tree::{Change, Inode, Record, Tree};
@@ -71,14 +71,14 @@ const FIRST_NUMBER: u64 = catena_wire::meta::FIRST_COOKIE;
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub volume: VolumeId,
-    pub inodes_max: u64,
+    pub max_inodes: u64,
     /// The size at which the store would stop taking writes.
     pub store_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { volume: VolumeId(0), inodes_max: 15_000_000, store_bytes: catena_store::ETCD_QUOTA_BYTES }
+        Self { volume: VolumeId(0), max_inodes: 15_000_000, store_bytes: catena_store::ETCD_QUOTA_BYTES }
     }
 }
 
@@ -93,7 +93,7 @@ pub struct Time {
 pub struct Load {
     pub waiting_calls: u64,
     pub write_leases: u64,
-    pub lapsed_sessions: u64,
+    pub expired_sessions: u64,
 }
 
 /// Pairs an output with the input that asked for it. Each is answered once.
@@ -135,8 +135,8 @@ pub struct Volume {
     ticked: Moment,
     reminded: Moment,
     rationed: Moment,
-    /// No session lapses before this.
-    lapses_from: Moment,
+    /// No session expires before this.
+    no_expiry_before: Moment,
     serial: u64,
     /// Inodes below this may be under an earlier leader's leases.
     first_own_inode: InodeId,
@@ -146,9 +146,9 @@ pub struct Volume {
     /// Sessions that may hold an earlier leader's leases, and have not said which.
     unreclaimed: BTreeSet<ClientId>,
     /// What each session is told that it may hold.
-    holds_max: u32,
+    max_holds: u32,
     leases: Leases,
-    room: Room,
+    quota_ledger: QuotaLedger,
     heat: BTreeMap<InodeId, Heat>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
@@ -177,7 +177,7 @@ pub struct Volume {
     /// Unlinked inodes, and when their last hold went.
     doomed: VecDeque<(Moment, InodeId)>,
     /// Files whose writers may have left chunks that nothing names.
-    littered: BTreeSet<InodeId>,
+    needs_sweep: BTreeSet<InodeId>,
     /// Each file's `Attributes::gaps_end`, unless that is 0.
     gaps: BTreeMap<InodeId, u64>,
 }
@@ -198,14 +198,14 @@ impl Volume {
             ticked: now.moment,
             reminded: now.moment,
             rationed: now.moment,
-            lapses_from: now.moment,
+            no_expiry_before: now.moment,
             serial: term << TERM_SHIFT,
             sessions: BTreeMap::new(),
             session_counts: SessionCounts::default(),
             unreclaimed: BTreeSet::new(),
-            holds_max: u32::MAX,
+            max_holds: u32::MAX,
             leases: Leases::default(),
-            room: Room::default(),
+            quota_ledger: QuotaLedger::default(),
             heat: BTreeMap::new(),
             shared: BTreeMap::new(),
             range_recalls: BTreeMap::new(),
@@ -219,7 +219,7 @@ impl Volume {
             gathered: BTreeMap::new(),
             running: BTreeMap::new(),
             failure: None,
-            littered: BTreeSet::new(),
+            needs_sweep: BTreeSet::new(),
             gaps: BTreeMap::new(),
         };
         if volume.tree.inodes.is_empty() {
@@ -227,7 +227,7 @@ impl Volume {
             volume.create_root();
         }
         volume.inherit_sessions();
-        volume.inherit_periods();
+        volume.inherit_write_epochs();
         volume.inherit_backlogs();
         volume
     }
@@ -242,8 +242,8 @@ impl Volume {
             Request::Poll(poll) => self.poll(ticket, poll),
             Request::Call(call) => self.call(ticket, call),
             Request::Usage => self.reply(ticket, Ok(Reply::Usage(self.usage()))),
-            Request::Survey { chains, after } => {
-                self.reply_when_durable(ticket, Ok(self.survey(chains, after)))
+            Request::FilesOnChains { chains, after } => {
+                self.reply_when_durable(ticket, Ok(self.files_on_chains(chains, after)))
             }
             Request::Paths { inodes, after } => self.reply(ticket, Ok(self.paths(inodes, after))),
             Request::Layout(inode) => self.reply_when_durable(ticket, self.published_layout(inode)),
@@ -287,7 +287,7 @@ impl Volume {
     }
 
     pub fn wants_commit(&self) -> bool {
-        self.journal.open_bytes() > 0 || self.log.has_chores()
+        self.journal.open_bytes() > 0 || self.log.needs_compaction()
     }
 
     /// Closes the open group. Commit the batches in order, then call [`Self::committed`].
@@ -314,7 +314,7 @@ impl Volume {
         Load {
             waiting_calls: self.waiters.values().map(|waiters| waiters.len() as u64).sum(),
             write_leases: self.tree.writers.len() as u64,
-            lapsed_sessions: self.sessions.keys().filter(|&&client| self.is_lapsed(client)).count() as u64,
+            expired_sessions: self.sessions.keys().filter(|&&client| self.is_expired(client)).count() as u64,
         }
     }
 

@@ -4,22 +4,22 @@
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
-    Created, Entry, Error, Found, Kind, Listing, Mode, NAME_BYTES_MAX, Name, NewInode, Node, Ownership,
-    RenameMode, Reply, Requester, TARGET_BYTES_MAX, VolumeId, Want,
+    Created, Entry, Error, Found, InodeInfo, Kind, LeaseMode, Listing, MAX_NAME_BYTES, MAX_TARGET_BYTES,
+    Name, NewInode, Ownership, RenameMode, Reply, Requester, VolumeId, Want,
 };
 
 use super::calls::reply;
 use super::grants::Asker;
 use super::journal::Gate;
 use super::leases::Right;
-use super::sessions::HOLDS_MAX;
+use super::sessions::MAX_HOLDS;
 use super::{Attempt, Volume};
 use crate::tree::{Change, Detail, Link, Record};
 
-const LINKS_MAX: u32 = i32::MAX as u32;
-const LISTED_MAX: u32 = 4096;
-const WALKED_MAX: u32 = 256;
-const RECALLED_AHEAD_MAX: usize = 64;
+const MAX_LINKS: u32 = i32::MAX as u32;
+const MAX_LISTED: u32 = 4096;
+const MAX_PREFETCHED: u32 = 256;
+const MAX_RECALLED_AHEAD: usize = 64;
 const DIRECTORY_SIZE: u64 = 4096;
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -56,10 +56,10 @@ impl Volume {
         let directory = self.directory(parent)?;
         if name == b"." || name == b".." {
             let inode = directory.position().filter(|_| name == b"..").map_or(parent, |(above, _)| above);
-            let mut node = self.acquire(asker, inode, want)?;
+            let mut info = self.acquire(asker, inode, want)?;
             // No recall would tell that this entry has changed.
-            node.names = false;
-            return Ok(reply(node));
+            info.names = false;
+            return Ok(reply(info));
         }
         let inode = self.find((parent, name))?.ok_or(Error::NotFound)?.1.inode;
         if !self.is_local(inode) {
@@ -68,29 +68,35 @@ impl Volume {
         self.acquire(asker, inode, want).map(reply)
     }
 
-    pub(super) fn walk(
+    pub(super) fn lookup_with_prefetch(
         &mut self,
         asker: Asker,
         (parent, name): Path,
         expected: u64,
         ahead: u32,
-        sweep: Option<u64>,
+        scan_cursor: Option<u64>,
     ) -> Attempt<Reply> {
-        let (node, cookie) =
+        let (info, cookie) =
             match (self.lookup(asker, parent, name, Want::Name)?, self.tree.find(parent, name)) {
-                (Reply::Node(node), Some((cookie, _))) => (node, cookie),
+                (Reply::InodeInfo(info), Some((cookie, _))) => (info, cookie),
                 (reply, _) => return Ok(reply),
             };
         // A sweep is only a guess, and thousands of clients may be making it at once.
-        let sweep = sweep.filter(|_| cookie != expected && self.leases.hold_count() < HOLDS_MAX / 2);
-        let count = if cookie == expected || sweep.is_some() { ahead.min(WALKED_MAX) } else { 0 };
-        let from = sweep.unwrap_or(cookie + 1);
+        let scan_cursor =
+            scan_cursor.filter(|_| cookie != expected && self.leases.hold_count() < MAX_HOLDS / 2);
+        let count = if cookie == expected || scan_cursor.is_some() { ahead.min(MAX_PREFETCHED) } else { 0 };
+        let from = scan_cursor.unwrap_or(cookie + 1);
         let (following, end) = self.settled_entries(parent, from, count);
-        let after = if sweep.is_some() { cookie + 1 } else { end };
+        let after = if scan_cursor.is_some() { cookie + 1 } else { end };
         let next = self.tree.entries_from(parent, after).next().map_or(0, |(cookie, _)| cookie);
         let describe = |(name, inode)| Ok((name, self.acquire(asker, inode, Want::Name)?));
         let following = following.into_iter().map(describe).collect::<Attempt<_>>()?;
-        Ok(Reply::Found(Box::new(Found { node: *node, following, next, sweep: sweep.and(Some(end)) })))
+        Ok(Reply::Found(Box::new(Found {
+            info: *info,
+            following,
+            next,
+            scan_cursor: scan_cursor.and(Some(end)),
+        })))
     }
 
     /// Of `count` entries, those on whose account an answer waits for no commit; and the cookie to go on from.
@@ -112,7 +118,7 @@ impl Volume {
     pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
         let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
         let mut rest = self.tree.entries_from(directory, after.saturating_add(1));
-        let entries = rest.by_ref().take(limit.clamp(1, LISTED_MAX) as usize).map(entry).collect();
+        let entries = rest.by_ref().take(limit.clamp(1, MAX_LISTED) as usize).map(entry).collect();
         let newest_cookie = self.tree.entries_from(directory, 0).next_back().map_or(0, |(cookie, _)| cookie);
         Ok(Reply::Listing(Listing { parent, entries, end: rest.next().is_none(), newest_cookie }))
     }
@@ -128,7 +134,7 @@ impl Volume {
         match &new.target {
             target if target.is_some() != (new.kind == Kind::Symlink) => return Err(Error::Invalid.into()),
             Some(target) if target.is_empty() => return Err(Error::NotFound.into()),
-            Some(target) if target.len() > TARGET_BYTES_MAX => return Err(Error::NameTooLong.into()),
+            Some(target) if target.len() > MAX_TARGET_BYTES => return Err(Error::NameTooLong.into()),
             _ => self.check_room_for_file()?,
         }
         self.recall_for(&[parent], &[])?;
@@ -148,19 +154,19 @@ impl Volume {
         self.set_entry((parent, name), Some((inode, new.kind)));
         if new.own && new.kind == Kind::File {
             let epoch = self.own(inode, client);
-            self.edit_hold(inode, client, |hold| hold.mode = Mode::Owned(epoch));
+            self.edit_hold(inode, client, |hold| hold.mode = LeaseMode::Owned(epoch));
         }
         Ok(inode)
     }
 
     /// Adds a lease on the parent to a create's answer, unless by the time of a retry the parent has gone.
-    pub(super) fn with_parent(&mut self, asker: Asker, (parent, name): Path, node: Node) -> Reply {
+    pub(super) fn with_parent(&mut self, asker: Asker, (parent, name): Path, info: InodeInfo) -> Reply {
         let entries = || self.tree.entries_from(parent, 0).rev();
         let newest = entries().next().map_or(0, |(cookie, _)| cookie);
         let newest_other = entries().find(|(_, link)| *link.name != *name).map(|(cookie, _)| cookie);
         match self.acquire(asker, parent, Want::Name) {
-            Ok(parent) => Reply::Created(Box::new(Created { node, parent, newest, newest_other })),
-            Err(_) => reply(node),
+            Ok(parent) => Reply::Created(Box::new(Created { info, parent, newest, newest_other })),
+            Err(_) => reply(info),
         }
     }
 
@@ -173,7 +179,7 @@ impl Volume {
         match links {
             _ if kind == Kind::Directory => return Err(Error::NotPermitted.into()),
             0 => return Err(Error::NotFound.into()),
-            LINKS_MAX => return Err(Error::TooManyLinks.into()),
+            MAX_LINKS => return Err(Error::TooManyLinks.into()),
             _ => self.check_room_for_records()?,
         }
         self.recall_for(&[parent], &[inode])?;
@@ -223,11 +229,11 @@ impl Volume {
         {
             return;
         }
-        let files = entries.take(RECALLED_AHEAD_MAX).filter(|link| link.kind != Kind::Directory);
+        let files = entries.take(MAX_RECALLED_AHEAD).filter(|link| link.kind != Kind::Directory);
         let holds = files.flat_map(|link| {
             self.leases.holders_of(link.inode, Right::Names).map(|holder| (link.inode, holder))
         });
-        let holds = Vec::from_iter(holds.filter(|&(_, holder)| holder != remover).take(RECALLED_AHEAD_MAX));
+        let holds = Vec::from_iter(holds.filter(|&(_, holder)| holder != remover).take(MAX_RECALLED_AHEAD));
         holds.into_iter().for_each(|(inode, holder)| self.send_recall(inode, holder, true, false));
     }
 
@@ -305,7 +311,7 @@ impl Volume {
     fn find(&self, (directory, name): Path) -> Result<Option<(u64, &Link)>, Error> {
         if self.directory(directory)?.links == 0 {
             Err(Error::NotFound)
-        } else if name.len() > NAME_BYTES_MAX {
+        } else if name.len() > MAX_NAME_BYTES {
             Err(Error::NameTooLong)
         } else if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
             Err(Error::Invalid)

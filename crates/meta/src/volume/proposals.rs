@@ -6,12 +6,12 @@
 //! never will be, and publishes it if it is.
 //!
 //! Invariants:
-//! - A file with a proposal has no chunk bound, and has either its proposer for an owner or a suspect period.
+//! - A file with a proposal has no chunk bound, and has either its proposer for an owner or a suspect write epoch.
 //! - While it has one, no exact size is told, no mode is granted, and neither size nor time is set.
 //! - A proposed chunk is not garbage.
 
 use catena_types::{CHUNK_BYTES, ClientId, InodeId};
-use catena_wire::meta::{Error, Mode, Proposal};
+use catena_wire::meta::{Error, LeaseMode, Proposal};
 
 use super::leases::Right;
 use super::{Attempt, Volume};
@@ -24,7 +24,7 @@ impl Volume {
         inode: InodeId,
         proposal: Proposal,
     ) -> Result<(), Error> {
-        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::Owned(proposal.epoch)) {
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(proposal.epoch)) {
             return Err(Error::Revoked);
         }
         let file = self.file(inode)?;

@@ -1,7 +1,7 @@
 //! Quotas, and the limits that keep a volume within its servers' memory and its store.
 //!
 //! An owner buffers writes, so a commit that was refused would lose writes that had returned. Instead an owner has
-//! an *allowance*: the allocated size up to which it may grow its file without asking. A write beyond that asks
+//! a *quota grant*: the allocated size up to which it may grow its file without asking. A write beyond that asks
 //! first, and is refused before it is buffered. A commit is never refused for room.
 //!
 //! Invariants:
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_types::{ClientId, Epoch, InodeId, Moment};
-use catena_wire::meta::{Error, Limit, Mode, Quota, UNLIMITED, Usage};
+use catena_wire::meta::{Error, LeaseMode, Quota, QuotaLimit, UNLIMITED, Usage};
 
 use super::garbage::ORPHAN_GRACE;
 use super::writing::indexes;
@@ -31,23 +31,23 @@ const COMPACTION: Duration = Duration::from_secs(30);
 
 impl Settings {
     /// The log takes up to three times the records, and the store's history and free pages take more.
-    fn record_bytes_max(&self) -> u64 {
+    fn max_record_bytes(&self) -> u64 {
         self.store_bytes / 5
     }
 
     /// Files that exist may still be written for a good while after creates have stopped.
-    fn record_bytes_max_for_writes(&self) -> u64 {
+    fn max_record_bytes_for_writes(&self) -> u64 {
         self.store_bytes / 4
     }
 
-    fn store_bytes_max(&self) -> u64 {
+    fn max_store_bytes(&self) -> u64 {
         self.store_bytes / 4 * 3
     }
 }
 
 #[derive(Debug, Default)]
-pub struct Room {
-    /// How much each file may still grow, by its owner's allowance or by its range leases.
+pub struct QuotaLedger {
+    /// How much each file may still grow, by its owner's quota grant or by its range leases.
     promised: BTreeMap<InodeId, u64>,
     promised_bytes: u64,
     store_bytes: u64,
@@ -55,7 +55,7 @@ pub struct Room {
     pub last_unlink: Moment,
 }
 
-impl Room {
+impl QuotaLedger {
     pub fn promise(&mut self, inode: InodeId, bytes: u64) {
         let earlier =
             if bytes > 0 { self.promised.insert(inode, bytes) } else { self.promised.remove(&inode) };
@@ -83,12 +83,12 @@ impl Volume {
             bytes: totals.allocated_bytes,
             files: self.tree.inodes.len() as u64,
             quota: self.tree.quota,
-            files_max: self.settings.inodes_max,
+            max_files: self.settings.max_inodes,
             record_bytes: totals.record_bytes,
-            record_bytes_max: self.settings.record_bytes_max(),
+            max_record_bytes: self.settings.max_record_bytes(),
             log_bytes: self.log.stored_bytes(),
-            store_bytes: self.room.store_bytes,
-            store_bytes_max: self.settings.store_bytes_max(),
+            store_bytes: self.quota_ledger.store_bytes,
+            max_store_bytes: self.settings.max_store_bytes(),
             sessions: self.sessions.len() as u64,
             holds: self.leases.hold_count() as u64,
             garbage_chunks: totals.garbage_chunks,
@@ -99,23 +99,23 @@ impl Volume {
     /// Takes the store's own word for how much it holds. Only a rewrite can free any of it, so there must
     /// always be room for one.
     pub fn note_store_bytes(&mut self, bytes: u64) {
-        let since = self.room.store_full_since.unwrap_or(self.now.moment);
-        self.room.store_bytes = bytes;
-        self.room.store_full_since =
-            (bytes + self.log.owed_bytes(&self.tree) >= self.settings.store_bytes_max()).then_some(since);
+        let since = self.quota_ledger.store_full_since.unwrap_or(self.now.moment);
+        self.quota_ledger.store_bytes = bytes;
+        self.quota_ledger.store_full_since =
+            (bytes + self.log.owed_bytes(&self.tree) >= self.settings.max_store_bytes()).then_some(since);
     }
 
-    pub(super) fn set_limit(&mut self, limit: Limit) {
+    pub(super) fn set_limit(&mut self, limit: QuotaLimit) {
         self.change(Change::Quota(match limit {
-            Limit::Bytes(bytes) => Quota { bytes, ..self.tree.quota },
-            Limit::Files(files) => Quota { files, ..self.tree.quota },
+            QuotaLimit::Bytes(bytes) => Quota { bytes, ..self.tree.quota },
+            QuotaLimit::Files(files) => Quota { files, ..self.tree.quota },
         }));
     }
 
     /// Puts off a refusal for want of room while a file that was unlinked before the call may yet give some back.
     pub(super) fn await_room(&self, halt: Halt, asked: Moment) -> Halt {
-        let is_coming =
-            !self.tree.orphans.is_empty() && self.now.moment < self.room.last_unlink.min(asked) + REAPING;
+        let is_coming = !self.tree.orphans.is_empty()
+            && self.now.moment < self.quota_ledger.last_unlink.min(asked) + REAPING;
         match halt {
             Halt::Fail(Error::ByteQuota | Error::FileQuota | Error::VolumeFull) if is_coming => {
                 self.wait_for_time()
@@ -128,7 +128,7 @@ impl Volume {
         let files = self.tree.inodes.len() as u64;
         if self.tree.quota.files.is_some_and(|quota| files >= quota) {
             Err(Error::FileQuota.into())
-        } else if files >= self.settings.inodes_max {
+        } else if files >= self.settings.max_inodes {
             Err(Error::VolumeFull.into())
         } else {
             self.check_room_for_records()
@@ -136,10 +136,10 @@ impl Volume {
     }
 
     pub(super) fn check_room_for_records(&self) -> Attempt {
-        if self.tree.totals.record_bytes >= self.settings.record_bytes_max() {
+        if self.tree.totals.record_bytes >= self.settings.max_record_bytes() {
             return Err(Error::VolumeFull.into());
         }
-        match self.room.store_full_since {
+        match self.quota_ledger.store_full_since {
             None => Ok(()),
             Some(since) if self.now.moment - since < COMPACTION => Err(self.wait_for_time()),
             Some(_) => Err(Error::VolumeFull.into()),
@@ -161,43 +161,45 @@ impl Volume {
         if growth <= free { Ok(()) } else { Err(self.refusal_of_bytes()) }
     }
 
-    /// Raises an owner's allowance to at least `needed`.
-    pub(super) fn allow(
+    /// Raises an owner's quota grant to at least `needed`.
+    pub(super) fn request_quota(
         &mut self,
         client: ClientId,
         inode: InodeId,
         epoch: Epoch,
         needed: u64,
     ) -> Result<u64, Error> {
-        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::Owned(epoch)) {
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
         }
-        let promised = self.room.promised_to(inode);
+        let promised = self.quota_ledger.promised_to(inode);
         let wanted = needed.saturating_sub(self.file(inode)?.allocated_bytes());
         match self.free_bytes() {
             Some(free) if wanted.saturating_sub(promised) > free => return Err(self.refusal_of_bytes()),
-            Some(_) => self.room.promise(inode, wanted.max(promised)),
+            Some(_) => self.quota_ledger.promise(inode, wanted.max(promised)),
             None => {}
         }
-        Ok(self.top_up_allowance(inode, needed))
+        Ok(self.top_up_quota_grant(inode, needed))
     }
 
     /// Adds what headroom can be spared above an allocated size of `needed`.
-    pub(super) fn top_up_allowance(&mut self, inode: InodeId, needed: u64) -> u64 {
+    pub(super) fn top_up_quota_grant(&mut self, inode: InodeId, needed: u64) -> u64 {
         if let Some(free) = self.free_bytes() {
             let (allocated, promised) =
-                (self.tree.inodes[&inode].allocated_bytes(), self.room.promised_to(inode));
+                (self.tree.inodes[&inode].allocated_bytes(), self.quota_ledger.promised_to(inode));
             let needed = needed.max(allocated);
             let headroom = (needed / 8).clamp(*HEADROOM_BYTES.start(), *HEADROOM_BYTES.end());
             let wanted = (needed - allocated).saturating_add(headroom.min(free / HEADROOM_DIVISOR));
-            self.room.promise(inode, wanted.max(promised));
+            self.quota_ledger.promise(inode, wanted.max(promised));
         }
-        self.allowance(inode)
+        self.quota_grant(inode)
     }
 
-    pub(super) fn allowance(&self, inode: InodeId) -> u64 {
+    pub(super) fn quota_grant(&self, inode: InodeId) -> u64 {
         match (self.free_bytes(), self.inode(inode)) {
-            (Some(_), Ok(file)) => file.allocated_bytes().saturating_add(self.room.promised_to(inode)),
+            (Some(_), Ok(file)) => {
+                file.allocated_bytes().saturating_add(self.quota_ledger.promised_to(inode))
+            }
             _ => UNLIMITED,
         }
     }
@@ -213,12 +215,12 @@ impl Volume {
         if self.has_no_room_for_layouts() {
             return Some(0);
         }
-        let taken = self.tree.totals.allocated_bytes.saturating_add(self.room.promised_bytes);
+        let taken = self.tree.totals.allocated_bytes.saturating_add(self.quota_ledger.promised_bytes);
         self.tree.quota.bytes.map(|quota| quota.saturating_sub(taken))
     }
 
     fn has_no_room_for_layouts(&self) -> bool {
-        self.tree.totals.record_bytes >= self.settings.record_bytes_max_for_writes()
+        self.tree.totals.record_bytes >= self.settings.max_record_bytes_for_writes()
     }
 
     fn refusal_of_bytes(&self) -> Error {

@@ -5,18 +5,18 @@
 //! hole, or of the end of a shared file, already asks meta first. Meta recalls the lease then, so the buffering is invisible.
 //!
 //! Invariants:
-//! - Leases cover only holes, and overlap neither each other nor a chunk that a job is creating. So in one period an
-//!   index has one creator, and the period's epoch serves as every chunk's generation.
+//! - Leases cover only holes, and overlap neither each other nor a chunk that a job is creating. So in one write epoch an
+//!   index has one creator, and the write epoch's epoch serves as every chunk's generation.
 //! - A lease is durable, and ends at the latest with its holder's `SharedWrite` mode. A holder that is lost taints the
-//!   period. Its chunks are never bound, so the sweep collects them.
+//!   write epoch. Its chunks are never bound, so the sweep collects them.
 //! - No exact size is told, and no append is ordered, while a lease reaches past the size.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ClientId, Epoch, FILE_BYTES_MAX, InodeId};
-use catena_wire::meta::{Error, LEASED_CHUNKS_MAX, Leased, Mode, Notice, Publication, Reply};
+use catena_types::{CHUNK_BYTES, ClientId, Epoch, InodeId, MAX_FILE_BYTES};
+use catena_wire::meta::{Error, LeaseMode, Leased, MAX_LEASED_CHUNKS, Notice, Publication, Reply};
 
 use super::journal::Gate;
 use super::writing::indexes;
@@ -38,15 +38,15 @@ impl Volume {
         needed: Range<u64>,
         ahead: u64,
     ) -> Attempt<Range<u64>> {
-        let end = needed.end.saturating_add(ahead).min(indexes(&(0..FILE_BYTES_MAX)).end);
-        if needed.is_empty() || end < needed.end || end - needed.start > LEASED_CHUNKS_MAX {
+        let end = needed.end.saturating_add(ahead).min(indexes(&(0..MAX_FILE_BYTES)).end);
+        if needed.is_empty() || end < needed.end || end - needed.start > MAX_LEASED_CHUNKS {
             return Err(Error::Invalid.into());
         }
         self.file(inode)?;
         self.note_shared_use(inode, client);
         self.check_shared_writer(client, inode, epoch)?;
         self.recall_ranges(inode, needed.clone())?;
-        // That may have taken a lapsed writer's lease.
+        // That may have taken an expired writer's lease.
         self.check_shared_writer(client, inode, epoch)?;
         let layout = &self.tree.inodes[&inode].layout;
         let Some(start) = needed.clone().find(|&index| layout.place(index).is_none()) else {
@@ -66,7 +66,7 @@ impl Volume {
         let leased = start..start + (start..end).take_while(is_free).count() as u64;
         if !leased.is_empty() {
             self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
-            self.room.promise_more(inode, (leased.end - start) * CHUNK);
+            self.quota_ledger.promise_more(inode, (leased.end - start) * CHUNK);
         }
         Ok(leased)
     }
@@ -85,11 +85,11 @@ impl Volume {
         }))
     }
 
-    /// Allowed while the holder's mode is recalled or the period is tainted, because its writes have returned already.
+    /// Allowed while the holder's mode is recalled or the write epoch is tainted, because its writes have returned already.
     pub(super) fn publish(&mut self, client: ClientId, publication: &Publication) -> Result<(), Error> {
         let &Publication { inode, epoch, ref returned, ref bound, ref discarded, size, gaps_end } =
             publication;
-        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::SharedWrite(epoch)) {
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::SharedWrite(epoch)) {
             return Err(Error::Revoked);
         }
         self.check_publication(client, publication)?;
@@ -121,7 +121,7 @@ impl Volume {
             && returned.is_sorted_by(|one, next| one.end < next.start)
             && bound.runs().iter().all(|run| run.generation == epoch.0 && is_returned(&run.indexes))
             && discarded.iter().all(|&(index, _)| bound.place(index).is_some())
-            && *size <= FILE_BYTES_MAX
+            && *size <= MAX_FILE_BYTES
             && size.div_ceil(CHUNK) == bound.end();
         if !is_valid {
             return Err(Error::Invalid);
@@ -157,7 +157,7 @@ impl Volume {
 
     /// Returns whether the lease is gone. Otherwise it has been recalled.
     fn take_range(&mut self, inode: InodeId, holder: ClientId, indexes: Range<u64>) -> bool {
-        if self.is_lapsed(holder) {
+        if self.is_expired(holder) {
             self.take_mode(inode, holder, true);
             return true;
         }
@@ -198,7 +198,7 @@ impl Volume {
                 }
             }
         }
-        self.room.redeem(inode, (indexes.end - indexes.start) * CHUNK);
+        self.quota_ledger.redeem(inode, (indexes.end - indexes.start) * CHUNK);
         self.woken.insert(inode);
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use catena_types::{ChainId, InodeId, Run};
-use catena_wire::meta::{Name, Reply, Response, SurveyCursor};
+use catena_wire::meta::{Name, Reply, Response, SearchCursor};
 
 use super::Volume;
 
@@ -11,16 +11,16 @@ const ENTRIES_PER_PAGE: usize = 20_000;
 const PATH_BYTES_PER_PAGE: usize = 256 << 10;
 
 impl Volume {
-    pub(super) fn survey(&self, chains: Vec<ChainId>, from: Option<SurveyCursor>) -> Reply {
+    pub(super) fn files_on_chains(&self, chains: Vec<ChainId>, from: Option<SearchCursor>) -> Reply {
         let chains = BTreeSet::from_iter(chains);
         let (found, next) = self.search(from, |inode| {
             let runs = self.inode(inode).map_or(&[][..], |file| file.layout.runs());
             runs.iter().flat_map(Run::chains).any(|chain| chains.contains(&chain))
         });
-        Reply::Survey { paths: found.into_iter().map(|(_, path)| path).collect(), next }
+        Reply::FilesOnChains { paths: found.into_iter().map(|(_, path)| path).collect(), next }
     }
 
-    pub(super) fn paths(&self, inodes: Vec<InodeId>, from: Option<SurveyCursor>) -> Reply {
+    pub(super) fn paths(&self, inodes: Vec<InodeId>, from: Option<SearchCursor>) -> Reply {
         let is_linked = |inode: &InodeId| self.inode(*inode).is_ok_and(|inode| inode.record.links > 0);
         let inodes = BTreeSet::from_iter(inodes.into_iter().filter(is_linked));
         let (paths, next) = if inodes.is_empty() {
@@ -38,14 +38,14 @@ impl Volume {
 
     fn search(
         &self,
-        from: Option<SurveyCursor>,
+        from: Option<SearchCursor>,
         is_wanted: impl Fn(InodeId) -> bool,
-    ) -> (Vec<(InodeId, Name)>, Option<SurveyCursor>) {
+    ) -> (Vec<(InodeId, Name)>, Option<SearchCursor>) {
         let from = from.map_or_else(Default::default, |cursor| (cursor.directory, cursor.cookie));
         let (mut found, mut bytes) = (Vec::new(), 0);
         for (seen, (&(directory, cookie), link)) in self.tree.entries.range(from..).enumerate() {
             if seen == ENTRIES_PER_PAGE || bytes >= PATH_BYTES_PER_PAGE {
-                return (found, Some(SurveyCursor { directory, cookie }));
+                return (found, Some(SearchCursor { directory, cookie }));
             }
             if is_wanted(link.inode) {
                 let path = self.tree.path(directory, &link.name);

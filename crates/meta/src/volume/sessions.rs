@@ -1,9 +1,9 @@
 //! Sessions: joining, polling, falling silent, and coming back.
 //!
-//! A session that is silent past its lease *lapses*. That voids its read leases and lets others take what
-//! else it holds, but takes nothing by itself. The lapse is durable, so no later leader waits for it either.
+//! A session that is silent past its lease *expires*. That voids its read leases and lets others take what
+//! else it holds, but takes nothing by itself. The expiry is durable, so no later leader waits for it either.
 //!
-//! If all sessions fall silent together, this leader may be the one that is cut off. Then none lapses until a few
+//! If all sessions fall silent together, this leader may be the one that is cut off. Then none expires until a few
 //! seconds after some client is heard again, so that the first to reconnect cannot take the others' files.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,29 +11,30 @@ use std::time::Duration;
 
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{
-    Claim, Error, Join, Joined, Mode, Notice, PAGE_ITEMS_MAX, POLL_WAIT, Poll, Reply, SESSION_LEASE, Serial,
+    Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, Notice, POLL_WAIT, Poll, Reply, SESSION_LEASE,
+    Serial,
 };
 
-use super::access::GUEST_PATIENCE;
+use super::access::GUEST_TIMEOUT;
 use super::appends::LostAppend;
 use super::journal::Gate;
 use super::leases::Hold;
 use super::{Ticket, Volume};
-use crate::tree::{Change, Standing};
+use crate::tree::{Change, SessionState};
 
 /// Allows for a client whose clock runs a twentieth slower than ours.
-pub const LAPSE_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
-pub const EXPIRE_AFTER: Duration = Duration::from_secs(3600);
+pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
+pub const SESSION_ENDS_AFTER: Duration = Duration::from_secs(3600);
 /// A longer gap between ticks means that this process stood still. That is not held against clients.
-const LONGEST_COUNTED_GAP: Duration = Duration::from_secs(1);
+const MAX_COUNTED_GAP: Duration = Duration::from_secs(1);
 /// Several times the longest gap between a healthy client's polls.
 const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 /// After that, the clients are taken to be dead, so that their unlinked files are collected.
-const LONGEST_ISOLATION: Duration = Duration::from_secs(300);
+const MAX_ISOLATION: Duration = Duration::from_secs(300);
 /// How long a client may need to notice that a partition has healed.
 const RECONNECTION: Duration = Duration::from_secs(3);
 /// A new leader must hear of every hold before it lets most changes through, so this bounds a failover.
-pub const HOLDS_MAX: usize = 300_000;
+pub const MAX_HOLDS: usize = 300_000;
 const RATIONING_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
@@ -71,11 +72,11 @@ impl Session {
     }
 
     /// The answer to the waiting poll, if it is due.
-    fn take_poll(&mut self, aged: Gate, holds_max: u32, now: Moment) -> Option<(Ticket, Reply)> {
-        let due = self.notices.iter().take_while(|(gate, _)| *gate <= aged).take(PAGE_ITEMS_MAX);
+    fn take_poll(&mut self, aged: Gate, max_holds: u32, now: Moment) -> Option<(Ticket, Reply)> {
+        let due = self.notices.iter().take_while(|(gate, _)| *gate <= aged).take(MAX_PAGE_ITEMS);
         let any = due.clone().next().is_some();
         let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
-        Some((ticket, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), holds_max }))
+        Some((ticket, Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds }))
     }
 }
 
@@ -84,25 +85,25 @@ impl Volume {
         self.sessions.get_mut(&client).expect("holds and calls end with their session")
     }
 
-    pub(super) fn is_lapsed(&self, client: ClientId) -> bool {
-        matches!(self.tree.sessions.get(&client), Some(Standing::Lapsed { .. }))
+    pub(super) fn is_expired(&self, client: ClientId) -> bool {
+        matches!(self.tree.sessions.get(&client), Some(SessionState::Expired { .. }))
     }
 
-    /// Lapsed sessions count.
+    /// Expired sessions count.
     pub(super) fn awaits_any_join(&self) -> bool {
         self.sessions.values().any(|session| session.joining.is_some())
     }
 
     pub(super) fn inherit_sessions(&mut self) {
         let floor = self.next_serial();
-        for (client, standing) in self.tree.sessions.clone() {
+        for (client, state) in self.tree.sessions.clone() {
             let joining = Some(BTreeSet::new());
             self.sessions
                 .insert(client, Session { floor, joining, heard: self.now.moment, ..Session::default() });
             self.session_counts.add(client);
-            match standing {
-                Standing::Active | Standing::Returning => _ = self.unreclaimed.insert(client),
-                Standing::Lapsed { mut orphans } => {
+            match state {
+                SessionState::Active | SessionState::Returning => _ = self.unreclaimed.insert(client),
+                SessionState::Expired { mut orphans } => {
                     orphans.retain(|inode| self.tree.orphans.contains(inode));
                     orphans.into_iter().for_each(|inode| self.edit_hold(inode, client, |_| ()));
                 }
@@ -115,7 +116,7 @@ impl Volume {
         if floor.is_none() && !self.sessions.contains_key(&client) {
             self.open_session(client)?;
         }
-        let session = self.sessions.get_mut(&client).ok_or(Error::Expired)?;
+        let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
         let joined = session.floor;
         session.heard = self.now.moment;
         if floor != Some(joined) && (floor.is_some() || session.joining.is_some()) {
@@ -126,33 +127,33 @@ impl Volume {
         if let Some(claimed) = &mut session.joining {
             claimed.extend(claims.iter().map(|claim| claim.inode));
         }
-        if self.is_lapsed(client) {
-            self.set_standing(client, Standing::Returning);
+        if self.is_expired(client) {
+            self.set_session_state(client, SessionState::Returning);
         }
-        let lapsed = self.tree.sessions[&client] == Standing::Returning;
+        let expired = self.tree.sessions[&client] == SessionState::Returning;
         let lost =
             claims.iter().filter(|claim| !self.stands(client, claim)).map(|claim| claim.inode).collect();
         let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
         let unlocked = locked.filter(|&inode| !self.has_locks(inode, client)).collect();
         if claiming {
-            claims.into_iter().for_each(|claim| self.reclaim(client, claim, lapsed));
+            claims.into_iter().for_each(|claim| self.reclaim(client, claim, expired));
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| last) {
             self.drop_unclaimed(client, &claimed);
             // A returning session may rely on leases from the last leader until it has read this answer.
-            if !lapsed {
+            if !expired {
                 self.stop_awaiting(client);
             }
         }
-        Ok(Joined { joined, lapsed, lost, unlocked })
+        Ok(Joined { joined, expired, lost, unlocked })
     }
 
     /// Checks that a poll or a call comes from a session that has joined, and has heard so.
     pub(super) fn admit(&mut self, client: ClientId, joined: Serial) -> Result<(), Error> {
-        self.sessions.get(&client).ok_or(Error::Expired)?.check(joined)?;
-        if self.tree.sessions[&client] == Standing::Returning {
-            self.set_standing(client, Standing::Active);
+        self.sessions.get(&client).ok_or(Error::SessionEnded)?.check(joined)?;
+        if self.tree.sessions[&client] == SessionState::Returning {
+            self.set_session_state(client, SessionState::Active);
             self.stop_awaiting(client);
         }
         Ok(())
@@ -160,7 +161,7 @@ impl Volume {
 
     pub(super) fn poll(&mut self, ticket: Ticket, poll: Poll) {
         match self.admit(poll.client, poll.joined) {
-            Err(Error::Expired) => return self.reply_when_durable(ticket, Err(Error::Expired)),
+            Err(Error::SessionEnded) => return self.reply_when_durable(ticket, Err(Error::SessionEnded)),
             Err(error) => return self.reply(ticket, Err(error)),
             Ok(()) => {}
         }
@@ -180,24 +181,24 @@ impl Volume {
         self.flush_poll(client);
     }
 
-    /// The clients' silence may be this leader's fault, so they get time to reconnect before any session lapses.
-    pub fn postpone_lapses(&mut self, now: Moment) {
-        self.lapses_from = now + RECONNECTION;
+    /// The clients' silence may be this leader's fault, so they get time to reconnect before any session expires.
+    pub fn postpone_expiry(&mut self, now: Moment) {
+        self.no_expiry_before = now + RECONNECTION;
     }
 
     /// Whether several sessions are open, and no client at all is heard.
     fn is_isolated(&self) -> bool {
         let last_heard = self.sessions.values().map(|session| session.heard).max().unwrap_or_default();
-        (ISOLATED_AFTER..LONGEST_ISOLATION).contains(&(self.now.moment - last_heard))
-            && self.sessions.keys().filter(|&&client| !self.is_lapsed(client)).nth(1).is_some()
+        (ISOLATED_AFTER..MAX_ISOLATION).contains(&(self.now.moment - last_heard))
+            && self.sessions.keys().filter(|&&client| !self.is_expired(client)).nth(1).is_some()
     }
 
     pub(super) fn tick_sessions(&mut self) {
         let now = self.now.moment;
         if self.is_isolated() {
-            self.postpone_lapses(now);
+            self.postpone_expiry(now);
         }
-        let stood_still = now - self.ticked > LONGEST_COUNTED_GAP;
+        let stood_still = now - self.ticked > MAX_COUNTED_GAP;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions {
             if stood_still {
@@ -205,29 +206,29 @@ impl Volume {
             }
             session.recalled.retain(|&(inode, names), since| {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
-                now - *since < GUEST_PATIENCE || self.leases.get(inode, client).is_some_and(is_owed)
+                now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
-            polls.extend(session.take_poll(self.aged, self.holds_max, now));
-            if now - session.heard >= LAPSE_AFTER {
+            polls.extend(session.take_poll(self.aged, self.max_holds, now));
+            if now - session.heard >= LEASE_EXPIRES_AFTER {
                 silent.push((client, now - session.heard));
             }
         }
         polls.into_iter().for_each(|(ticket, reply)| self.reply(ticket, Ok(reply)));
         for (client, silence) in silent {
-            if silence >= EXPIRE_AFTER {
+            if silence >= SESSION_ENDS_AFTER {
                 self.end_session(client);
-            } else if !self.is_lapsed(client) && now >= self.lapses_from {
-                self.lapse(client);
+            } else if !self.is_expired(client) && now >= self.no_expiry_before {
+                self.expire(client);
             }
         }
     }
 
-    /// Also sets the most that one session should hold. A lapsed one cannot give any back, and nobody waits for it.
+    /// Also sets the most that one session should hold. An expired one cannot give any back, and nobody waits for it.
     pub(super) fn ration_sessions_and_holds(&mut self) {
         if self.now.moment - self.rationed >= RATIONING_INTERVAL {
             self.end_surplus_sessions();
-            let live = self.sessions.iter().filter(|&(&client, _)| !self.is_lapsed(client));
-            self.holds_max = ration(live.map(|(_, session)| session.held.len()).collect(), HOLDS_MAX);
+            let live = self.sessions.iter().filter(|&(&client, _)| !self.is_expired(client));
+            self.max_holds = ration(live.map(|(_, session)| session.held.len()).collect(), MAX_HOLDS);
             self.rationed = self.now.moment;
         }
     }
@@ -239,12 +240,12 @@ impl Volume {
         for inode in self.tree.locks.keys().copied().collect::<Vec<_>>() {
             self.drop_locks(inode, client);
         }
-        self.change(Change::Session { client, standing: None });
+        self.change(Change::Session { client, state: None });
         self.stop_awaiting(client);
         self.session_counts.remove(client);
         let session = self.sessions.remove(&client).expect("it was just used");
         for ticket in session.tickets.into_values().chain(session.poll.map(|(ticket, _)| ticket)) {
-            self.reply_when_durable(ticket, Err(Error::Expired));
+            self.reply_when_durable(ticket, Err(Error::SessionEnded));
         }
     }
 
@@ -255,32 +256,32 @@ impl Volume {
         self.session_counts.add(client);
         let floor = self.next_serial();
         self.sessions.insert(client, Session { floor, ..Session::default() });
-        self.set_standing(client, Standing::Active);
+        self.set_session_state(client, SessionState::Active);
         Ok(())
     }
 
-    fn set_standing(&mut self, client: ClientId, standing: Standing) {
-        self.change(Change::Session { client, standing: Some(standing) });
+    fn set_session_state(&mut self, client: ClientId, state: SessionState) {
+        self.change(Change::Session { client, state: Some(state) });
     }
 
     fn stands(&self, client: ClientId, claim: &Claim) -> bool {
-        let mode = self.leases.get(claim.inode, client).map_or(Mode::None, |hold| hold.mode);
+        let mode = self.leases.get(claim.inode, client).map_or(LeaseMode::None, |hold| hold.mode);
         self.tree.inodes.contains_key(&claim.inode)
             && (claim.mode.epoch().is_none() || claim.mode == mode)
             && (!claim.locked || self.has_locks(claim.inode, client))
     }
 
-    fn reclaim(&mut self, client: ClientId, claim: Claim, lapsed: bool) {
+    fn reclaim(&mut self, client: ClientId, claim: Claim, expired: bool) {
         if !self.tree.inodes.contains_key(&claim.inode) {
             return;
         }
-        let valid = !lapsed && self.stands(client, &claim);
+        let valid = !expired && self.stands(client, &claim);
         self.edit_hold(claim.inode, client, |hold| {
             hold.described = claim.serial;
             if valid && claim.names {
                 (hold.names.held, hold.names.granted) = (true, claim.serial);
             }
-            if valid && hold.mode == Mode::None && claim.mode.epoch().is_none() {
+            if valid && hold.mode == LeaseMode::None && claim.mode.epoch().is_none() {
                 hold.mode = claim.mode;
             }
             if hold.mode == claim.mode {
@@ -292,7 +293,7 @@ impl Volume {
             .get(claim.inode, client)
             .is_some_and(|hold| hold.mode.epoch().is_some() && hold.mode != claim.mode)
         {
-            self.doubt_writer(claim.inode, client);
+            self.suspect_writer(claim.inode, client);
         }
         if self.tree.orphans.contains(&claim.inode) {
             self.tell_unlinked(claim.inode, client);
@@ -303,7 +304,7 @@ impl Volume {
         let unclaimed: Vec<_> = self.session(client).held.difference(claimed).copied().collect();
         for inode in unclaimed {
             if self.tree.writers.contains(&(inode, client)) {
-                self.doubt_writer(inode, client);
+                self.suspect_writer(inode, client);
             } else {
                 self.forget(inode, client);
             }
@@ -312,14 +313,14 @@ impl Volume {
 
     /// The client has a write lease that it does not claim: its grant was lost, or its release is on the way.
     /// Only the answer to a new recall ends it, and that answer may overtake a report of a failed write.
-    fn doubt_writer(&mut self, inode: InodeId, client: ClientId) {
+    fn suspect_writer(&mut self, inode: InodeId, client: ClientId) {
         let floor = self.session(client).floor;
         self.edit_hold(inode, client, |hold| (hold.mode_granted, hold.described) = (floor, floor));
         self.suspect(inode);
         self.send_recall(inode, client, false, true);
     }
 
-    fn lapse(&mut self, client: ClientId) {
+    fn expire(&mut self, client: ClientId) {
         tracing::warn!(%client, "a client has been silent past its lease, and loses any file that another wants");
         let floor = self.next_serial();
         let session = self.session(client);
@@ -328,9 +329,9 @@ impl Volume {
         session.notices.clear();
         let held = session.held.clone();
         let orphans = held.intersection(&self.tree.orphans).copied().collect();
-        self.set_standing(client, Standing::Lapsed { orphans });
+        self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
-            self.edit_hold(inode, client, |hold| hold.lapse());
+            self.edit_hold(inode, client, |hold| hold.expire());
         }
         self.stop_awaiting(client);
     }
@@ -342,8 +343,8 @@ impl Volume {
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (aged, holds_max, now) = (self.aged, self.holds_max, self.now.moment);
-        if let Some((ticket, reply)) = self.session(client).take_poll(aged, holds_max, now) {
+        let (aged, max_holds, now) = (self.aged, self.max_holds, self.now.moment);
+        if let Some((ticket, reply)) = self.session(client).take_poll(aged, max_holds, now) {
             self.reply(ticket, Ok(reply));
         }
     }

@@ -1,29 +1,29 @@
 //! The size and layout of files that are written.
 //!
-//! All writing happens within a [`Period`]. An owner publishes by commits. Shared writers patch chunks that
+//! All writing happens within a [`WriteEpoch`]. An owner publishes by commits. Shared writers patch chunks that
 //! meta has bound, and *reserve* a range before they write past the end. Reservations never overlap each
 //! other, the end of the file or an append, so the size never comes to rest inside a write: a reader sees all
 //! of a write's bytes in a chunk, or none. A shared writer may also [lease holes](super::range_leases), and fill them itself.
 //!
-//! Whatever may leave bytes where none belong taints the period: a truncation, a failed append, a writer
-//! that is lost. No new period begins until a repair has fenced the chains and cleared those bytes.
+//! Whatever may leave bytes where none belong taints the write epoch: a truncation, a failed append, a writer
+//! that is lost. No new write epoch begins until a repair has fenced the chains and cleared those bytes.
 
 use std::ops::Range;
 
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, FILE_BYTES_MAX, InodeId, Layout, Place, Run};
-use catena_wire::meta::{Commit, Error, Mode, RESERVE_BYTES_MAX, Reply, Reserved, Tenure};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Place, Run};
+use catena_wire::meta::{AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved};
 
 use super::leases::Right;
 use super::{Attempt, Halt, Volume};
-use crate::tree::{Change, Period, Taint};
+use crate::tree::{Change, Taint, WriteEpoch};
 
 /// Keeps a layout within one message.
-const RUNS_MAX: usize = 500_000;
+const MAX_RUNS: usize = 500_000;
 /// A shared write that needs a chunk bound gets this many more if the chunks before it are bound, as the file is likely
 /// to go on. One that begins among holes may be the start of a slice, whose writer will lease the next chunks.
 const BIND_AHEAD: u64 = 3;
 /// Gaps are remembered for this many files. Forgetting one only makes an ambiguous write into it be refused.
-const FILES_WITH_GAPS_MAX: usize = 100_000;
+const MAX_FILES_WITH_GAPS: usize = 100_000;
 
 /// The indexes of the chunks that hold these bytes.
 pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
@@ -31,71 +31,76 @@ pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
 }
 
 impl Volume {
-    pub(super) fn inherit_periods(&mut self) {
+    pub(super) fn inherit_write_epochs(&mut self) {
         for (inode, client) in self.tree.writers.clone() {
-            let Period { epoch, owned, .. } = self.tree.periods[&inode];
-            let mode = if owned { Mode::Owned(epoch) } else { Mode::SharedWrite(epoch) };
+            let WriteEpoch { epoch, owned, .. } = self.tree.write_epochs[&inode];
+            let mode = if owned { LeaseMode::Owned(epoch) } else { LeaseMode::SharedWrite(epoch) };
             self.edit_hold(inode, client, |hold| hold.mode = mode);
             if !owned {
                 self.shared.entry(inode).or_default();
             }
         }
-        for (inode, period) in self.tree.periods.clone() {
+        for (inode, write_epoch) in self.tree.write_epochs.clone() {
             // The last leader may have an append on its way.
-            if period.sequenced {
-                self.set_period(
+            if write_epoch.sequenced {
+                self.set_write_epoch(
                     inode,
-                    Period { sequenced: false, taint: period.taint.max(Taint::Ragged), ..period },
+                    WriteEpoch {
+                        sequenced: false,
+                        taint: write_epoch.taint.max(Taint::DirtyTail),
+                        ..write_epoch
+                    },
                 );
-                self.littered.insert(inode);
+                self.needs_sweep.insert(inode);
             }
             // Only a job may have kept it going. Its generation now counts as garbage, and must not be reused.
-            self.end_period_if_over(inode);
+            self.end_write_epoch_if_over(inode);
         }
     }
 
     pub(super) fn taint(&self, inode: InodeId) -> Taint {
-        self.tree.periods.get(&inode).map_or(Taint::Clean, |period| period.taint)
+        self.tree.write_epochs.get(&inode).map_or(Taint::Clean, |write_epoch| write_epoch.taint)
     }
 
     pub(super) fn is_being_written(&self, inode: InodeId) -> bool {
-        let period = self.tree.periods.get(&inode);
-        period.is_some_and(|period| period.sequenced || self.tree.writers_of(inode).next().is_some())
+        let write_epoch = self.tree.write_epochs.get(&inode);
+        write_epoch
+            .is_some_and(|write_epoch| write_epoch.sequenced || self.tree.writers_of(inode).next().is_some())
     }
 
     pub(super) fn add_taint(&mut self, inode: InodeId, taint: Taint) {
         self.cancel_placements(inode);
-        let period = self.tree.periods.get(&inode).copied().unwrap_or_default();
-        if period.taint < taint {
-            self.set_period(inode, Period { taint, ..period });
+        let write_epoch = self.tree.write_epochs.get(&inode).copied().unwrap_or_default();
+        if write_epoch.taint < taint {
+            self.set_write_epoch(inode, WriteEpoch { taint, ..write_epoch });
         }
     }
 
     pub(super) fn suspect(&mut self, inode: InodeId) {
         self.add_taint(inode, Taint::Suspect);
-        self.littered.insert(inode);
+        self.needs_sweep.insert(inode);
     }
 
-    /// Begins a period of ownership in a file that has no period.
+    /// Begins a write epoch of ownership in a file that has no write epoch.
     pub(super) fn own(&mut self, inode: InodeId, client: ClientId) -> Epoch {
-        assert!(!self.tree.periods.contains_key(&inode), "inode {inode} is owned while it is written");
+        assert!(!self.tree.write_epochs.contains_key(&inode), "inode {inode} is owned while it is written");
         let epoch = self.next_epoch();
-        self.set_period(inode, Period { epoch, owned: true, ..Period::default() });
+        self.set_write_epoch(inode, WriteEpoch { epoch, owned: true, ..WriteEpoch::default() });
         self.add_writer(inode, client);
         epoch
     }
 
-    /// Brings the file into a clean, shared period. The caller must then keep it going, as a writer or
+    /// Brings the file into a clean, shared write epoch. The caller must then keep it going, as a writer or
     /// by sequencing.
     pub(super) fn share(&mut self, inode: InodeId) -> Attempt<Epoch> {
         self.recall(inode, &[Right::Cached, Right::Owned], None)?;
-        self.repair(inode, Taint::Ragged)?;
+        self.repair(inode, Taint::DirtyTail)?;
         self.shared.entry(inode).or_default();
-        if let Some(period) = self.tree.periods.get(&inode) {
-            return Ok(period.epoch);
+        if let Some(write_epoch) = self.tree.write_epochs.get(&inode) {
+            return Ok(write_epoch.epoch);
         }
         let epoch = self.next_epoch();
-        self.set_period(inode, Period { epoch, ..Period::default() });
+        self.set_write_epoch(inode, WriteEpoch { epoch, ..WriteEpoch::default() });
         Ok(epoch)
     }
 
@@ -118,10 +123,12 @@ impl Volume {
     }
 
     pub(super) fn stop_sequencing(&mut self, inode: InodeId) {
-        if let Some(&period) = self.tree.periods.get(&inode).filter(|period| period.sequenced) {
-            self.set_period(inode, Period { sequenced: false, ..period });
+        if let Some(&write_epoch) =
+            self.tree.write_epochs.get(&inode).filter(|write_epoch| write_epoch.sequenced)
+        {
+            self.set_write_epoch(inode, WriteEpoch { sequenced: false, ..write_epoch });
         }
-        self.end_period_if_over(inode);
+        self.end_write_epoch_if_over(inode);
     }
 
     pub(super) fn add_writer(&mut self, inode: InodeId, client: ClientId) {
@@ -141,51 +148,52 @@ impl Volume {
         self.drop_range_leases(inode, client);
         self.change(Change::Writer { inode, client, present: false });
         if self.tree.writers_of(inode).next().is_none() {
-            self.room.promise(inode, 0);
+            self.quota_ledger.promise(inode, 0);
         }
         if abandoned || self.tree.proposals.contains_key(&inode) {
             self.suspect(inode);
             self.woken.insert(inode);
         }
-        self.end_period_if_over(inode);
+        self.end_write_epoch_if_over(inode);
     }
 
-    pub(super) fn end_period_if_over(&mut self, inode: InodeId) {
-        let clean = self.tree.periods.get(&inode).is_some_and(|period| period.taint == Taint::Clean);
+    pub(super) fn end_write_epoch_if_over(&mut self, inode: InodeId) {
+        let clean =
+            self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.taint == Taint::Clean);
         if clean && !self.is_being_written(inode) && !self.is_busy(inode) {
-            self.change(Change::Period { inode, period: None });
+            self.change(Change::WriteEpoch { inode, write_epoch: None });
         }
     }
 
     pub(super) fn commit(&mut self, client: ClientId, commit: &Commit) -> Result<(), Error> {
         let Commit { inode, epoch, size, modified, then, .. } = *commit;
-        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != Mode::Owned(epoch)) {
+        if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Revoked);
         }
         // An owner that goes on without its proposed chunk has given the file up, and only its release is late.
         if self.tree.proposals.contains_key(&inode)
-            && then != Tenure::Abandon
+            && then != AfterCommit::Abandon
             && commit.bound.place(0).is_none()
         {
             return Err(Error::Revoked);
         }
-        if size > FILE_BYTES_MAX {
+        if size > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge);
         }
         self.check_room_for_runs(inode, &commit.bound)?;
         let runs = commit.bound.runs();
         if runs.iter().any(|run| run.generation != epoch.0)
-            || commit.discarded.iter().any(|&(index, _)| index >= indexes(&(0..FILE_BYTES_MAX)).end)
+            || commit.discarded.iter().any(|&(index, _)| index >= indexes(&(0..MAX_FILE_BYTES)).end)
         {
             return Err(Error::Invalid);
         }
         let allocated_bytes = self.tree.inodes[&inode].allocated_bytes();
         match runs {
             // The common small file need not remember a wide stripe.
-            [only] if then != Tenure::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
+            [only] if then != AfterCommit::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
             _ => self.bind(inode, commit.bound.clone()),
         }
-        if then != Tenure::Abandon {
+        if then != AfterCommit::Abandon {
             self.drop_proposal(inode);
         }
         self.discard_losers(inode, epoch, &commit.discarded);
@@ -195,20 +203,23 @@ impl Volume {
             record.modified = modified.unwrap_or(record.modified);
             record.changed = record.changed.max(modified.unwrap_or(record.changed));
         });
-        self.room.redeem(inode, self.tree.inodes[&inode].allocated_bytes().saturating_sub(allocated_bytes));
+        self.quota_ledger
+            .redeem(inode, self.tree.inodes[&inode].allocated_bytes().saturating_sub(allocated_bytes));
         match then {
-            Tenure::Keep => {}
-            Tenure::Release | Tenure::Abandon => self.take_mode(inode, client, then == Tenure::Abandon),
-            Tenure::Cache => {
+            AfterCommit::Keep => {}
+            AfterCommit::Release | AfterCommit::Abandon => {
+                self.take_mode(inode, client, then == AfterCommit::Abandon)
+            }
+            AfterCommit::Cache => {
                 self.remove_writer(inode, client, false);
-                self.edit_hold(inode, client, |hold| (hold.mode, hold.query) = (Mode::Cached, None));
+                self.edit_hold(inode, client, |hold| (hold.mode, hold.query) = (LeaseMode::Cached, None));
             }
         }
         Ok(())
     }
 
     pub(super) fn check_room_for_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
-        let is_full = self.file(inode)?.layout.runs().len() > RUNS_MAX && !bound.is_empty();
+        let is_full = self.file(inode)?.layout.runs().len() > MAX_RUNS && !bound.is_empty();
         if is_full { Err(Error::FileTooLarge) } else { Ok(()) }
     }
 
@@ -237,7 +248,7 @@ impl Volume {
     }
 
     /// Discards the chunks that lie wholly past `size`.
-    pub(super) fn cut(&mut self, inode: InodeId, size: u64) {
+    pub(super) fn truncate(&mut self, inode: InodeId, size: u64) {
         let unbound = indexes(&(0..size)).end..u64::MAX;
         let chunks = self.tree.inodes[&inode].layout.slice(unbound.clone());
         if !chunks.is_empty() {
@@ -250,12 +261,12 @@ impl Volume {
     pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
-            return self.repair(inode, Taint::Ragged).map(|()| self.note_gap(inode, size));
+            return self.repair(inode, Taint::DirtyTail).map(|()| self.note_gap(inode, size));
         }
         self.gaps.entry(inode).and_modify(|end| *end = size.min(*end));
-        self.cut(inode, size);
+        self.truncate(inode, size);
         if size < old_size && self.boundary(inode, size).is_some() {
-            self.add_taint(inode, Taint::Ragged);
+            self.add_taint(inode, Taint::DirtyTail);
         }
         Ok(())
     }
@@ -263,7 +274,7 @@ impl Volume {
     /// The file has grown past bytes that nobody wrote, up to `end`.
     pub(super) fn note_gap(&mut self, inode: InodeId, end: u64) {
         if end > self.gaps.get(&inode).copied().unwrap_or(0) {
-            if self.gaps.len() == FILES_WITH_GAPS_MAX {
+            if self.gaps.len() == MAX_FILES_WITH_GAPS {
                 self.gaps.pop_first();
             }
             self.gaps.insert(inode, end);
@@ -286,16 +297,16 @@ impl Volume {
         bytes: Range<u64>,
     ) -> Attempt<bool> {
         let size = self.file(inode)?.record.size;
-        if bytes.end > FILE_BYTES_MAX {
+        if bytes.end > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge.into());
-        } else if bytes.is_empty() || bytes.end - bytes.start > RESERVE_BYTES_MAX {
+        } else if bytes.is_empty() || bytes.end - bytes.start > MAX_RESERVE_BYTES {
             return Err(Error::Invalid.into());
         }
         self.note_shared_use(inode, client);
         let extends = bytes.end > size;
         self.check_shared_writer(client, inode, epoch)?;
         self.recall_ranges(inode, indexes(&bytes))?;
-        // That may have taken a lapsed writer's range lease.
+        // That may have taken an expired writer's range lease.
         self.check_shared_writer(client, inode, epoch)?;
         self.check_room_to_grow(inode, &bytes)?;
         if extends && bytes.start < size {
@@ -305,7 +316,7 @@ impl Volume {
         } else if extends {
             self.drain_backlog(inode)?;
             self.await_reservations(inode, bytes.clone())?;
-            // That may have taken a lapsed writer's reservation.
+            // That may have taken an expired writer's reservation.
             self.check_shared_writer(client, inode, epoch)?;
         } else {
             self.admit_overwrite(inode, bytes.end)?;
@@ -316,7 +327,7 @@ impl Volume {
             let layout = &self.tree.inodes[&inode].layout;
             let is_dense = !before.is_empty() && before.all(|index| layout.place(index).is_some());
             let ahead = if is_dense { BIND_AHEAD } else { 0 };
-            let end = (needed.end + ahead).min(indexes(&(0..FILE_BYTES_MAX)).end);
+            let end = (needed.end + ahead).min(indexes(&(0..MAX_FILE_BYTES)).end);
             return Err(self.gather_holes(inode, needed.start..end));
         }
         if extends {
@@ -372,7 +383,7 @@ impl Volume {
         epoch: Epoch,
     ) -> Result<(), Error> {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
-        if hold.mode != Mode::SharedWrite(epoch) || hold.mode_recalled {
+        if hold.mode != LeaseMode::SharedWrite(epoch) || hold.mode_recalled {
             return Err(Error::Recalled);
         }
         if self.taint(inode) != Taint::Clean {
@@ -388,7 +399,7 @@ impl Volume {
             let holder = self.tree.reservations_in(inode, bytes.clone()).next().map(|(_, holder)| holder);
             match holder {
                 None => return Ok(()),
-                Some(holder) if self.is_lapsed(holder) => self.take_mode(inode, holder, true),
+                Some(holder) if self.is_expired(holder) => self.take_mode(inode, holder, true),
                 Some(_) => return Err(Halt::Wait(inode)),
             }
         }
@@ -399,7 +410,7 @@ impl Volume {
         Halt::Wait(inode)
     }
 
-    pub(super) fn set_period(&mut self, inode: InodeId, period: Period) {
-        self.change(Change::Period { inode, period: Some(period) });
+    pub(super) fn set_write_epoch(&mut self, inode: InodeId, write_epoch: WriteEpoch) {
+        self.change(Change::WriteEpoch { inode, write_epoch: Some(write_epoch) });
     }
 }

@@ -13,7 +13,7 @@ use crate::fuse::abi::{Attr, AttrOut, EntryOut, InHeader, SetattrIn, SetxattrIn,
 /// for each small record.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
 const STATFS_BLOCK_BYTES: u32 = 4096;
-const MOST_NAME_BYTES: u32 = 255;
+const MAX_NAME_BYTES: u32 = 255;
 const NANOSECONDS: i128 = 1_000_000_000;
 
 /// Inode numbers are never reused, so the generation stays zero.
@@ -95,7 +95,7 @@ impl Adapter {
         let handle = has(set::HANDLE).then_some(Handle(request.handle));
         let attributes = self.client.setattr(inode, handle, changes).errno()?;
         self.unprivileged.note_change(&attributes);
-        self.files.note_imposed(node, &attributes);
+        self.files.note_forced_update(node, &attributes);
         Ok(alone(attributes))
     }
 
@@ -109,25 +109,25 @@ impl Adapter {
             files: usage.files + usage.free_files,
             free_files: usage.free_files,
             block_size: STATFS_BLOCK_BYTES,
-            name_length: MOST_NAME_BYTES,
+            name_length: MAX_NAME_BYTES,
             fragment_size: STATFS_BLOCK_BYTES,
             ..StatfsOut::default()
         }))
     }
 
-    pub(super) fn getxattr(&self, header: InHeader, room: XattrSize, name: &[u8]) -> Result<Vec<u8>> {
+    pub(super) fn getxattr(&self, header: InHeader, capacity: XattrSize, name: &[u8]) -> Result<Vec<u8>> {
         // The kernel asks for this before a truncate or a chown, and takes only ENODATA for "none".
         if name == FILE_CAPABILITIES {
             return Err(Errno::NODATA);
         }
-        fit(self.client.getxattr(InodeId(header.node), supported(name)?).errno()?, room)
+        fit(self.client.getxattr(InodeId(header.node), supported(name)?).errno()?, capacity)
     }
 
     /// The kernel keeps the values of trusted attributes from ordinary users, but leaves their names to us.
-    pub(super) fn listxattr(&self, header: InHeader, room: XattrSize) -> Result<Vec<u8>> {
+    pub(super) fn listxattr(&self, header: InHeader, capacity: XattrSize) -> Result<Vec<u8>> {
         let mut names = self.client.listxattr(InodeId(header.node)).errno()?;
         names.retain(|name| header.uid == 0 || !name.starts_with(b"trusted."));
-        fit(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect(), room)
+        fit(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect(), capacity)
     }
 
     pub(super) fn setxattr(&self, inode: InodeId, arguments: &mut Arguments) -> Result<Vec<u8>> {
@@ -157,9 +157,9 @@ fn supported(name: &[u8]) -> Result<&[u8]> {
 }
 
 /// No room at all asks how much is needed.
-fn fit(value: Vec<u8>, room: XattrSize) -> Result<Vec<u8>> {
-    match room.size as usize {
-        0 => Ok(encode(XattrSize { size: value.len() as u32, ..room })),
+fn fit(value: Vec<u8>, capacity: XattrSize) -> Result<Vec<u8>> {
+    match capacity.size as usize {
+        0 => Ok(encode(XattrSize { size: value.len() as u32, ..capacity })),
         size if size < value.len() => Err(Errno::RANGE),
         _ => Ok(value),
     }

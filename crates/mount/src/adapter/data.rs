@@ -2,21 +2,24 @@
 
 use std::cell::Cell;
 
-use catena_client::{Aim, Consumer, Gift, Handle, InodeId, Meaning, OpenOptions, Shortcuts};
+use catena_client::{
+    Handle, InodeId, KernelOffset, OpenOptions, ReadKind, WriteKind, WriteOptions, ZeroCopyBuffer,
+};
 use rustix::io::{Errno, Result};
 
-use super::aim::Received;
-use super::{AMBIGUOUS, Adapter, ToErrno, baselines};
+use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::Arguments;
 use crate::fuse::abi::{self, CopyFileRangeIn, FallocateIn, InHeader, OpenIn, OpenOut, TransferIn, WriteOut};
+use crate::kernel::baselines;
+use crate::kernel::write_kind::Received;
 use crate::memory::{Filled, Memory};
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
-const LEAST_EARLY_REPLY_BYTES: usize = 1 << 20;
+const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
 const COPY_STEP_BYTES: u64 = 4 << 20;
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
-const MOST_COPY_BYTES: u64 = 256 << 20;
+const MAX_COPY_BYTES: u64 = 256 << 20;
 
 /// Without `FOPEN_KEEP_CACHE`, the kernel drops the file's pages before the `open` returns.
 pub fn opened(Handle(handle): Handle) -> OpenOut {
@@ -75,22 +78,22 @@ impl Adapter {
         memory: &'memory Memory,
     ) -> Result<Filled<'memory>> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
-        let mut read = |consumer| {
-            let fill = || self.client.read_parts(handle, request.offset, length, consumer).errno();
+        let mut read = |read_kind| {
+            let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
             memory.read(length, call, fill)
         };
         if request.transfer_flags & abi::READ_LOCKOWNER != 0 {
             return read(if request.flags & libc::O_DIRECT == 0 {
-                Consumer::Buffered
+                ReadKind::Buffered
             } else {
-                Consumer::Direct
+                ReadKind::Direct
             });
         }
         let (inode, bytes) =
             (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
         self.client.note_pages(inode);
         self.windows.note_page_read(node, bytes.clone());
-        let filled = self.files.read_pages(node, bytes, || read(Consumer::PageCache))?;
+        let filled = self.files.read_pages(node, bytes, || read(ReadKind::PageCache))?;
         if filled.length() < length {
             self.files.note_end_of_pages(node, request.offset + filled.length() as u64);
         }
@@ -117,7 +120,7 @@ impl Adapter {
         header: InHeader,
         request: TransferIn,
         rest: &mut Arguments,
-        gift: Option<&Gift>,
+        zero_copy: Option<&ZeroCopyBuffer>,
         reply: &dyn Fn(WriteOut),
     ) -> Result<Option<WriteOut>> {
         let written = WriteOut { size: request.size, _pad: 0 };
@@ -133,14 +136,14 @@ impl Adapter {
         } else {
             let accepted = || {
                 let has_more_to_do = request.flags & libc::O_DSYNC != 0 || is_unexplained.get();
-                if !has_more_to_do && bytes.len() >= LEAST_EARLY_REPLY_BYTES {
+                if !has_more_to_do && bytes.len() >= MIN_EARLY_REPLY_BYTES {
                     self.files.note_write(node, range.clone(), false);
                     is_answered.set(true);
                     reply(written);
                 }
             };
-            let shortcuts = Shortcuts { accepted: Some(&accepted), gift };
-            self.write_or_refuse(node, Received { header, request, bytes }, shortcuts, &is_unexplained)?;
+            let write_options = WriteOptions { accepted: Some(&accepted), zero_copy };
+            self.write_or_refuse(node, Received { header, request, bytes }, write_options, &is_unexplained)?;
         }
         if is_answered.get() {
             return Ok(None);
@@ -160,7 +163,7 @@ impl Adapter {
         &self,
         node: u64,
         write: Received,
-        shortcuts: Shortcuts,
+        write_options: WriteOptions,
         is_unexplained: &Cell<bool>,
     ) -> Result<()> {
         let Received { header, request, bytes } = write;
@@ -172,17 +175,19 @@ impl Adapter {
             expected_size = Some(offset);
             // It must have `RWF_NOAPPEND`. Unless its caller confirms that, it fails as on a kernel without the flag.
             if self.files.is_passed(node, offset) {
-                (write.meaning(caller_waits) == Meaning::Offset).then_some(()).ok_or(Errno::OPNOTSUPP)?;
+                (write.write_kind(caller_waits) == WriteKind::Offset)
+                    .then_some(())
+                    .ok_or(Errno::OPNOTSUPP)?;
                 expected_size = None;
             }
         }
-        let meaning = &|| {
-            let meaning = write.meaning(caller_waits);
-            is_unexplained.set(meaning == Meaning::Unknown);
-            meaning
+        let write_kind = &|| {
+            let write_kind = write.write_kind(caller_waits);
+            is_unexplained.set(write_kind == WriteKind::Unknown);
+            write_kind
         };
-        let aim = Aim { offset, expected_size, meaning };
-        let outcome = self.client.write_for_kernel(handle, aim, bytes, shortcuts).errno();
+        let kernel_offset = KernelOffset { offset, expected_size, write_kind };
+        let outcome = self.client.write_for_kernel(handle, kernel_offset, bytes, write_options).errno();
         if is_unexplained.get() {
             // With the true size in the kernel, the next append comes at another offset than a plain write.
             self.files.report(node, header.pid, || self.client.getattr(InodeId(header.node)).errno())?;
@@ -228,7 +233,7 @@ impl Adapter {
         if header.uid != 0 {
             self.clear_privileges(target, Handle(request.target))?;
         }
-        let (wanted, mut copied) = (request.length.min(MOST_COPY_BYTES), 0);
+        let (wanted, mut copied) = (request.length.min(MAX_COPY_BYTES), 0);
         while copied < wanted {
             let size = (wanted - copied).min(COPY_STEP_BYTES) as u32;
             let piece = TransferIn {

@@ -7,10 +7,10 @@ use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{FileLock, LOCK_FLOCK, LockIn};
-use crate::workers::MOST_THREADS;
+use crate::workers::MAX_THREADS;
 
 /// Each waiter is a thread. Some must be left for the holder, or it could never unlock.
-const MOST_WAITERS: usize = MOST_THREADS / 2;
+const MAX_WAITERS: usize = MAX_THREADS / 2;
 /// How the kernel writes "to the end of the file, however long".
 const KERNEL_END: u64 = i64::MAX as u64;
 
@@ -44,7 +44,7 @@ impl Adapter {
 
     pub(super) fn await_lock(&self, request: LockIn) -> Result<()> {
         let lock = parse(request)?;
-        let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MOST_WAITERS;
+        let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MAX_WAITERS;
         let outcome = self.client.lock(Handle(request.handle), lock, may_wait).errno();
         self.lock_waiters.fetch_sub(1, Relaxed);
         outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })

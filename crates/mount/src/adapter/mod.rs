@@ -4,44 +4,33 @@
 //! time: every timeout in a reply is zero. Files are opened for direct I/O, so that each read and write
 //! comes here whatever size the kernel believes the file to have.
 
-mod access;
-mod aim;
-mod approvals;
 mod attributes;
-mod baselines;
 mod data;
-mod files;
 mod locks;
 mod names;
-mod nodes;
 mod privileges;
-mod programs;
-mod renamers;
-mod retries;
-mod sizes;
 mod truncate;
-mod windows;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Gift, Handle, InodeId};
+use catena_client::{Client, Handle, InodeId, ZeroCopyBuffer};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
-use self::approvals::Approvals;
-use self::baselines::Baselines;
-use self::files::Files;
-use self::nodes::Nodes;
 use self::privileges::Unprivileged;
-use self::programs::Programs;
-use self::retries::Retries;
-use self::windows::Windows;
 use crate::calls::Call;
 use crate::fuse::abi::{BatchForgetIn, FlushIn, ForgetOne, OpenIn, Rename2In, WriteOut, opcode};
 use crate::fuse::{Device, ReadAheadSetting, Request};
+use crate::kernel::approvals::Approvals;
+use crate::kernel::baselines::Baselines;
+use crate::kernel::files::Files;
+use crate::kernel::nodes::Nodes;
+use crate::kernel::programs::Programs;
+use crate::kernel::retries::Retries;
+use crate::kernel::windows::Windows;
 use crate::memory::{Filled, Memory};
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
@@ -105,17 +94,17 @@ impl Adapter {
     pub fn answer<'memory>(
         &self,
         mut request: Request,
-        gift: Option<&Gift>,
+        zero_copy: Option<&ZeroCopyBuffer>,
         call: &mut Call,
         memory: &'memory Memory,
         reply_early: &dyn Fn(&[u8]),
     ) -> Result<Option<Answer<'memory>>> {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
-        if let Some(file) = imposes_on(node, &request)? {
+        if let Some(file) = forces_update_of(node, &request)? {
             let thread = request.header.pid;
             let serve = || self.answer_small(node, request).map(|answer| reply_early(&answer));
-            return self.files.impose(file, thread, serve).map(|()| None);
+            return self.files.force_update(file, thread, serve).map(|()| None);
         }
         let (header, arguments) = (request.header, &mut request.arguments);
         Ok(Some(match header.opcode {
@@ -123,8 +112,8 @@ impl Adapter {
             opcode::WRITE => {
                 let reply = |written: WriteOut| reply_early(written.as_bytes());
                 let transfer = arguments.take()?;
-                let write = || self.write(node, header, transfer, arguments, gift, &reply);
-                let unsent = self.files.keep_twins_fresh(InodeId(header.node), node, &transfer, write)?;
+                let write = || self.write(node, header, transfer, arguments, zero_copy, &reply);
+                let unsent = self.files.keep_aliases_fresh(InodeId(header.node), node, &transfer, write)?;
                 return Ok(unsent.map(|written| Answer::Small(encode(written))));
             }
             opcode::COPY_FILE_RANGE => {
@@ -207,7 +196,7 @@ impl Adapter {
 }
 
 /// The node, if any, whose size the kernel will take from this request's answer, whatever it has heard meanwhile.
-fn imposes_on(node: u64, request: &Request) -> Result<Option<u64>> {
+fn forces_update_of(node: u64, request: &Request) -> Result<Option<u64>> {
     let mut arguments = request.arguments.clone();
     Ok(match request.header.opcode {
         opcode::SETATTR => Some(node),
@@ -221,7 +210,7 @@ fn encode(value: impl IntoBytes + Immutable) -> Vec<u8> {
     value.as_bytes().to_vec()
 }
 
-trait ToErrno<T> {
+pub(crate) trait ToErrno<T> {
     /// Applications get only a number, so the reason for a serious failure goes to the log.
     fn errno(self) -> Result<T>;
 }

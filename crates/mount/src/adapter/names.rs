@@ -8,15 +8,15 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_as;
 use super::data::opened;
-use super::nodes::Place;
 use super::{Adapter, ToErrno, encode};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
     CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenIn, OpenOut, Rename2In, TransferIn, opcode,
 };
+use crate::kernel::nodes::Place;
 
 /// More entries than this in one reply would only be memory held.
-const MOST_LISTING_BYTES: usize = 64 << 10;
+const MAX_LISTING_BYTES: usize = 64 << 10;
 const STICKY: u16 = 0o1000;
 
 /// The kernel has applied the umask to `mode`.
@@ -211,10 +211,10 @@ impl Adapter {
     }
 
     pub(super) fn readdir(&self, request: TransferIn) -> Result<Vec<u8>> {
-        let (mut listing, room) = (Vec::new(), MOST_LISTING_BYTES.min(request.size as usize));
+        let (mut listing, capacity) = (Vec::new(), MAX_LISTING_BYTES.min(request.size as usize));
         let listed = self.client.readdir(Handle(request.handle), request.offset, |entry| {
             let end = (listing.len() + size_of::<Dirent>() + entry.name.len()).next_multiple_of(8);
-            if end <= room {
+            if end <= capacity {
                 let (name_length, kind) = (entry.name.len() as u32, entry.kind.mode_bits() >> 12);
                 let dirent =
                     Dirent { inode: entry.inode.0, next_offset: entry.next_offset, name_length, kind };
@@ -222,7 +222,7 @@ impl Adapter {
                 listing.extend_from_slice(entry.name);
                 listing.resize(end, 0);
             }
-            end <= room
+            end <= capacity
         });
         listed.errno().map(|()| listing)
     }

@@ -1,6 +1,6 @@
 //! Keeps the kernel's own truncates from changing a file.
 //!
-//! After an asynchronous write has failed, the kernel truncates the file to its [cached size](super::sizes), which
+//! After an asynchronous write has failed, the kernel truncates the file to its [cached size](crate::kernel::sizes), which
 //! another host may have changed since. The request is identical to `ftruncate`, and if the write's address was bad no
 //! other request has come before it. So `ftruncate` to a size that the kernel may have cached is refused, unless it
 //! changes nothing or the caller is seen to be in `ftruncate`. A real caller tries again, and the kernel does not.

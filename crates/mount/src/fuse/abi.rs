@@ -5,7 +5,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub const MAJOR: u32 = 7;
 pub const MINOR: u32 = 39;
 /// Linux 3.15; the structures below have had their sizes since.
-pub const LEAST_MINOR: u32 = 23;
+pub const MIN_MINOR: u32 = 23;
 
 pub mod opcode {
     pub const LOOKUP: u32 = 1;

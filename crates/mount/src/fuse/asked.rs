@@ -9,10 +9,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::caller;
 
-const MOST_BLOCKS: u64 = 4096;
+const MAX_BLOCKS: u64 = 4096;
 /// The largest ring has 32,768 entries of 128 bytes.
-const MOST_RING_BYTES: u64 = 4 << 20;
-const MOST_RINGS: usize = 1024;
+const MAX_RING_BYTES: u64 = 4 << 20;
+const MAX_RINGS: usize = 1024;
 /// How `/proc/PID/maps` shows the offset of a ring's submission entries.
 const RING_ENTRIES_OFFSET: &str = "10000000";
 
@@ -114,7 +114,7 @@ impl CallerMemory {
     /// The writes of a call to `io_submit` that has not returned.
     pub fn submitted(&self, list_address: u64, count: u64) -> io::Result<Vec<AskedWrite>> {
         let mut writes = Vec::new();
-        for address in self.array::<usize>(list_address, count.min(MOST_BLOCKS))? {
+        for address in self.array::<usize>(list_address, count.min(MAX_BLOCKS))? {
             writes.extend(self.array::<ControlBlock>(address as u64, 1)?[0].write());
         }
         Ok(writes)
@@ -125,12 +125,12 @@ impl CallerMemory {
     pub fn in_rings(&self) -> Option<Vec<AskedWrite>> {
         let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).ok()?;
         let rings =
-            Vec::from_iter(String::from_utf8_lossy(&maps).lines().filter_map(ring_in).take(MOST_RINGS));
+            Vec::from_iter(String::from_utf8_lossy(&maps).lines().filter_map(ring_in).take(MAX_RINGS));
         let entries = rings.iter().flat_map(|&(start, end)| {
-            let count = end.saturating_sub(start).min(MOST_RING_BYTES) / size_of::<RingEntry>() as u64;
+            let count = end.saturating_sub(start).min(MAX_RING_BYTES) / size_of::<RingEntry>() as u64;
             self.array::<RingEntry>(start, count).unwrap_or_default()
         });
-        let writes = entries.filter_map(RingEntry::write).take(MOST_BLOCKS as usize * 16).collect();
+        let writes = entries.filter_map(RingEntry::write).take(MAX_BLOCKS as usize * 16).collect();
         (!rings.is_empty()).then_some(writes)
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::asked::{AskedWrite, Source};
 
 /// In processor time. It takes microseconds, but a running thread's count can lag by a tick of 10 ms.
-const LONGEST_WAY_TO_SLEEP: Duration = Duration::from_millis(20);
+const MAX_WAY_TO_SLEEP: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL: Duration = Duration::from_micros(20);
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
@@ -80,7 +80,7 @@ pub fn system_call(thread: u32) -> Option<SystemCall> {
         let run_time = run_time(thread)?;
         match first_run_time {
             None => first_run_time = Some(run_time),
-            Some(first) if run_time.saturating_sub(first) > LONGEST_WAY_TO_SLEEP => {
+            Some(first) if run_time.saturating_sub(first) > MAX_WAY_TO_SLEEP => {
                 return Some(SystemCall::Other);
             }
             Some(_) => std::thread::sleep(LOOK_INTERVAL),

@@ -15,16 +15,16 @@ use super::abi::capability::*;
 use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, StoreOut, opcode};
 
 /// The longest read or write that arrives whole, and so is atomic in each chunk.
-pub const MOST_DATA_BYTES: usize = 16 << 20;
+pub const MAX_DATA_BYTES: usize = 16 << 20;
 /// The kernel refuses to hand any request to a reader that has less room than this.
-pub const MOST_REQUEST_BYTES: usize = MOST_DATA_BYTES + 4096;
+pub const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 4096;
 
 const PAGE_LIMIT_SETTING: &str = "/proc/sys/fs/fuse/max_pages_limit";
 /// The limit on kernels that have no such setting, and on those that cannot even negotiate.
 const FIXED_PAGE_LIMIT: usize = 256;
 const UNNEGOTIATED_PAGES: usize = 32;
 /// Read-ahead, write-back and asynchronous requests in flight. Each may occupy a thread.
-const MOST_BACKGROUND_REQUESTS: u16 = 256;
+const MAX_BACKGROUND_REQUESTS: u16 = 256;
 
 const WANTED: u64 = ASYNC_READ
     | ASYNC_DIO
@@ -41,19 +41,19 @@ const WANTED: u64 = ASYNC_READ
 
 pub struct Device {
     descriptor: OwnedFd,
-    most_request_pages: usize,
+    max_request_pages: usize,
 }
 
 impl Device {
     /// Answers the kernel's first request. `page_limit` is what `raise_page_limit` gave before mounting.
     pub(super) fn negotiate(descriptor: OwnedFd, page_limit: usize) -> anyhow::Result<Self> {
-        let mut device = Self { descriptor, most_request_pages: UNNEGOTIATED_PAGES };
-        let mut buffer = vec![0; MOST_REQUEST_BYTES];
+        let mut device = Self { descriptor, max_request_pages: UNNEGOTIATED_PAGES };
+        let mut buffer = vec![0; MAX_REQUEST_BYTES];
         let length = device.receive(&mut buffer)?.context("unmounted before the first request")?;
         let Request { header, mut arguments } = Request::parse(&buffer[..length])?;
         let offer: InitIn = arguments.take()?;
         ensure!(
-            header.opcode == opcode::INIT && offer.major == abi::MAJOR && offer.minor >= abi::LEAST_MINOR,
+            header.opcode == opcode::INIT && offer.major == abi::MAJOR && offer.minor >= abi::MIN_MINOR,
             "this kernel speaks FUSE {}.{}; Catena needs Linux 3.15 or later",
             offer.major,
             offer.minor
@@ -63,16 +63,16 @@ impl Device {
         let agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & WANTED;
         let pages = if agreed & MAX_PAGES == 0 { UNNEGOTIATED_PAGES } else { page_limit.min(wanted_pages()) };
         warn_of_limits(agreed, pages);
-        device.most_request_pages = pages;
+        device.max_request_pages = pages;
         let answer = InitOut {
             major: abi::MAJOR,
             minor: abi::MINOR.min(offer.minor),
             max_readahead: offer.max_readahead,
             flags: agreed as u32,
             flags2: (agreed >> 32) as u32,
-            max_background: MOST_BACKGROUND_REQUESTS,
-            congestion_threshold: MOST_BACKGROUND_REQUESTS,
-            max_write: MOST_DATA_BYTES as u32,
+            max_background: MAX_BACKGROUND_REQUESTS,
+            congestion_threshold: MAX_BACKGROUND_REQUESTS,
+            max_write: MAX_DATA_BYTES as u32,
             time_granularity_ns: 1,
             max_pages: pages as u16,
             ..InitOut::default()
@@ -83,13 +83,13 @@ impl Device {
 
     #[cfg(fuzzing)]
     pub fn null() -> std::io::Result<Self> {
-        Ok(Self { descriptor: std::fs::File::open("/dev/null")?.into(), most_request_pages: wanted_pages() })
+        Ok(Self { descriptor: std::fs::File::open("/dev/null")?.into(), max_request_pages: wanted_pages() })
     }
 
     /// When the kernel cuts a write into several requests, all but the last are at least this long. Half is
     /// allowed for the pages that the segments of a vector fill only in part.
-    pub fn least_part_bytes(&self) -> u64 {
-        (self.most_request_pages / 2 * page_size()) as u64
+    pub fn min_part_bytes(&self) -> u64 {
+        (self.max_request_pages / 2 * page_size()) as u64
     }
 
     /// Waits for a request and returns its length, or `None` once the file system is unmounted.
@@ -166,7 +166,7 @@ impl Device {
 
 /// A buffer that does not start on a page boundary touches one page more than its length fills.
 pub fn wanted_pages() -> usize {
-    MOST_DATA_BYTES / page_size() + 1
+    MAX_DATA_BYTES / page_size() + 1
 }
 
 /// Returns how many pages a request of the next mount may have, having raised that if it is allowed.

@@ -10,7 +10,7 @@ mod read_ahead;
 mod request;
 
 pub use deadline::with_deadline;
-pub use device::{Device, MOST_DATA_BYTES, MOST_REQUEST_BYTES, wanted_pages};
+pub use device::{Device, MAX_DATA_BYTES, MAX_REQUEST_BYTES, wanted_pages};
 pub use mount_point::{MountPoint, check_device};
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};

@@ -16,7 +16,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
 use super::ReadAheadSetting;
-use super::device::{Device, MOST_DATA_BYTES, raise_page_limit};
+use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
 
 const DEVICE: &str = "/dev/fuse";
 const HELPER: &str = "fusermount3";
@@ -45,10 +45,10 @@ impl MountPoint {
         Ok(Self { path, descriptor })
     }
 
-    /// The kernel may have a lower limit than `most_request_bytes`.
-    pub fn mount(self, read_only: bool, most_request_bytes: usize) -> Result<(Device, Mounted)> {
-        let page_limit = raise_page_limit().min(most_request_bytes / rustix::param::page_size());
-        let options = format!("default_permissions,max_read={MOST_DATA_BYTES}");
+    /// The kernel may have a lower limit than `max_request_bytes`.
+    pub fn mount(self, read_only: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
+        let page_limit = raise_page_limit().min(max_request_bytes / rustix::param::page_size());
+        let options = format!("default_permissions,max_read={MAX_DATA_BYTES}");
         let descriptor = match self.mount_directly(&options, read_only) {
             Ok(()) => Ok(self.descriptor),
             Err(Errno::PERM | Errno::ACCESS) => mount_through_helper(&self.path, &options, read_only),

@@ -9,11 +9,11 @@ pub struct Access {
     /// Set-ID bits are left out: the mount grants nothing by them, and clears them without telling the kernel.
     permissions: u16,
     /// Whose rights another host has changed. The kernel may have the old ones or the new.
-    doubt: Doubt,
+    uncertainty: Uncertainty,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Doubt {
+enum Uncertainty {
     #[default]
     Nobody,
     AllButTheOwner,
@@ -24,25 +24,27 @@ impl Access {
     /// From an answer that the kernel cannot ignore.
     pub fn certain(attributes: &Attributes) -> Self {
         let Attributes { uid, gid, permissions, .. } = *attributes;
-        Self { uid, gid, permissions: permissions & 0o777, doubt: Doubt::Nobody }
+        Self { uid, gid, permissions: permissions & 0o777, uncertainty: Uncertainty::Nobody }
     }
 
     /// From one that it may.
     pub fn hear(&mut self, attributes: &Attributes) {
         let new = Self::certain(attributes);
-        let doubt = match self.permissions ^ new.permissions {
-            changed if changed & 0o700 != 0 || self.uid != new.uid => Doubt::Everybody,
-            changed if changed != 0 || self.gid != new.gid => Doubt::AllButTheOwner,
-            _ => Doubt::Nobody,
+        let uncertainty = match self.permissions ^ new.permissions {
+            changed if changed & 0o700 != 0 || self.uid != new.uid => Uncertainty::Everybody,
+            changed if changed != 0 || self.gid != new.gid => Uncertainty::AllButTheOwner,
+            _ => Uncertainty::Nobody,
         };
-        *self = Self { doubt: doubt.max(self.doubt), ..new };
+        *self = Self { uncertainty: uncertainty.max(self.uncertainty), ..new };
     }
 
     pub fn is_certain(&self) -> bool {
-        self.doubt == Doubt::Nobody
+        self.uncertainty == Uncertainty::Nobody
     }
 
     pub fn is_certain_for(&self, user: u32) -> bool {
-        self.is_certain() || user == 0 || (self.doubt == Doubt::AllButTheOwner && user == self.uid)
+        self.is_certain()
+            || user == 0
+            || (self.uncertainty == Uncertainty::AllButTheOwner && user == self.uid)
     }
 }

@@ -15,11 +15,11 @@ use catena_client::{Attributes, Ownership, Requester};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 
-use super::ToErrno;
 use super::nodes::Place;
+use crate::adapter::ToErrno;
 
 /// A watch stays if the kernel itself refuses the repeated call. Dropping one can only cause a refusal.
-const WATCHES_MAX: usize = 4096;
+const MAX_WATCHES: usize = 4096;
 
 #[derive(Default)]
 pub struct Approvals(Mutex<HashMap<Place, Watch>>);
@@ -67,7 +67,7 @@ impl Approvals {
 
     fn watch(&self, places: &[&Place]) {
         let mut watches = self.0.lock();
-        if watches.len() >= WATCHES_MAX {
+        if watches.len() >= MAX_WATCHES {
             watches.clear();
         }
         watches.extend(places.iter().map(|&place| (place.clone(), Watch::NoLookupYet)));

@@ -22,9 +22,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const BLOCK_PAGES: usize = 32;
 /// About 150 MiB of hashes, for 64 GiB of pages. Beyond this the kernel is made to drop the pages.
-const BLOCKS_MAX: usize = 1 << 19;
+const MAX_BLOCKS: usize = 1 << 19;
 /// Before Linux 6.16 a page can be dropped while its write-back is still on its way to the mount.
-const WRITE_BACK_DELAY_MAX: Duration = Duration::from_secs(5);
+const MAX_WRITE_BACK_DELAY: Duration = Duration::from_secs(5);
 
 const NO_COPY: &str = "a mapping and another writer changed one page, and the mount no longer has the \
                        copy that it needs to merge them; raise --mapping-copies-mib";
@@ -33,7 +33,7 @@ const COLLISION: &str = "a mapping and another writer changed the same bytes at 
 /// The baselines of all files.
 pub struct Baselines {
     table: Mutex<Table>,
-    copies_max: usize,
+    max_copies: usize,
     zeros: Copied,
     /// Has the kernel drop a node's pages, and returns once it has.
     drop_pages: Box<dyn Fn(u64) + Send + Sync>,
@@ -102,7 +102,7 @@ impl Baselines {
     pub fn new(copy_bytes: usize, drop_pages: impl Fn(u64) + Send + Sync + 'static) -> Self {
         Self {
             table: Mutex::default(),
-            copies_max: copy_bytes / page_size(),
+            max_copies: copy_bytes / page_size(),
             zeros: Copied { hash: hash_of(&[]), page: padded(&[]) },
             drop_pages: Box::new(drop_pages),
         }
@@ -127,11 +127,11 @@ impl Baselines {
         }
         table.blocks += file.blocks.len() - before.0;
         table.copies += file.copies.len() - before.1;
-        table.trim_copies(self.copies_max);
-        if table.blocks > BLOCKS_MAX && !table.is_sweeping {
+        table.trim_copies(self.max_copies);
+        if table.blocks > MAX_BLOCKS && !table.is_sweeping {
             let baselines = self.clone();
             let thread = std::thread::Builder::new().name("baselines".into());
-            table.is_sweeping = thread.spawn(move || baselines.sweep(WRITE_BACK_DELAY_MAX)).is_ok();
+            table.is_sweeping = thread.spawn(move || baselines.sweep(MAX_WRITE_BACK_DELAY)).is_ok();
         }
     }
 
@@ -178,10 +178,10 @@ impl Baselines {
 
 impl Table {
     /// Takes from the file that has most, so that a scan of a large file leaves a small one its copies.
-    fn trim_copies(&mut self, copies_max: usize) {
-        while self.copies > copies_max {
+    fn trim_copies(&mut self, max_copies: usize) {
+        while self.copies > max_copies {
             let Some(file) = self.files.values_mut().max_by_key(|file| file.copies.len()) else { return };
-            let count = (self.copies - copies_max).max(BLOCK_PAGES).min(file.copies.len());
+            let count = (self.copies - max_copies).max(BLOCK_PAGES).min(file.copies.len());
             file.oldest_first.drain(..count).for_each(|hash| drop(file.copies.remove(&hash)));
             self.copies -= count;
         }

@@ -27,14 +27,14 @@ use crate::fuse::abi::{self, TransferIn};
 use crate::fuse::{Device, caller, with_deadline};
 
 /// A write's thread disturbs the kernel's attributes when it wakes to our answer. After this long it has.
-const LONGEST_WAKING: Duration = Duration::from_secs(1);
+const MAX_WAKING: Duration = Duration::from_secs(1);
 
 pub struct Files {
     device: Arc<Device>,
     nodes: Arc<Nodes>,
     /// By node. Locked before `nodes`.
     table: Mutex<HashMap<u64, Remembered>>,
-    imposed: Condvar,
+    update_forced: Condvar,
     /// The page reads that are being served, each with its node.
     page_reads: Mutex<Vec<(u64, Range<u64>)>>,
 }
@@ -51,11 +51,11 @@ struct Remembered {
     sizes: Sizes,
     /// Counts the times that `least` fell.
     falls: u64,
-    impositions_begun: u64,
-    impositions_answered: u64,
+    forced_updates_begun: u64,
+    forced_updates_answered: u64,
     /// The thread behind the last imposition, until it is known to have acted on its answer.
-    imposer: Option<u32>,
-    imposed_at: Option<Instant>,
+    forcing_thread: Option<u32>,
+    forced_at: Option<Instant>,
     access: Access,
     written_at: Option<Instant>,
     has_pages: bool,
@@ -69,7 +69,7 @@ impl Remembered {
 
     /// Attributes that raced an imposition may differ for no other reason.
     fn check_access(&mut self, attributes: &Attributes, asked: Instant) {
-        let raced = self.impositions_begun > self.impositions_answered || self.imposed_at >= Some(asked);
+        let raced = self.forced_updates_begun > self.forced_updates_answered || self.forced_at >= Some(asked);
         if !raced {
             self.access.hear(attributes);
         }
@@ -77,7 +77,7 @@ impl Remembered {
 
     /// Whether the kernel will judge `user` by the latest attributes, if it is shown this node.
     fn suits(&self, user: u32) -> bool {
-        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > LONGEST_WAKING);
+        let is_quiet = || self.written_at.is_none_or(|written| written.elapsed() > MAX_WAKING);
         self.access.is_certain() || (self.has_pages && (self.access.is_certain_for(user) || is_quiet()))
     }
 
@@ -98,7 +98,13 @@ impl Remembered {
 
 impl Files {
     pub fn new(device: Arc<Device>, nodes: Arc<Nodes>) -> Self {
-        Self { device, nodes, table: Mutex::default(), imposed: Condvar::new(), page_reads: Mutex::default() }
+        Self {
+            device,
+            nodes,
+            table: Mutex::default(),
+            update_forced: Condvar::new(),
+            page_reads: Mutex::default(),
+        }
     }
 
     /// The node to put in an answer to `user` that names a file, whose attributes were fetched after `asked`.
@@ -160,7 +166,7 @@ impl Files {
     pub fn check_write(&self, node: u64, write: &Range<u64>) -> (Option<u64>, bool) {
         let mut table = self.table.lock();
         let Some(Remembered { sizes, .. }) = table.get_mut(&node) else { return (Some(write.start), false) };
-        (sizes.check_write(write, self.device.least_part_bytes()), sizes.is_extended_by(write.end))
+        (sizes.check_write(write, self.device.min_part_bytes()), sizes.is_extended_by(write.end))
     }
 
     /// Call once the kernel has the true size.
@@ -169,7 +175,7 @@ impl Files {
     }
 
     fn unexplained(&self, write: &Range<u64>, raised_to: u64) -> Unexplained {
-        let ends_call = write.end - write.start < self.device.least_part_bytes();
+        let ends_call = write.end - write.start < self.device.min_part_bytes();
         Unexplained { offset: write.start, ends_call, raised_to }
     }
 
@@ -189,7 +195,7 @@ impl Files {
         }
     }
 
-    pub fn note_imposed(&self, node: u64, attributes: &Attributes) {
+    pub fn note_forced_update(&self, node: u64, attributes: &Attributes) {
         self.change(node, |file| {
             file.set_latest(attributes.size);
             file.sizes.replace(attributes.size);
@@ -289,7 +295,7 @@ impl Files {
 
     /// Serves a write through `node`. The kernel keeps that node's pages in step with it, but not those of the file's
     /// other nodes. They are dropped before the write, which sends their stores first, and again after it.
-    pub fn keep_twins_fresh<T>(
+    pub fn keep_aliases_fresh<T>(
         &self,
         inode: InodeId,
         node: u64,
@@ -300,8 +306,8 @@ impl Files {
         if request.transfer_flags & abi::WRITE_CACHE != 0 {
             return write();
         }
-        let twins = Vec::from_iter(self.nodes.all(inode).into_iter().filter(|&twin| twin != node));
-        let drop_their_pages = || twins.iter().for_each(|&twin| self.drop_nodes_pages(twin));
+        let aliases = Vec::from_iter(self.nodes.all(inode).into_iter().filter(|&alias| alias != node));
+        let drop_their_pages = || aliases.iter().for_each(|&alias| self.drop_nodes_pages(alias));
         drop_their_pages();
         let outcome = write();
         drop_their_pages();
@@ -316,14 +322,14 @@ impl Files {
     }
 
     /// Serves and answers a call whose attributes the kernel adopts however late they arrive.
-    pub fn impose<T>(&self, node: u64, thread: u32, serve_and_answer: impl FnOnce() -> T) -> T {
-        self.change(node, |file| file.impositions_begun += 1);
+    pub fn force_update<T>(&self, node: u64, thread: u32, serve_and_answer: impl FnOnce() -> T) -> T {
+        self.change(node, |file| file.forced_updates_begun += 1);
         let outcome = serve_and_answer();
         self.change(node, |file| {
-            file.impositions_answered += 1;
-            (file.imposer, file.imposed_at) = (Some(thread), Some(Instant::now()));
+            file.forced_updates_answered += 1;
+            (file.forcing_thread, file.forced_at) = (Some(thread), Some(Instant::now()));
         });
-        self.imposed.notify_all();
+        self.update_forced.notify_all();
         outcome
     }
 
@@ -334,7 +340,7 @@ impl Files {
         thread: u32,
         fetch: impl FnOnce() -> Result<Attributes>,
     ) -> Result<Attributes> {
-        let Some(before) = self.after_imposition(node) else { return fetch() };
+        let Some(before) = self.after_forced_update(node) else { return fetch() };
         let asked = Instant::now();
         let attributes = fetch()?;
         let size = attributes.size;
@@ -345,15 +351,19 @@ impl Files {
         let now = self.get(node).unwrap_or_else(|| before.clone());
         let least = before.least.max(now.least).min(now.least_before_growth.unwrap_or(u64::MAX));
         if least < size || now.sizes.may_lag() {
-            before.imposer.filter(|&imposer| imposer != thread).into_iter().for_each(caller::await_progress);
+            before
+                .forcing_thread
+                .filter(|&forcing_thread| forcing_thread != thread)
+                .into_iter()
+                .for_each(caller::await_progress);
             self.device.raise_size(node, size);
             // The kernel would have done this on seeing the file grow: its last page ends in zeros.
             if size >= now.latest {
                 self.drop_nodes_pages(node);
             }
             self.change(node, |file| {
-                if file.falls == before.falls && file.impositions_begun == before.impositions_answered {
-                    (file.least, file.imposer) = (file.least.max(size), None);
+                if file.falls == before.falls && file.forced_updates_begun == before.forced_updates_answered {
+                    (file.least, file.forcing_thread) = (file.least.max(size), None);
                     file.least_before_growth.take_if(|_| file.least == size);
                 }
             });
@@ -367,11 +377,11 @@ impl Files {
     }
 
     /// A call that is imposing a size now may have chosen it long ago. Later ones cannot, so they are not waited for.
-    fn after_imposition(&self, node: u64) -> Option<Remembered> {
+    fn after_forced_update(&self, node: u64) -> Option<Remembered> {
         let mut table = self.table.lock();
-        let begun = table.get(&node)?.impositions_begun;
-        self.imposed.wait_while(&mut table, |table| {
-            table.get(&node).is_some_and(|it| it.impositions_answered < begun)
+        let begun = table.get(&node)?.forced_updates_begun;
+        self.update_forced.wait_while(&mut table, |table| {
+            table.get(&node).is_some_and(|it| it.forced_updates_answered < begun)
         });
         table.get(&node).cloned()
     }

@@ -31,7 +31,7 @@ use super::renamers::Renamers;
 const ALIAS_BIT: u64 = 1 << 47;
 const _: () = assert!(Era::NUMBERS_END <= ALIAS_BIT);
 /// Each lookup checks all of a node's places. Further hard links get another node.
-const PLACES_MAX: usize = 16;
+const MAX_PLACES: usize = 16;
 
 /// A name in a directory, as the kernel knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -74,7 +74,7 @@ impl Known {
     }
 
     fn has_room_for(&self, place: &Place) -> bool {
-        self.places.len() < PLACES_MAX || self.places.contains(place)
+        self.places.len() < MAX_PLACES || self.places.contains(place)
     }
 
     fn may_be_shown_at(&self, place: &Place, verified: &[u64]) -> bool {

@@ -5,10 +5,10 @@
 
 use crate::fuse::caller;
 
-const THREADS_MAX: usize = 256;
+const MAX_THREADS: usize = 256;
 
 /// Each thread, with the name under which it found the directory. `None` stands for any thread: it is used for those
-/// outside the mount's PID namespace, which look alike, and for those beyond `THREADS_MAX`.
+/// outside the mount's PID namespace, which look alike, and for those beyond `MAX_THREADS`.
 #[derive(Default)]
 pub struct Renamers(Vec<(Option<u32>, Box<[u8]>)>);
 
@@ -16,7 +16,7 @@ impl Renamers {
     /// Call only if [`Self::may_be_moving_to`] is false, so that a thread has one name at most.
     pub fn note_lookup(&mut self, thread: u32, name: &[u8]) {
         if self.names_found_by(thread).next().is_none() {
-            let can_be_told_apart = !caller::is_in_other_namespace(thread) && self.0.len() < THREADS_MAX;
+            let can_be_told_apart = !caller::is_in_other_namespace(thread) && self.0.len() < MAX_THREADS;
             self.0.push((can_be_told_apart.then_some(thread), name.into()));
         }
     }

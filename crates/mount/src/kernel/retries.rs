@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 /// How long a repeated `open` is expected. It may also never come, if its lookup fails.
-const LONGEST_RETRY: Duration = Duration::from_secs(60);
+const MAX_RETRY: Duration = Duration::from_secs(60);
 /// FUSE gives this ID to every thread outside the mount's PID namespace.
 const ANY_HIDDEN_THREAD: u32 = 0;
 
@@ -36,7 +36,7 @@ impl Retries {
     /// theirs counts as having come only when it names the expected node.
     pub fn take(&self, thread: u32, node: u64) -> bool {
         let mut retries = self.0.lock();
-        retries.retain(|retry| retry.since.elapsed() < LONGEST_RETRY);
+        retries.retain(|retry| retry.since.elapsed() < MAX_RETRY);
         let may_be_repeated = retries.iter().any(|retry| retry.thread == thread);
         let is_this_call = |retry: &Retry| {
             retry.thread == thread && (thread != ANY_HIDDEN_THREAD || retry.expected_node == Some(node))

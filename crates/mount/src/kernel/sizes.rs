@@ -18,9 +18,9 @@ use std::time::Instant;
 use catena_client::Handle;
 
 /// Beyond this many, the lowest kept sizes are merged with all that lies between them.
-const MOST_KEPT_RANGES: usize = 4096;
+const MAX_KEPT_RANGES: usize = 4096;
 /// Linux shortens any longer write to this.
-const MOST_CALL_BYTES: u64 = 2 << 30;
+const MAX_CALL_BYTES: u64 = 2 << 30;
 
 /// The kernel zeroes its size once in FUSE's `open`, and once more in the truncate that follows.
 const ZEROINGS_IN_OPEN: u8 = 2;
@@ -108,16 +108,16 @@ impl Sizes {
     }
 
     /// If `write` may be all or part of an append, returns the size that the file must have for it to be harmless.
-    /// Every request but the last of a call has at least `least_part_bytes`.
-    pub fn check_write(&mut self, write: &Range<u64>, least_part_bytes: u64) -> Option<u64> {
-        let ends_call = write.end - write.start < least_part_bytes;
+    /// Every request but the last of a call has at least `min_part_bytes`.
+    pub fn check_write(&mut self, write: &Range<u64>, min_part_bytes: u64) -> Option<u64> {
+        let ends_call = write.end - write.start < min_part_bytes;
         // A retry, or a second last part, shows that the earlier call has ended.
         let is_over =
             |earlier: &mut Unexplained| earlier.offset == write.start || (earlier.ends_call && ends_call);
         if let Some(earlier) = self.unexplained.take_if(is_over) {
             self.lowest = self.lowest.max(earlier.raised_to);
         }
-        let later_parts = self.lowest + least_part_bytes..self.highest + MOST_CALL_BYTES;
+        let later_parts = self.lowest + min_part_bytes..self.highest + MAX_CALL_BYTES;
         if self.may_have_been(write.start) {
             Some(write.start)
         } else {
@@ -239,9 +239,9 @@ impl Sizes {
     }
 
     fn make_room(&mut self) {
-        if self.kept.len() > MOST_KEPT_RANGES {
+        if self.kept.len() > MAX_KEPT_RANGES {
             let kept = Arc::make_mut(&mut self.kept);
-            let merged = MOST_KEPT_RANGES / 8;
+            let merged = MAX_KEPT_RANGES / 8;
             kept[merged].start = kept[0].start;
             kept.drain(..merged);
         }
@@ -312,9 +312,9 @@ mod tests {
     #[test]
     fn no_size_is_forgotten_for_lack_of_room_and_each_can_still_be_ruled_out() {
         let mut sizes = Sizes::only(0);
-        let heard = (1..3 * MOST_KEPT_RANGES as u64).map(|step| step * 10);
+        let heard = (1..3 * MAX_KEPT_RANGES as u64).map(|step| step * 10);
         heard.clone().for_each(|size| sizes.hear(size, Instant::now()));
-        assert!(sizes.kept.len() <= MOST_KEPT_RANGES && heard.clone().all(|size| sizes.may_have_been(size)));
+        assert!(sizes.kept.len() <= MAX_KEPT_RANGES && heard.clone().all(|size| sizes.may_have_been(size)));
         sizes.rule_out(50);
         assert_eq!([40, 50, 60].map(|size| sizes.may_have_been(size)), [true, false, true]);
     }

@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 
 use crate::fuse::ReadAheadSetting;
 
-const NARROWEST_BYTES: u64 = 16 << 10;
+const MIN_WINDOW_BYTES: u64 = 16 << 10;
 const USUAL_BYTES: u64 = 128 << 10;
 const WIDE_BYTES: u64 = 256 << 10;
 /// A run wastes up to two windows at its ends, so only runs of this length get the wide one.
 const LONG_RUN_BYTES: u64 = 8 * WIDE_BYTES;
 /// Bounds the weight of one scan of a whole file.
-const MEAN_RUN_BYTES_MAX: u64 = 4 * LONG_RUN_BYTES;
+const MAX_MEAN_RUN_BYTES: u64 = 4 * LONG_RUN_BYTES;
 const RECENT_RUNS: usize = 32;
 const CONVINCING_RUNS: u64 = 16;
 /// How long the setting is not narrowed after an `open`, whose caller has yet to wake and copy it.
@@ -58,7 +58,7 @@ impl Faults {
         if let Some(position) = self.recent.iter().rposition(is_near) {
             self.recent.remove(position);
             self.further_bytes =
-                (self.further_bytes + (read.end - read.start)).min(self.runs * MEAN_RUN_BYTES_MAX);
+                (self.further_bytes + (read.end - read.start)).min(self.runs * MAX_MEAN_RUN_BYTES);
         } else {
             self.runs += 1;
         }
@@ -75,7 +75,7 @@ impl Faults {
     fn window(&self) -> Option<u64> {
         match self.further_bytes.checked_div(self.runs)? {
             LONG_RUN_BYTES.. => Some(WIDE_BYTES),
-            mean => Some(mean.next_power_of_two().max(NARROWEST_BYTES))
+            mean => Some(mean.next_power_of_two().max(MIN_WINDOW_BYTES))
                 .filter(|&window| window < USUAL_BYTES && self.runs >= CONVINCING_RUNS),
         }
     }
@@ -145,6 +145,6 @@ mod tests {
     fn the_window_follows_the_size_of_the_samples() {
         let mut faults = Faults::default();
         let windows = [2 << 10, 4 << 20, 512 << 10, 2 << 10].map(|bytes| window_after(&mut faults, bytes));
-        assert_eq!(windows, [Some(NARROWEST_BYTES), Some(WIDE_BYTES), None, Some(NARROWEST_BYTES)]);
+        assert_eq!(windows, [Some(MIN_WINDOW_BYTES), Some(WIDE_BYTES), None, Some(MIN_WINDOW_BYTES)]);
     }
 }

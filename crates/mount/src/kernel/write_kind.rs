@@ -4,7 +4,7 @@
 //! it mark `RWF_NOAPPEND`. A write that may be an append is refused if it would replace data, unless the caller's own
 //! request is found in `/proc` and settles the matter. So a failure here can cost a retry, but never data.
 
-use catena_client::Meaning;
+use catena_client::WriteKind;
 
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::asked::{AskedWrite, CallerMemory};
@@ -24,7 +24,7 @@ impl Received<'_> {
     ///
     /// Any other caller may be in `execve` or `exit` by now, waiting for this very write with a lock that `/proc` needs.
     /// So the thread that must answer the write never inspects such a caller itself.
-    pub fn meaning(self, caller_waits: bool) -> Meaning {
+    pub fn write_kind(self, caller_waits: bool) -> WriteKind {
         let Self { header, request, .. } = self;
         let found = if caller_waits || caller::is_in_other_namespace(header.pid) {
             self.ask_caller()
@@ -32,18 +32,20 @@ impl Received<'_> {
             let bytes = self.bytes.to_vec();
             with_deadline(move || Received { header, request, bytes: &bytes }.ask_caller()).flatten()
         };
-        found.unwrap_or(if self.has_o_append() { Meaning::Append } else { Meaning::Unknown })
+        found.unwrap_or(if self.has_o_append() { WriteKind::Append } else { WriteKind::Unknown })
     }
 
     pub fn has_o_append(self) -> bool {
         self.request.flags & libc::O_APPEND != 0
     }
 
-    fn ask_caller(self) -> Option<Meaning> {
+    fn ask_caller(self) -> Option<WriteKind> {
         let (thread, call) = (self.header.pid, caller::system_call(self.header.pid)?);
         let memory = CallerMemory::new(thread);
         match call {
-            SystemCall::Write(asked) if let Some(meaning) = self.judge_call(&memory, asked) => Some(meaning),
+            SystemCall::Write(asked) if let Some(write_kind) = self.judge_call(&memory, asked) => {
+                Some(write_kind)
+            }
             _ if self.has_o_append() => None,
             SystemCall::IoSubmit { list_address, count } => {
                 self.judge_queue(&memory, &memory.submitted(list_address, count).ok()?)
@@ -53,25 +55,25 @@ impl Received<'_> {
     }
 
     /// The thread is in a synchronous write. This request may still be an asynchronous one that it made earlier.
-    fn judge_call(self, memory: &CallerMemory, asked: AskedWrite) -> Option<Meaning> {
+    fn judge_call(self, memory: &CallerMemory, asked: AskedWrite) -> Option<WriteKind> {
         let thread = self.header.pid;
         if self.has_o_append() && asked.flags & libc::RWF_NOAPPEND == 0 {
-            return Some(Meaning::Append);
+            return Some(WriteKind::Append);
         }
         let position = caller::position_in(thread, asked.descriptor?, self.header.node)?;
         let length = memory.length(&asked).filter(|_| !caller::works_for_ring(thread))?;
         if is_append(&asked) {
             // The kernel sends the parts of a long call one after the other.
             let fits = length > self.bytes.len() as u64 || memory.holds(&asked, 0, self.bytes);
-            return fits.then_some(Meaning::Append);
+            return fits.then_some(WriteKind::Append);
         }
         let skipped = self.request.offset.checked_sub(asked.offset.unwrap_or(position))?;
-        (skipped < length).then_some(Meaning::Offset)
+        (skipped < length).then_some(WriteKind::Offset)
     }
 
     /// A ring's entry can outlast its write or be reused before it, so only one with the very same bytes counts. The
     /// parts of a long append come in any order, so none of them can be put at the end.
-    fn judge_queue(self, memory: &CallerMemory, queue: &[AskedWrite]) -> Option<Meaning> {
+    fn judge_queue(self, memory: &CallerMemory, queue: &[AskedWrite]) -> Option<WriteKind> {
         let fits = |asked: &AskedWrite| {
             let skipped = match asked.offset {
                 Some(start) if !is_append(asked) => self.request.offset.checked_sub(start),
@@ -82,8 +84,8 @@ impl Received<'_> {
         };
         let any_fits = |appends| queue.iter().any(|asked| is_append(asked) == appends && fits(asked));
         match (any_fits(true), any_fits(false)) {
-            (true, false) => Some(Meaning::Append),
-            (false, true) => Some(Meaning::Offset),
+            (true, false) => Some(WriteKind::Append),
+            (false, true) => Some(WriteKind::Offset),
             _ => None,
         }
     }

@@ -24,7 +24,7 @@ struct State {
 struct Waiter {
     bytes: usize,
     is_served: AtomicBool,
-    turn: Condvar,
+    wake: Condvar,
 }
 
 impl State {
@@ -34,7 +34,7 @@ impl State {
         while let Some(waiter) = self.queue.pop_front_if(|first| first.bytes <= self.free) {
             self.free -= waiter.bytes;
             waiter.is_served.store(true, Relaxed);
-            waiter.turn.notify_one();
+            waiter.wake.notify_one();
         }
     }
 }
@@ -63,7 +63,7 @@ impl Budget {
         if let Some(share) = self.try_take(bytes) {
             return Ok(share);
         }
-        let waiter = Arc::new(Waiter { bytes, is_served: false.into(), turn: Condvar::new() });
+        let waiter = Arc::new(Waiter { bytes, is_served: false.into(), wake: Condvar::new() });
         let mut state = self.0.lock();
         state.queue.push_back(waiter.clone());
         state.serve_queue();
@@ -74,7 +74,7 @@ impl Budget {
                 state.serve_queue();
                 return Err(error);
             }
-            waiter.turn.wait_for(&mut state, LOOK_INTERVAL);
+            waiter.wake.wait_for(&mut state, LOOK_INTERVAL);
         }
         Ok(self.share(&mut state, bytes))
     }

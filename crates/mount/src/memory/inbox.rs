@@ -2,25 +2,25 @@
 //!
 //! Each must have room for the largest write, but costs memory only as far as it has been touched.
 //! Touching fresh memory is slow, so they are kept, and the last one used is the next. One that holds whole chunks
-//! goes to the client as a gift, and comes back when they have been sent.
+//! goes to the client as a zero-copy buffer, and comes back when they have been sent.
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_client::Gift;
+use catena_client::ZeroCopyBuffer;
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 
 use crate::fuse::abi::{InHeader, TransferIn};
-use crate::fuse::{MOST_DATA_BYTES, MOST_REQUEST_BYTES};
+use crate::fuse::{MAX_DATA_BYTES, MAX_REQUEST_BYTES};
 
 const HEADER_BYTES: usize = size_of::<InHeader>() + size_of::<TransferIn>();
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Inboxes {
-    most_spare_bytes: usize,
+    max_spare_bytes: usize,
     spare: Mutex<Vec<Region>>,
 }
 
@@ -35,15 +35,15 @@ struct Region {
 
 impl Region {
     fn new() -> Result<Self> {
-        let map = MmapMut::map_anon(MOST_REQUEST_BYTES + HUGE_PAGE_BYTES).map_err(|_| Errno::NOMEM)?;
+        let map = MmapMut::map_anon(MAX_REQUEST_BYTES + HUGE_PAGE_BYTES).map_err(|_| Errno::NOMEM)?;
         let address = map.as_ptr().addr();
         let start = (address + HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES) - address;
-        let _ = map.advise_range(Advice::HugePage, start, MOST_DATA_BYTES);
+        let _ = map.advise_range(Advice::HugePage, start, MAX_DATA_BYTES);
         Ok(Self { map, start, resident_bytes: HUGE_PAGE_BYTES })
     }
 
     fn request(&self) -> Range<usize> {
-        self.start - HEADER_BYTES..self.start - HEADER_BYTES + MOST_REQUEST_BYTES
+        self.start - HEADER_BYTES..self.start - HEADER_BYTES + MAX_REQUEST_BYTES
     }
 }
 
@@ -54,8 +54,8 @@ pub struct Inbox {
 }
 
 impl Inboxes {
-    pub fn new(most_spare_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { most_spare_bytes, spare: Mutex::default() })
+    pub fn new(max_spare_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { max_spare_bytes, spare: Mutex::default() })
     }
 
     pub fn take(self: &Arc<Self>) -> Result<Inbox> {
@@ -95,8 +95,8 @@ impl Inbox {
     }
 
     /// The first `length` bytes. They keep the inbox from its pool.
-    pub fn give(self, length: usize) -> Gift {
-        Gift { memory_bytes: self.resident_bytes(), bytes: Bytes::from_owner(self).slice(..length) }
+    pub fn give(self, length: usize) -> ZeroCopyBuffer {
+        ZeroCopyBuffer { memory_bytes: self.resident_bytes(), bytes: Bytes::from_owner(self).slice(..length) }
     }
 
     fn region(&self) -> &Region {
@@ -133,7 +133,7 @@ impl Drop for Inbox {
     fn drop(&mut self) {
         let mut spare = self.pool.spare.lock();
         let kept: usize = spare.iter().map(|region| region.resident_bytes).sum();
-        if kept + self.resident_bytes() <= self.pool.most_spare_bytes {
+        if kept + self.resident_bytes() <= self.pool.max_spare_bytes {
             spare.extend(self.region.take());
         }
     }

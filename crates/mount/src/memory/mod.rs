@@ -18,7 +18,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_client::Gift;
+use catena_client::ZeroCopyBuffer;
 use rustix::io::{Errno, Result};
 
 use self::budget::{Budget, Share};
@@ -31,7 +31,7 @@ const SMALL_BYTES: usize = 68 << 10;
 const SPARE_INBOX_BYTES: usize = 64 << 20;
 const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
 /// Enough for the longest read and the longest write.
-pub const LEAST_MIB: u32 = 48;
+pub const MIN_MIB: u32 = 48;
 
 pub struct Memory {
     pub inboxes: Arc<Inboxes>,
@@ -43,15 +43,15 @@ pub struct Memory {
 /// A request that has been received.
 pub enum Held<'memory> {
     Copied(Vec<u8>),
-    InPlace { gift: Gift, _share: Share<'memory> },
+    InPlace { zero_copy: ZeroCopyBuffer, _share: Share<'memory> },
     Spilled { file: File, length: usize },
 }
 
 impl Memory {
-    /// Reads and writes each get half of `bytes`. The client may keep `gift_bytes` of what writes arrive in.
-    pub fn new(bytes: usize, gift_bytes: usize) -> Self {
+    /// Reads and writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
+    pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
-            inboxes: Inboxes::new(gift_bytes.saturating_add(SPARE_INBOX_BYTES)),
+            inboxes: Inboxes::new(zero_copy_bytes.saturating_add(SPARE_INBOX_BYTES)),
             reads: Budget::new(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             writes: Budget::new(bytes / 2),
@@ -78,7 +78,7 @@ impl Memory {
                 }
             },
         };
-        Held::InPlace { gift: inbox.give(length), _share }
+        Held::InPlace { zero_copy: inbox.give(length), _share }
     }
 
     /// Gives `serve` the request's bytes, once there is room for them.
@@ -86,11 +86,11 @@ impl Memory {
         &self,
         held: Held,
         call: &mut Call,
-        serve: impl FnOnce(&[u8], Option<&Gift>, &mut Call) -> Result<T>,
+        serve: impl FnOnce(&[u8], Option<&ZeroCopyBuffer>, &mut Call) -> Result<T>,
     ) -> Result<T> {
         match held {
             Held::Copied(bytes) => serve(&bytes, None, call),
-            Held::InPlace { ref gift, .. } => serve(&gift.bytes, Some(gift), call),
+            Held::InPlace { ref zero_copy, .. } => serve(&zero_copy.bytes, Some(zero_copy), call),
             Held::Spilled { file, length } => {
                 let _share = self.writes.take(Inbox::resident_for(length), |_| heed(call))?;
                 let mut inbox = self.inboxes.take()?;
@@ -98,8 +98,8 @@ impl Memory {
                 inbox.shrink_to(length);
                 file.read_exact_at(&mut inbox[..length], 0).map_err(|_| Errno::IO)?;
                 drop(file);
-                let gift = inbox.give(length);
-                serve(&gift.bytes, Some(&gift), call)
+                let zero_copy = inbox.give(length);
+                serve(&zero_copy.bytes, Some(&zero_copy), call)
             }
         }
     }
@@ -168,7 +168,7 @@ mod tests {
 
     use super::*;
     use crate::calls::Calls;
-    use crate::fuse::MOST_DATA_BYTES;
+    use crate::fuse::MAX_DATA_BYTES;
     use crate::fuse::abi::InHeader;
 
     const BUDGET_BYTES: usize = 128 << 20;
@@ -183,15 +183,16 @@ mod tests {
         let writes: Vec<Held> = (0..12)
             .map(|number| {
                 let mut inbox = memory.inboxes.take().unwrap();
-                inbox[..MOST_DATA_BYTES].fill(number);
-                memory.hold(inbox, MOST_DATA_BYTES)
+                inbox[..MAX_DATA_BYTES].fill(number);
+                memory.hold(inbox, MAX_DATA_BYTES)
             })
             .collect();
         let in_memory = writes.iter().filter(|held| matches!(held, Held::InPlace { .. })).count();
-        assert_eq!(in_memory, BUDGET_BYTES / MOST_DATA_BYTES);
+        assert_eq!(in_memory, BUDGET_BYTES / MAX_DATA_BYTES);
         for (number, held) in (0..).zip(writes) {
-            let whole =
-                |bytes: &[u8], _: Option<&Gift>, _: &mut Call| Ok(bytes == vec![number; MOST_DATA_BYTES]);
+            let whole = |bytes: &[u8], _: Option<&ZeroCopyBuffer>, _: &mut Call| {
+                Ok(bytes == vec![number; MAX_DATA_BYTES])
+            };
             assert_eq!(memory.open(held, &mut begin(&calls, 0), whole), Ok(true));
         }
     }
@@ -200,11 +201,11 @@ mod tests {
     fn stalled_reads_make_way_and_finish_later() {
         let (memory, calls) = (Memory::new(2 * BUDGET_BYTES, 0), Calls::default());
         let (stalled, started) = (AtomicBool::new(true), AtomicUsize::new(0));
-        let fill_the_budget = BUDGET_BYTES / MOST_DATA_BYTES;
+        let fill_the_budget = BUDGET_BYTES / MAX_DATA_BYTES;
         let stalled_read = |unique| {
             let mut call = begin(&calls, unique);
             let (first_attempt, tried) = (call.interrupt.clone(), AtomicBool::new(false));
-            let filled = memory.read(MOST_DATA_BYTES, &mut call, || {
+            let filled = memory.read(MAX_DATA_BYTES, &mut call, || {
                 let again = tried.swap(true, SeqCst);
                 started.fetch_add(1, SeqCst);
                 while stalled.load(SeqCst) {
@@ -224,7 +225,7 @@ mod tests {
             while started.load(SeqCst) < fill_the_budget {
                 std::thread::sleep(Duration::from_millis(5));
             }
-            assert!(memory.read(MOST_DATA_BYTES, &mut begin(&calls, 99), || Ok(Vec::new())).is_ok());
+            assert!(memory.read(MAX_DATA_BYTES, &mut begin(&calls, 99), || Ok(Vec::new())).is_ok());
             stalled.store(false, SeqCst);
         });
     }

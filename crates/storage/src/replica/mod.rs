@@ -3,12 +3,17 @@
 //! Grants are left at the door rather than delivered, because the lock may be held by a thread that waits
 //! for the drive. Every step collects them first, so a lease is handed back once it has been left there.
 
+mod forward;
+pub(crate) mod inline_work;
+pub(crate) mod peer_data;
+pub(crate) mod peers;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use catena_chain::{Action, Envelope, Event, Index, Message, Replica, Scope, Ticket};
+use catena_chain::{Action, CopyScope, Envelope, Event, Index, Message, Replica, Ticket};
 use catena_chunks::{Class, Error, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
@@ -16,10 +21,10 @@ use catena_types::{
 };
 use parking_lot::{Mutex, MutexGuard};
 
+use self::forward::Forward;
+use self::inline_work::InlineWork;
+use self::peer_data::Origin;
 use crate::budget::Budget;
-use crate::errands::Errands;
-use crate::forward::Forward;
-use crate::parcel::Origin;
 use crate::target::{Target, names};
 
 pub enum Answer {
@@ -29,49 +34,49 @@ pub enum Answer {
 }
 
 /// It waits for the drive, and returns the event that tells the replica.
-pub trait DiskWork: FnOnce(&Slot) -> Result<Event, Error> + Send + 'static {}
+pub trait DiskWork: FnOnce(&ReplicaHandle) -> Result<Event, Error> + Send + 'static {}
 
-impl<Work: FnOnce(&Slot) -> Result<Event, Error> + Send + 'static> DiskWork for Work {}
+impl<Work: FnOnce(&ReplicaHandle) -> Result<Event, Error> + Send + 'static> DiskWork for Work {}
 
-pub struct Slot {
+pub struct ReplicaHandle {
     pub target: Arc<Target>,
     pub id: ChainId,
     /// This chain's share of the head's budget, so that a stuck chain leaves room for the others.
     pub budget: Budget,
-    /// Readers that find corruption take turns to mend it.
-    pub repair_turn: Mutex<()>,
-    door: Mutex<Door>,
-    room: Mutex<Room>,
+    /// Readers that find corruption take turns to repair it.
+    pub repair_lock: Mutex<()>,
+    mailbox: Mutex<Mailbox>,
+    state: Mutex<ReplicaState>,
     is_busy: AtomicBool,
     is_discarding: AtomicBool,
 }
 
 /// Never locked for long.
 #[derive(Default)]
-struct Door {
+struct Mailbox {
     chain: Arc<Chain>,
     lease_until: Moment,
     notes: Vec<ReplicaNote>,
 }
 
 #[derive(Default)]
-struct Room {
+struct ReplicaState {
     /// Absent while its data is being discarded.
     replica: Option<Replica>,
     last_ticket: u64,
     waiting: HashMap<Ticket, SyncSender<Answer>>,
 }
 
-impl Slot {
+impl ReplicaHandle {
     pub fn new(target: Arc<Target>, id: ChainId, budget_bytes: usize) -> Arc<Self> {
-        let room = Room { replica: Some(recover(&target, id)), ..Room::default() };
+        let state = ReplicaState { replica: Some(recover(&target, id)), ..ReplicaState::default() };
         Arc::new(Self {
             target,
             id,
             budget: Budget::for_clients(budget_bytes),
-            repair_turn: Mutex::default(),
-            door: Mutex::default(),
-            room: room.into(),
+            repair_lock: Mutex::default(),
+            mailbox: Mutex::default(),
+            state: state.into(),
             is_busy: AtomicBool::new(false),
             is_discarding: AtomicBool::new(false),
         })
@@ -79,26 +84,26 @@ impl Slot {
 
     /// The newest version that the manager has sent.
     pub fn chain(&self) -> Arc<Chain> {
-        self.door.lock().chain.clone()
+        self.mailbox.lock().chain.clone()
     }
 
     /// Whether it was news.
     pub fn offer_chain(&self, chain: &Chain) -> bool {
-        let mut door = self.door.lock();
-        let is_newer = chain.version > door.chain.version;
+        let mut mailbox = self.mailbox.lock();
+        let is_newer = chain.version > mailbox.chain.version;
         if is_newer {
-            door.chain = chain.clone().into();
+            mailbox.chain = chain.clone().into();
             self.is_busy.store(true, Relaxed);
         }
         is_newer
     }
 
     pub fn offer_lease(&self, until: Moment) {
-        self.door.lock().lease_until = until;
+        self.mailbox.lock().lease_until = until;
     }
 
     pub fn notes(&self) -> Vec<ReplicaNote> {
-        self.door.lock().notes.clone()
+        self.mailbox.lock().notes.clone()
     }
 
     /// Whether it needs ticks.
@@ -107,25 +112,25 @@ impl Slot {
     }
 
     pub fn step(self: &Arc<Self>, event: Event) {
-        self.step_with(&mut Errands::default(), event);
+        self.step_with(&mut InlineWork::default(), event);
     }
 
-    pub fn step_with(self: &Arc<Self>, errands: &mut Errands, event: Event) {
-        self.step_in(&mut self.enter(), errands, event);
+    pub fn step_with(self: &Arc<Self>, inline_work: &mut InlineWork, event: Event) {
+        self.step_in(&mut self.enter(), inline_work, event);
     }
 
     /// For the network's threads: takes a message in unless that could wait, and otherwise gives it back.
     pub fn step_at_once(self: &Arc<Self>, envelope: Envelope) -> Option<Envelope> {
-        let Some(mut room) = self.room.try_lock() else { return Some(envelope) };
+        let Some(mut state) = self.state.try_lock() else { return Some(envelope) };
         let is_quick = |replica: &Replica| {
             replica.chain().version == self.chain().version && replica.takes_from_memory(&envelope)
         };
-        if !room.replica.as_ref().is_some_and(is_quick) {
+        if !state.replica.as_ref().is_some_and(is_quick) {
             return Some(envelope);
         }
         self.step_in(
-            &mut room,
-            &mut Errands::default(),
+            &mut state,
+            &mut InlineWork::default(),
             Event::Peer { envelope, payload: Payload::default() },
         );
         None
@@ -133,40 +138,40 @@ impl Slot {
 
     /// Sets room aside for a write before the lock is taken. Growing a file can wait for the disk's journal,
     /// and under the lock that would hold up the chain's reads and the target's mail.
-    pub fn prepare(&self, chunk: ChunkId, patch: Patch, origin: Origin) -> Errands {
+    pub fn prepare(&self, chunk: ChunkId, patch: Patch, origin: Origin) -> InlineWork {
         let Target { meter, drive, .. } = &*self.target;
         // A stalled drive may hold every write up here, and must show as stalled all the same.
-        let room = meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok();
-        Errands::for_write(&self.target, patch, origin, room)
+        let reservation = meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok();
+        InlineWork::for_write(&self.target, patch, origin, reservation)
     }
 
     /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
     pub fn ask(
         self: &Arc<Self>,
-        errands: &mut Errands,
+        inline_work: &mut InlineWork,
         request: impl FnOnce(Ticket) -> Event,
     ) -> Receiver<Answer> {
         let (answer, answered) = sync_channel(1);
-        let mut room = self.enter();
-        room.last_ticket += 1;
-        let ticket = Ticket(room.last_ticket);
-        room.waiting.insert(ticket, answer);
-        self.step_in(&mut room, errands, request(ticket));
+        let mut state = self.enter();
+        state.last_ticket += 1;
+        let ticket = Ticket(state.last_ticket);
+        state.waiting.insert(ticket, answer);
+        self.step_in(&mut state, inline_work, request(ticket));
         answered
     }
 
     pub fn may_serve(self: &Arc<Self>, version: ChainVersion) -> Result<(), Refusal> {
-        let room = self.enter();
-        let replica = room.replica.as_ref().filter(|_| !self.target.has_failed());
+        let state = self.enter();
+        let replica = state.replica.as_ref().filter(|_| !self.target.has_failed());
         replica.ok_or(Refusal::Unavailable)?.may_serve(Moment::now(), version)
     }
 
     pub fn discard_soon(self: &Arc<Self>) {
         if !self.is_discarding.swap(true, Relaxed) {
-            let slot = self.clone();
+            let handle = self.clone();
             self.target.background_workers.run(move || {
-                slot.discard();
-                slot.is_discarding.store(false, Relaxed);
+                handle.discard();
+                handle.is_discarding.store(false, Relaxed);
             });
         }
     }
@@ -177,46 +182,47 @@ impl Slot {
             |replica: &mut Replica| replica.is_idle() && !names(replica.chain(), self.target.id);
         if self.enter().replica.take_if(is_unwanted).is_some() {
             self.target.check(self.target.drive.discard(self.id));
-            self.room.lock().replica = Some(recover(&self.target, self.id));
+            self.state.lock().replica = Some(recover(&self.target, self.id));
             self.step(Event::Tick);
         }
     }
 
     /// Takes the lock, and brings in what was left at the door.
-    fn enter(self: &Arc<Self>) -> MutexGuard<'_, Room> {
-        let mut room = self.room.lock();
+    fn enter(self: &Arc<Self>) -> MutexGuard<'_, ReplicaState> {
+        let mut state = self.state.lock();
         let (chain, until) = {
-            let door = self.door.lock();
-            (door.chain.clone(), door.lease_until)
+            let mailbox = self.mailbox.lock();
+            (mailbox.chain.clone(), mailbox.lease_until)
         };
         // The lease and the chain were read together, so the lease is for this version of the chain.
-        if room.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
-            self.step_in(&mut room, &mut Errands::default(), Event::Chain(Chain::clone(&chain)));
+        if state.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
+            self.step_in(&mut state, &mut InlineWork::default(), Event::Chain(Chain::clone(&chain)));
         }
-        self.step_in(&mut room, &mut Errands::default(), Event::Lease { until });
-        room
+        self.step_in(&mut state, &mut InlineWork::default(), Event::Lease { until });
+        state
     }
 
-    fn step_in(self: &Arc<Self>, room: &mut Room, errands: &mut Errands, event: Event) {
-        let Some(replica) = room.replica.as_mut().filter(|_| !self.target.has_failed()) else {
-            return room.waiting.clear();
+    fn step_in(self: &Arc<Self>, state: &mut ReplicaState, inline_work: &mut InlineWork, event: Event) {
+        let Some(replica) = state.replica.as_mut().filter(|_| !self.target.has_failed()) else {
+            return state.waiting.clear();
         };
         let only_the_lease = matches!(event, Event::Lease { .. });
-        let prepared = errands.room.take();
+        let prepared = inline_work.reservation.take();
         let mut index = DriveIndex { target: &self.target, chain: self.id, prepared, reserved: Vec::new() };
         let actions = replica.step(Moment::now(), &mut index, event);
         if self.target.has_failed() {
-            return room.waiting.clear();
+            return state.waiting.clear();
         }
         if !only_the_lease {
-            let mut door = self.door.lock();
-            door.notes = replica.notes();
-            self.is_busy.store(!replica.is_idle() || replica.chain().version < door.chain.version, Relaxed);
+            let mut mailbox = self.mailbox.lock();
+            mailbox.notes = replica.notes();
+            self.is_busy
+                .store(!replica.is_idle() || replica.chain().version < mailbox.chain.version, Relaxed);
         }
         for action in actions {
             if let Some((ticket, answer)) =
-                self.perform(replica.chain(), &mut index.reserved, errands, action)
-                && let Some(waiting) = room.waiting.remove(&ticket)
+                self.perform(replica.chain(), &mut index.reserved, inline_work, action)
+                && let Some(waiting) = state.waiting.remove(&ticket)
             {
                 let _ = waiting.try_send(answer);
             }
@@ -228,7 +234,7 @@ impl Slot {
         self: &Arc<Self>,
         chain: &Chain,
         reserved: &mut Vec<Reservation>,
-        errands: &mut Errands,
+        inline_work: &mut InlineWork,
         action: Action,
     ) -> Option<(Ticket, Answer)> {
         let target = &self.target;
@@ -248,11 +254,11 @@ impl Slot {
             }
             Action::Send { to, envelope, payload } => {
                 let hop = chain.write_path().take_while(|member| *member != to).count();
-                errands.forward(Forward::new(
+                inline_work.forward(Forward::new(
                     self,
                     to.address,
                     hop as u8,
-                    errands.origin,
+                    inline_work.origin,
                     envelope,
                     payload,
                 )?);
@@ -261,17 +267,16 @@ impl Slot {
                 self.send_copy(to.address, envelope, chunk, version, self.pin(chunk, version)?, urgent);
             }
             Action::Stage { chunk, state, patch, payload } => {
-                let class = errands.origin.class(patch.length);
+                let class = inline_work.origin.class(patch.length);
                 let reservation = reserved.remove(0).in_class(class);
-                let stage = move |slot: &Self| slot.stage(reservation, chunk, state, patch, &payload);
-                errands.stage(self, class, stage);
+                let stage = move |handle: &Self| handle.stage(reservation, chunk, state, patch, &payload);
+                inline_work.stage(self, class, stage);
             }
-            Action::Abort { chunk, version } => self.on_disk(Class::SmallWrite, move |slot: &Self| {
-                slot.target.drive.abort(slot.id, chunk, version).map(|()| Event::Aborted { chunk })
+            Action::Abort { chunk, version } => self.on_disk(Class::SmallWrite, move |handle: &Self| {
+                handle.target.drive.abort(handle.id, chunk, version).map(|()| Event::Aborted { chunk })
             }),
-            Action::Install { chunk, state, scope, payload } => {
-                self.on_disk(Class::Repair, move |slot: &Self| slot.install(chunk, state, &scope, &payload))
-            }
+            Action::Install { chunk, state, scope, payload } => self
+                .on_disk(Class::Repair, move |handle: &Self| handle.install(chunk, state, &scope, &payload)),
         }
         None
     }
@@ -281,8 +286,8 @@ impl Slot {
     }
 
     pub fn on_disk(self: &Arc<Self>, class: Class, work: impl DiskWork) {
-        let slot = self.clone();
-        self.target.disk_workers[class as usize].run(move || slot.work(work));
+        let handle = self.clone();
+        self.target.disk_workers[class as usize].run(move || handle.work(work));
     }
 
     pub fn work(self: &Arc<Self>, work: impl DiskWork) {
@@ -311,7 +316,7 @@ impl Slot {
         &self,
         chunk: ChunkId,
         state: Option<ChunkState>,
-        scope: &Scope,
+        scope: &CopyScope,
         payload: &Payload,
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
@@ -319,12 +324,12 @@ impl Slot {
         let _store = meter.store();
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
-            (Some(state), Scope::Whole { lost_blocks }) => {
+            (Some(state), CopyScope::Whole { lost_blocks }) => {
                 drive.install_with_losses(self.id, chunk, (state, payload), lost_blocks)
             }
-            (Some(state), Scope::Since(_)) => {
+            (Some(state), CopyScope::Since(_)) => {
                 let parts = scope.unpack(&state, payload);
-                drive.amend(self.id, chunk, state, &parts)
+                drive.install_delta(self.id, chunk, state, &parts)
             }
         };
         meter.count(|counters| counters.copied_bytes += payload.bytes().len() as u64);

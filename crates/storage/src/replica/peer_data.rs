@@ -28,7 +28,7 @@ impl Origin {
 
 /// Follows `Request::Peer` on a lane, and is followed by the bytes.
 #[derive(Serialize, Deserialize)]
-pub struct Parcel {
+pub struct PeerData {
     pub envelope: Envelope,
     pub hop: u8,
     pub is_background: bool,
@@ -38,7 +38,7 @@ pub struct Parcel {
     pub checksums: Vec<u32>,
 }
 
-impl Parcel {
+impl PeerData {
     pub fn new(envelope: Envelope, hop: u8, is_background: bool, payload: &Payload) -> Self {
         let (offset, length) = (payload.offset(), payload.bytes().len() as u32);
         Self {
@@ -54,6 +54,6 @@ impl Parcel {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Receipt {
+pub enum PeerAck {
     Received,
 }

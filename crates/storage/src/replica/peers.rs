@@ -1,7 +1,7 @@
 //! The chain protocol's messages between servers.
 //!
 //! Small ones go over a control connection. Those with bytes each take a lane to themselves until the
-//! receiver has given a receipt, so that none waits behind another that is waiting for memory.
+//! receiver has given an acknowledgement, so that none waits behind another that is waiting for memory.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -10,35 +10,35 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_chain::{Envelope, Event, Message, Scope};
+use catena_chain::{CopyScope, Envelope, Event, Message};
 use catena_chunks::{Error, Pinned};
 use catena_types::{CHUNK_BYTES, ChainVersion, ChunkId, Payload, Version};
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use super::ReplicaHandle;
+use super::forward::{Forward, SendGuard, SendKey};
+use super::inline_work::InlineWork;
+use super::peer_data::{PeerAck, PeerData};
 use crate::budget::{self, COPY_HOP};
 use crate::congestion::Congestion;
-use crate::errands::Errands;
-use crate::forward::{Forward, Shipment, UnderWay};
-use crate::link_turns::Turn;
-use crate::parcel::{Parcel, Receipt};
-use crate::repair::Salvage;
+use crate::link_permits::LinkPermit;
 use crate::retransmissions::Retransmissions;
 use crate::server::Server;
-use crate::slot::Slot;
+use crate::target::repair::Salvage;
 use crate::workers::Workers;
 
 /// Each waits on one lane. Fewer than there are budgeted writes would let hops wait for each other.
 const SENDER_THREADS: usize = 8192;
-/// A parcel that is moving, however slowly, is never given up.
-const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
+/// A data message that is moving, however slowly, is never given up.
+const MAX_STANDSTILL: Duration = Duration::from_secs(15);
 /// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
-const PATIENCE: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_millis(50);
 /// The manager is told of a transfer that has taken this long, and for as long again after it was last seen waiting.
 const LATE_AFTER: Duration = Duration::from_millis(500);
-/// A successor's receipt is usually one hop behind our own sync. It is not worth holding a lane for longer.
-const RECEIPT_WAIT: Duration = Duration::from_millis(1);
+/// A successor's acknowledgement is usually one hop behind our own sync. It is not worth holding a lane for longer.
+const ACK_WAIT: Duration = Duration::from_millis(1);
 
 pub struct ChainService;
 
@@ -55,11 +55,11 @@ impl Handler<ChainService> for Server {
 
     fn message(&self, peer: Peer, envelope: Envelope) {
         if peer.role == Role::Server
-            && let Some(slot) = self.find(envelope.to, envelope.chain, envelope.version)
+            && let Some(handle) = self.find(envelope.to, envelope.chain, envelope.version)
         {
-            slot.show_life(&envelope);
-            if let Some(envelope) = slot.step_at_once(envelope) {
-                slot.target.clone().post(slot, envelope);
+            handle.send_keepalive(&envelope);
+            if let Some(envelope) = handle.step_at_once(envelope) {
+                handle.target.clone().post(handle, envelope);
             }
         }
     }
@@ -71,7 +71,7 @@ pub struct Peers {
     endpoint: Endpoint,
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
     pub senders: Workers,
-    pub under_way: Mutex<HashSet<Shipment>>,
+    pub under_way: Mutex<HashSet<SendKey>>,
     pub retransmissions: Retransmissions,
     /// When a transfer to each server was last found to be late.
     late: Mutex<HashMap<SocketAddr, Instant>>,
@@ -110,10 +110,10 @@ impl Peers {
     }
 }
 
-impl Slot {
+impl ReplicaHandle {
     /// A neighbour whose probes go unanswered is reported as cut off. So that a slow disk or a busy processor
     /// cannot be taken for that, a probe gets a first answer here, ahead of the target's mail.
-    fn show_life(&self, envelope: &Envelope) {
+    fn send_keepalive(&self, envelope: &Envelope) {
         if matches!(envelope.message, Message::Probe { .. })
             && !self.target.is_hung()
             && let Some(asker) = self.chain().members.iter().find(|member| member.target == envelope.from)
@@ -137,17 +137,17 @@ impl Slot {
         let is_background = !urgent && self.chain().takes_writes();
         let workers =
             if is_background { &self.target.background_workers } else { &self.target.peers.senders };
-        let Some(under_way) = UnderWay::new(self, &envelope, version, is_background) else { return };
+        let Some(under_way) = SendGuard::new(self, &envelope, version, is_background) else { return };
         workers.run(move || {
-            let slot = under_way.slot.clone();
-            let turn = is_background.then(|| slot.target.yield_to_clients());
-            if slot.chain().version != envelope.version {
+            let handle = under_way.handle.clone();
+            let permit = is_background.then(|| handle.target.yield_to_clients());
+            if handle.chain().version != envelope.version {
                 return;
             }
-            let Some(payload) = slot.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
-            drop(turn);
-            let parcel = Parcel::new(envelope, COPY_HOP, is_background, &payload);
-            Forward::ship_copy(under_way, to, parcel, payload);
+            let Some(payload) = handle.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
+            drop(permit);
+            let peer_data = PeerData::new(envelope, COPY_HOP, is_background, &payload);
+            Forward::send_copy(under_way, to, peer_data, payload);
         });
     }
 
@@ -162,7 +162,7 @@ impl Slot {
         match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
             (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
                 let Salvage { payload, lost_blocks } = self.repair(chunk, version, pinned)?;
-                *scope = Scope::Whole { lost_blocks };
+                *scope = CopyScope::Whole { lost_blocks };
                 Some(payload)
             }
             (outcome, _) => self.target.check(outcome),
@@ -176,7 +176,7 @@ impl Slot {
         version: ChainVersion,
         headers: impl FnOnce(&mut Lane) -> io::Result<()>,
         payload: &Payload,
-        turn: Option<Turn<'_>>,
+        permit: Option<LinkPermit<'_>>,
     ) -> io::Result<R> {
         let (lanes, began) = (&self.target.peers.lanes, Instant::now());
         let mut lane = match lanes.take_idle(to) {
@@ -184,7 +184,7 @@ impl Slot {
             None => {
                 let opening = lanes.open(to)?;
                 loop {
-                    match opening.wait(Instant::now() + PATIENCE) {
+                    match opening.wait(Instant::now() + TIMEOUT) {
                         Some(outcome) => break outcome?,
                         None => self.check_still_wanted(version, began)?,
                     }
@@ -193,7 +193,7 @@ impl Slot {
             }
         };
         headers(&mut lane)?;
-        self.conclude(lane, payload.bytes(), version, turn)
+        self.conclude(lane, payload.bytes(), version, permit)
     }
 
     /// Sends what is left of an exchange, and waits for the reply.
@@ -202,7 +202,7 @@ impl Slot {
         mut lane: Lane,
         mut bytes: &[u8],
         version: ChainVersion,
-        turn: Option<Turn<'_>>,
+        permit: Option<LinkPermit<'_>>,
     ) -> io::Result<R> {
         let began = Instant::now();
         let mut progress = (0, began);
@@ -217,13 +217,13 @@ impl Slot {
             self.check_still_wanted(version, progress.1)
         };
         while !lane.try_lend(&mut bytes)? {
-            if !lane.writable_within(PATIENCE) {
+            if !lane.writable_within(TIMEOUT) {
                 check(&mut lane)?;
             }
         }
-        drop(turn);
+        drop(permit);
         loop {
-            if lane.readable_within(PATIENCE)
+            if lane.readable_within(TIMEOUT)
                 && let Some(reply) = lane.try_receive()?
             {
                 peers.retransmissions.count(to, &mut lane);
@@ -235,7 +235,7 @@ impl Slot {
     }
 
     fn check_still_wanted(&self, version: ChainVersion, last_progress: Instant) -> io::Result<()> {
-        let is_wanted = self.chain().version == version && last_progress.elapsed() < LONGEST_STANDSTILL;
+        let is_wanted = self.chain().version == version && last_progress.elapsed() < MAX_STANDSTILL;
         if is_wanted { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) }
     }
 }
@@ -249,18 +249,19 @@ fn read_end_to_end(pinned: &Pinned, ranges: &[Range<u32>]) -> Result<Payload, Er
         let blocks = pinned.read(range.clone())?;
         bytes.extend_from_slice(&blocks.bytes()[(range.start - blocks.offset()) as usize..][..range.len()]);
     }
-    Ok(Payload::seal(0, bytes.into()))
+    Ok(Payload::checksummed(0, bytes.into()))
 }
 
 impl Server {
-    /// Any error closes the lane, and the sender's next probe finds the parcel missing.
-    pub fn receive_parcel(&self, lane: &mut Lane) -> io::Result<()> {
-        let Parcel { envelope, hop, is_background, origin, offset, length, checksums } = lane.receive()?;
-        let slot = self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
-        let slot = slot.ok_or(io::ErrorKind::NotFound)?;
-        let share = slot.target.shares.for_write(hop, origin.class(length));
+    /// Any error closes the lane, and the sender's next probe finds the data message missing.
+    pub fn receive_peer_data(&self, lane: &mut Lane) -> io::Result<()> {
+        let PeerData { envelope, hop, is_background, origin, offset, length, checksums } = lane.receive()?;
+        let handle =
+            self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
+        let handle = handle.ok_or(io::ErrorKind::NotFound)?;
+        let share = handle.target.shares.for_write(hop, origin.class(length));
         let _admitted = self.admission.admit(share, &lane.peer()).ok_or(io::ErrorKind::ResourceBusy)?;
-        let budget = slot.target.budget(hop);
+        let budget = handle.target.budget(hop);
         let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
         let payload = budget::receive(
             lane,
@@ -271,16 +272,16 @@ impl Server {
             || (),
         )?
         .map_err(io::Error::other)?;
-        let turn = is_background.then(|| slot.target.yield_to_clients());
-        let mut errands = match &envelope.message {
-            Message::Stage(stage) => slot.prepare(stage.chunk, stage.patch, origin),
-            _ => Errands::default(),
+        let permit = is_background.then(|| handle.target.yield_to_clients());
+        let mut inline_work = match &envelope.message {
+            Message::Stage(stage) => handle.prepare(stage.chunk, stage.patch, origin),
+            _ => InlineWork::default(),
         };
-        slot.step_with(&mut errands, Event::Peer { envelope, payload });
-        drop(turn);
-        // The receipt frees the lane for the next parcel, so it waits until this thread is free too.
-        errands.run(&slot).into_iter().for_each(|transit| transit.finish_within(RECEIPT_WAIT));
-        lane.set_deadline(Instant::now() + LONGEST_STANDSTILL);
-        lane.send(&Receipt::Received)
+        handle.step_with(&mut inline_work, Event::Peer { envelope, payload });
+        drop(permit);
+        // The acknowledgement frees the lane for the next data message, so it waits until this thread is free too.
+        inline_work.run(&handle).into_iter().for_each(|in_flight| in_flight.finish_within(ACK_WAIT));
+        lane.set_deadline(Instant::now() + MAX_STANDSTILL);
+        lane.send(&PeerAck::Received)
     }
 }

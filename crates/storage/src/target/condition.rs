@@ -21,7 +21,7 @@ const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Damage {
     read_errors: u64,
-    mended: u64,
+    repaired: u64,
 }
 
 /// Remembers when the damage last grew.
@@ -55,9 +55,9 @@ impl LostChunks {
 impl Target {
     /// A sentence for the operator. It takes no lock that is held across disk I/O.
     pub fn warning(&self) -> Option<String> {
-        let full = self.drive.is_host_full().then(|| FULL.to_owned());
-        let damage = self.recent_damage().map(|Damage { read_errors, mended }| {
-            format!("{read_errors} reads failed with media errors, and {mended} repairs were made")
+        let full = self.drive.is_file_system_full().then(|| FULL.to_owned());
+        let damage = self.recent_damage().map(|Damage { read_errors, repaired }| {
+            format!("{read_errors} reads failed with media errors, and {repaired} repairs were made")
         });
         let lost = self.lost_chunks.any().then(|| LOST.to_owned());
         [full, damage, lost].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
@@ -80,11 +80,11 @@ impl Target {
 
     fn is_still_lost(&self, chain: ChainId, chunk: ChunkId) -> bool {
         let state = self.check(self.drive.state(chain, chunk)).flatten().filter(|state| state.length > 0);
-        let Some((slot, state)) = self.slot(chain).zip(state) else { return false };
+        let Some((handle, state)) = self.replica(chain).zip(state) else { return false };
         // The chunk is changing, so the next check decides.
-        let Some(pinned) = slot.pin(chunk, state.version) else { return true };
+        let Some(pinned) = handle.pin(chunk, state.version) else { return true };
         matches!(pinned.scrub(), Err(Error::Corrupt))
-            && slot.repair(chunk, state.version, &pinned).is_none_or(|it| !it.lost_blocks.is_empty())
+            && handle.repair(chunk, state.version, &pinned).is_none_or(|it| !it.lost_blocks.is_empty())
     }
 
     pub fn has_recent_read_errors(&self) -> bool {
@@ -94,7 +94,7 @@ impl Target {
     fn recent_damage(&self) -> Option<Damage> {
         let damage = Damage {
             read_errors: self.drive.read_errors(),
-            mended: self.meter.counters(&self.drive).repaired_chunks,
+            repaired: self.meter.counters(&self.drive).repaired_chunks,
         };
         let mut last = self.damage_clock.0.lock();
         if last.0 != damage {

@@ -2,15 +2,15 @@
 
 use catena_chunks::{Error, Pinned};
 use catena_types::{ChunkId, ChunkState, Refusal, checksum};
-use catena_wire::storage::{ChunkCopy, Condition, Inspection};
+use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 
-use crate::slot::Slot;
+use crate::replica::ReplicaHandle;
 
 const PAGE_CHUNKS: usize = 1024;
 /// Few enough for a busy drive to read them well within a lane's patience.
 const PAGE_CHUNKS_WITH_DATA: usize = 8;
 
-impl Slot {
+impl ReplicaHandle {
     /// A chunk that changes meanwhile may be left out.
     pub fn inspect(&self, after: Option<ChunkId>, reads_data: bool) -> Result<Inspection, Refusal> {
         let limit = if reads_data { PAGE_CHUNKS_WITH_DATA } else { PAGE_CHUNKS };
@@ -20,7 +20,7 @@ impl Slot {
         for (chunk, ChunkState { version, length, .. }) in page.iter().filter(|(_, state)| !state.deleted) {
             let Some(pinned) = self.pin(*chunk, *version) else { continue };
             let checksums = Vec::from_iter(pinned.checksums().into_iter().flat_map(u32::to_le_bytes));
-            let (digest, condition) = (checksum(&checksums), Condition::Sound);
+            let (digest, condition) = (checksum(&checksums), CopyCondition::Intact);
             let copy = ChunkCopy { chunk: *chunk, version: *version, length: *length, digest, condition };
             copies.push(if reads_data && *length > 0 { self.verify(copy, &pinned)? } else { copy });
         }
@@ -28,14 +28,15 @@ impl Slot {
     }
 
     fn verify(&self, copy: ChunkCopy, pinned: &Pinned) -> Result<ChunkCopy, Refusal> {
-        let turn = self.target.yield_to_clients();
+        let permit = self.target.yield_to_clients();
         let outcome = pinned.scrub();
-        drop(turn);
+        drop(permit);
         if !matches!(outcome, Err(Error::Corrupt)) {
             return self.target.check(outcome).map(|()| copy).ok_or(Refusal::Unavailable);
         }
         let salvage = self.repair(copy.chunk, copy.version, pinned).ok_or(Refusal::Unavailable)?;
-        let condition = if salvage.lost_blocks.is_empty() { Condition::Mended } else { Condition::Corrupt };
+        let condition =
+            if salvage.lost_blocks.is_empty() { CopyCondition::Repaired } else { CopyCondition::Corrupt };
         Ok(ChunkCopy { condition, ..copy })
     }
 }

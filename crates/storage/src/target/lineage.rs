@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::target::names;
 
-pub struct Witness {
+pub struct LineageGuard {
     target: TargetId,
     latest: Mutex<Seen>,
     /// Held across disk I/O, so never by the heartbeat.
@@ -24,9 +24,9 @@ struct Seen {
     are_chains_recorded: bool,
 }
 
-impl Witness {
+impl LineageGuard {
     pub fn new(drive: &Drive) -> Self {
-        let (lineage, held) = (drive.lineage(), drive.holdings());
+        let (lineage, held) = (drive.lineage(), drive.inventory());
         let is_relevant =
             |chain: &Chain| names(chain, drive.id()) || held.iter().any(|it| it.chain == chain.id);
         let chains = drive.chains().into_iter().filter(is_relevant).map(|chain| (chain.id, chain)).collect();
@@ -46,7 +46,7 @@ impl Witness {
     pub fn see(&self, grant: &Grant) {
         let mut latest = self.latest.lock();
         if grant.id.table > 0 {
-            latest.lineage = Some(Lineage { founding: grant.founding, revision: grant.id.table });
+            latest.lineage = Some(Lineage { lineage_id: grant.lineage_id, revision: grant.id.table });
         }
         for chain in &grant.chains {
             let known = latest.chains.get(&chain.id);

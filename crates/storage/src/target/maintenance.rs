@@ -1,4 +1,4 @@
-//! A target's slow chores: scrubbing for corruption that nobody has read yet, and dropping old tombstones.
+//! A target's slow tasks: scrubbing for corruption that nobody has read yet, and dropping old tombstones.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,23 +8,23 @@ use catena_chunks::{Error, ScrubPlace, Scrubbed};
 use catena_types::{ChainId, ChunkId, ChunkState, Version};
 use parking_lot::Mutex;
 
-use crate::slot::Slot;
+use crate::replica::ReplicaHandle;
 use crate::target::{Target, names};
 
 /// How long a retry of a write to a deleted chunk is still recognised. After that it could leave an orphan
 /// that no file names, which the meta service collects.
-const TOMBSTONE_LIFE: Duration = Duration::from_secs(600);
+const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(600);
 /// Those that do not fit, or were noted before a restart, are found again by the scrubber.
 const NOTED_TOMBSTONES: usize = 200_000;
 
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(15);
 /// The rest between scrubs, or ten times as long as the last one took if that is longer, up to a limit.
-const SHORTEST_REST: Duration = Duration::from_secs(60);
-const LONGEST_REST: Duration = Duration::from_secs(24 * 3600);
+const MIN_REST: Duration = Duration::from_secs(60);
+const MAX_REST: Duration = Duration::from_secs(24 * 3600);
 const IDLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 const BUSY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// However busy the drive is, a scrub is paced to end within this time.
-const LONGEST_SCRUB: Duration = Duration::from_secs(14 * 24 * 3600);
+const MAX_SCRUB: Duration = Duration::from_secs(14 * 24 * 3600);
 /// Short of that limit, a drive with other work rests this many times as long as a chunk's scrub took.
 const BUSY_REST_FACTOR: u32 = 50;
 /// How soon a drive that has run out of other work is noticed.
@@ -46,7 +46,7 @@ impl Tombstones {
     }
 
     fn next_expired(&self) -> Option<(Instant, ChainId, ChunkId, Version)> {
-        self.0.lock().pop_front_if(|(noted, ..)| noted.elapsed() >= TOMBSTONE_LIFE)
+        self.0.lock().pop_front_if(|(noted, ..)| noted.elapsed() >= TOMBSTONE_LIFETIME)
     }
 }
 
@@ -67,7 +67,7 @@ impl Bookmark<'_> {
     fn save(&mut self, place: ScrubPlace) {
         self.saved_at = Instant::now();
         // That the index is beyond repair is known only in memory, so a restart must find those sectors again.
-        if place != self.saved && !self.target.is_worn.load(Relaxed) {
+        if place != self.saved && !self.target.has_lost_index_sectors.load(Relaxed) {
             match self.target.drive.record_scrub_place(place) {
                 Ok(()) => self.saved = place,
                 Err(error) => tracing::debug!(%error, "cannot record the scrubber's place"),
@@ -88,7 +88,7 @@ pub fn run(target: &Target) {
             place = ScrubPlace::START;
             bookmark.save(place);
         }
-        pause = (began.elapsed() * 10).clamp(SHORTEST_REST, LONGEST_REST);
+        pause = (began.elapsed() * 10).clamp(MIN_REST, MAX_REST);
     }
 }
 
@@ -100,68 +100,72 @@ fn scrub_drive(bookmark: &mut Bookmark<'_>, from: ScrubPlace) {
         }
         ScrubPlace::Chunks(chain, chunk) => (chain, Some(chunk)),
     };
-    let mut slots = bookmark.target.slots();
-    slots.sort_by_key(|slot| slot.id);
-    for slot in slots.iter().filter(|slot| slot.id >= first_chain) {
-        scrub_chain(bookmark, slot, after.filter(|_| slot.id == first_chain));
+    let mut replicas = bookmark.target.replicas();
+    replicas.sort_by_key(|handle| handle.id);
+    for handle in replicas.iter().filter(|handle| handle.id >= first_chain) {
+        scrub_chain(bookmark, handle, after.filter(|_| handle.id == first_chain));
     }
 }
 
 fn scrub_records(bookmark: &mut Bookmark<'_>, from: u64) {
     let (target, mut began) = (bookmark.target, Instant::now());
-    target.check(target.drive.scrub_records(from, |Scrubbed { bytes, index_offset, mended_sectors, lost_sectors }| {
-        if mended_sectors + lost_sectors > 0 {
-            tracing::warn!(target = %target.id, mended_sectors, lost_sectors, "found damage in the index or the log");
-            target.meter.count(|counters| counters.repaired_chunks += u64::from(mended_sectors));
+    target.check(target.drive.scrub_records(from, |Scrubbed { bytes, index_offset, repaired_sectors, lost_sectors }| {
+        if repaired_sectors + lost_sectors > 0 {
+            tracing::warn!(target = %target.id, repaired_sectors, lost_sectors, "found damage in the index or the log");
+            target.meter.count(|counters| counters.repaired_chunks += u64::from(repaired_sectors));
         }
-        target.is_worn.fetch_or(lost_sectors > 0, Relaxed);
-        let goes_on = pace(target, bytes, began, began.elapsed()).is_some();
+        target.has_lost_index_sectors.fetch_or(lost_sectors > 0, Relaxed);
+        let goes_on = throttle(target, bytes, began, began.elapsed()).is_some();
         bookmark.advance(ScrubPlace::Records(index_offset));
         began = Instant::now();
         goes_on
     }));
 }
 
-fn scrub_chain(bookmark: &mut Bookmark<'_>, slot: &Slot, mut after: Option<ChunkId>) -> Option<()> {
-    let target = &slot.target;
-    while slot.chain().has_member(target.id) && !target.has_failed() {
-        let page = target.check(target.drive.list(slot.id, after, PAGE_CHUNKS))?;
+fn scrub_chain(
+    bookmark: &mut Bookmark<'_>,
+    handle: &ReplicaHandle,
+    mut after: Option<ChunkId>,
+) -> Option<()> {
+    let target = &handle.target;
+    while handle.chain().has_member(target.id) && !target.has_failed() {
+        let page = target.check(target.drive.list(handle.id, after, PAGE_CHUNKS))?;
         after = Some(page.last()?.0);
         for (chunk, state) in page {
-            target.tombstones.note(slot.id, chunk, &state);
+            target.tombstones.note(handle.id, chunk, &state);
             if state.length > 0 {
-                scrub_chunk(slot, chunk, &state)?;
+                scrub_chunk(handle, chunk, &state)?;
             }
-            bookmark.advance(ScrubPlace::Chunks(slot.id, chunk));
+            bookmark.advance(ScrubPlace::Chunks(handle.id, chunk));
         }
     }
     Some(())
 }
 
-fn scrub_chunk(slot: &Slot, chunk: ChunkId, state: &ChunkState) -> Option<()> {
-    let target = &slot.target;
+fn scrub_chunk(handle: &ReplicaHandle, chunk: ChunkId, state: &ChunkState) -> Option<()> {
+    let target = &handle.target;
     // A rebuild lasts as long as its busiest drive, so only a scrub that is overdue may add to that.
     let due = Instant::now();
-    while has_repairs_to_do(target) && due.elapsed() < longest_interval(target, state.length) {
+    while has_repairs_to_do(target) && due.elapsed() < max_interval(target, state.length) {
         rest(target, REST_STEP)?;
     }
-    let turn = target.yield_to_clients();
-    let Some(pinned) = slot.pin(chunk, state.version) else { return Some(()) };
+    let permit = target.yield_to_clients();
+    let Some(pinned) = handle.pin(chunk, state.version) else { return Some(()) };
     let began = Instant::now();
     let outcome = pinned.scrub();
     let took = began.elapsed();
-    drop(turn);
+    drop(permit);
     match outcome {
-        Err(Error::Corrupt) => drop(slot.repair(chunk, state.version, &pinned)),
+        Err(Error::Corrupt) => drop(handle.repair(chunk, state.version, &pinned)),
         outcome => target.check(outcome)?,
     }
     drop(pinned);
     target.meter.count(|counters| counters.scrubbed_bytes += u64::from(state.length));
-    pace(target, state.length, began, took)
+    throttle(target, state.length, began, took)
 }
 
 /// Rests after the scrub of so many bytes. Nothing, if the target has failed.
-fn pace(target: &Target, bytes: u32, began: Instant, took: Duration) -> Option<()> {
+fn throttle(target: &Target, bytes: u32, began: Instant, took: Duration) -> Option<()> {
     while let Some(left) = interval(target, bytes, took).checked_sub(began.elapsed()) {
         rest(target, left.min(REST_STEP))?;
     }
@@ -176,18 +180,18 @@ fn interval(target: &Target, bytes: u32, took: Duration) -> Duration {
     } else {
         at(IDLE_BYTES_PER_SECOND)
     };
-    polite.min(longest_interval(target, bytes))
+    polite.min(max_interval(target, bytes))
 }
 
-/// The share of [`LONGEST_SCRUB`] that so many bytes may take.
-fn longest_interval(target: &Target, bytes: u32) -> Duration {
+/// The share of [`MAX_SCRUB`] that so many bytes may take.
+fn max_interval(target: &Target, bytes: u32) -> Duration {
     let (capacity, free) = target.drive.space();
-    LONGEST_SCRUB.mul_f64((f64::from(bytes) / capacity.saturating_sub(free).max(1) as f64).min(1.0))
+    MAX_SCRUB.mul_f64((f64::from(bytes) / capacity.saturating_sub(free).max(1) as f64).min(1.0))
 }
 
 /// One of its chains has a joiner, or is shorter than another and so will soon have one.
 fn has_repairs_to_do(target: &Target) -> bool {
-    let chains = target.slots().into_iter().map(|slot| slot.chain());
+    let chains = target.replicas().into_iter().map(|handle| handle.chain());
     let chains: Vec<_> = chains.filter(|chain| names(chain, target.id)).collect();
     chains.iter().any(|chain| chain.joiner.is_some() || chain.members.len() != chains[0].members.len())
 }
@@ -196,7 +200,7 @@ fn has_repairs_to_do(target: &Target) -> bool {
 fn rest(target: &Target, span: Duration) -> Option<()> {
     let until = Instant::now() + span;
     while !target.has_failed() {
-        target.witness.record(&target.drive);
+        target.lineage_guard.record(&target.drive);
         target.recheck_lost_chunks();
         while let Some((_, chain, chunk, version)) = target.tombstones.next_expired() {
             target.drive.purge(chain, chunk, version);

@@ -9,7 +9,7 @@ use catena_types::heartbeat::{Counters, FileTraffic};
 use catena_types::{InodeId, Moment};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::traffic::Traffic;
+use super::traffic::Traffic;
 
 /// Clients count as active for this long after their last request.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
@@ -18,7 +18,7 @@ const ACTIVE_FOR: Duration = Duration::from_secs(1);
 pub struct Meter {
     pub reads: Histogram,
     pub writes: Histogram,
-    pub unmendable: AtomicU64,
+    pub unrepairable: AtomicU64,
     totals: Mutex<Totals>,
     requests: Queue,
     /// Writes, probes and a joiner's copies. Reads from memory go on finishing while these are stuck.

@@ -1,5 +1,14 @@
 //! One drive, and the replicas on it.
 
+mod condition;
+mod inspect;
+mod lineage;
+mod maintenance;
+mod meter;
+pub(crate) mod probe;
+pub(crate) mod repair;
+mod traffic;
+
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -13,36 +22,36 @@ use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
+use self::condition::{DamageClock, LostChunks};
+use self::lineage::LineageGuard;
+use self::maintenance::Tombstones;
+use self::meter::Meter;
 use crate::admission::Shares;
 use crate::budget::Budget;
-use crate::condition::{DamageClock, LostChunks};
-use crate::errands;
-use crate::lineage::Witness;
-use crate::meter::Meter;
-use crate::peers::Peers;
-use crate::slot::Slot;
-use crate::upkeep::{self, Tombstones};
+use crate::replica::ReplicaHandle;
+use crate::replica::inline_work;
+use crate::replica::peers::Peers;
 use crate::workers::{self, Workers};
 
-const MAIL: usize = 16_384;
-const MAIL_BETWEEN_TICKS: usize = 1024;
-const LONGEST_HOLD_UP: Duration = Duration::from_secs(10);
+const MAX_QUEUED_INPUTS: usize = 16_384;
+const INPUTS_BETWEEN_TICKS: usize = 1024;
+const MAX_HOLD_UP: Duration = Duration::from_secs(10);
 const DISK_THREADS: usize = 64;
 const COPY_THREADS: usize = 4;
 /// Background work that has waited this long for an idle drive goes ahead anyway, so that it finishes.
-const LONGEST_YIELD: Duration = Duration::from_millis(200);
+const MAX_YIELD: Duration = Duration::from_millis(200);
 
 /// For the target's own thread, which may wait for the drive where the network's threads must not.
-enum Mail {
-    Message(Arc<Slot>, Box<Envelope>),
-    NewChain(Arc<Slot>),
+enum Input {
+    Message(Arc<ReplicaHandle>, Box<Envelope>),
+    NewChain(Arc<ReplicaHandle>),
 }
 
 pub struct Target {
     pub id: TargetId,
     pub drive: Drive,
     /// Higher than that of any target that this process has started before.
-    opening: u32,
+    open_sequence: u32,
     pub peers: Arc<Peers>,
     pub meter: Meter,
     pub damage_clock: DamageClock,
@@ -50,25 +59,25 @@ pub struct Target {
     /// Of the server's connection threads.
     pub shares: Shares,
     /// Held by the reader that is sending a hot chunk's bytes.
-    pub hot_turn: parking_lot::FairMutex<()>,
+    pub hot_read_lock: parking_lot::FairMutex<()>,
     pub tombstones: Tombstones,
-    pub witness: Witness,
+    pub lineage_guard: LineageGuard,
     /// Its index has sectors beyond repair. While it works from its caches it is better than nothing.
-    pub is_worn: AtomicBool,
+    pub has_lost_index_sectors: AtomicBool,
     /// One pool for each class, so that writes which wait in the drive's queue cannot keep another class out of it.
     pub disk_workers: [Workers; Class::ALL.len()],
     /// One for each lane's thread that may be staging a write itself.
-    pub errand_turns: Arc<Semaphore>,
+    pub inline_work_permits: Arc<Semaphore>,
     /// For copies and discards.
     pub background_workers: Workers,
     budgets: Vec<Budget>,
     write_memory_bytes: usize,
-    slots: RwLock<HashMap<ChainId, Arc<Slot>>>,
-    mail: SyncSender<Mail>,
+    replicas: RwLock<HashMap<ChainId, Arc<ReplicaHandle>>>,
+    inputs: SyncSender<Input>,
     last_tick: Mutex<Instant>,
     /// The capacity and the free bytes at the last tick. Asking a hung drive's file system could block the heartbeat.
     space: Mutex<(u64, u64)>,
-    background_turn: Mutex<()>,
+    background_lock: Mutex<()>,
     /// See [`TargetReport::refused_chains`].
     pub refused_chains: Mutex<BTreeSet<ChainId>>,
     failure: OnceLock<String>,
@@ -76,47 +85,52 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn start(drive: Drive, opening: u32, peers: Arc<Peers>, write_memory_bytes: usize) -> Arc<Self> {
-        let (mail, mailbox) = sync_channel(MAIL);
+    pub fn start(
+        drive: Drive,
+        open_sequence: u32,
+        peers: Arc<Peers>,
+        write_memory_bytes: usize,
+    ) -> Arc<Self> {
+        let (inputs, mailbox) = sync_channel(MAX_QUEUED_INPUTS);
         let target = Arc::new(Self {
             id: drive.id(),
-            witness: Witness::new(&drive),
+            lineage_guard: LineageGuard::new(&drive),
             space: drive.space().into(),
             drive,
-            opening,
+            open_sequence,
             peers,
             meter: Meter::default(),
             damage_clock: DamageClock::default(),
             lost_chunks: LostChunks::default(),
             shares: Shares::default(),
-            hot_turn: ().into(),
+            hot_read_lock: ().into(),
             tombstones: Tombstones::default(),
             disk_workers: Class::ALL.map(|_| Workers::new("disk", DISK_THREADS)),
-            errand_turns: Semaphore::new(errands::THREADS_FOR_EACH_DRIVE).into(),
+            inline_work_permits: Semaphore::new(inline_work::THREADS_FOR_EACH_DRIVE).into(),
             background_workers: Workers::new("background", COPY_THREADS),
             budgets: Budget::for_each_hop(write_memory_bytes).into(),
             write_memory_bytes,
-            slots: RwLock::default(),
-            mail,
+            replicas: RwLock::default(),
+            inputs,
             last_tick: Instant::now().into(),
-            background_turn: Mutex::default(),
+            background_lock: Mutex::default(),
             refused_chains: Mutex::default(),
             failure: OnceLock::new(),
-            is_worn: AtomicBool::new(false),
+            has_lost_index_sectors: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
         });
-        let (for_mail, for_upkeep) = (target.clone(), target.clone());
-        workers::spawn("target", move || for_mail.read_mail(&mailbox));
-        workers::spawn("upkeep", move || upkeep::run(&for_upkeep));
+        let (for_mail, for_maintenance) = (target.clone(), target.clone());
+        workers::spawn("target", move || for_mail.process_inputs(&mailbox));
+        workers::spawn("maintenance", move || maintenance::run(&for_maintenance));
         target
     }
 
-    pub fn slot(&self, chain: ChainId) -> Option<Arc<Slot>> {
-        self.slots.read().get(&chain).cloned()
+    pub fn replica(&self, chain: ChainId) -> Option<Arc<ReplicaHandle>> {
+        self.replicas.read().get(&chain).cloned()
     }
 
-    pub fn slots(&self) -> Vec<Arc<Slot>> {
-        self.slots.read().values().cloned().collect()
+    pub fn replicas(&self) -> Vec<Arc<ReplicaHandle>> {
+        self.replicas.read().values().cloned().collect()
     }
 
     pub fn budget(&self, hop: u8) -> &Budget {
@@ -124,53 +138,55 @@ impl Target {
     }
 
     /// Drops the message if too many are waiting. The protocol repeats what matters.
-    pub fn post(&self, slot: Arc<Slot>, envelope: Envelope) {
-        let _ = self.mail.try_send(Mail::Message(slot, envelope.into()));
+    pub fn post(&self, handle: Arc<ReplicaHandle>, envelope: Envelope) {
+        let _ = self.inputs.try_send(Input::Message(handle, envelope.into()));
     }
 
     pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
-        self.witness.see(grant);
+        self.lineage_guard.see(grant);
         for chain in &grant.chains {
-            let slot = if names(chain, self.id) { self.slot_or_new(chain.id) } else { self.slot(chain.id) };
-            if let Some(slot) = slot.filter(|slot| slot.offer_chain(chain)) {
-                let _ = self.mail.try_send(Mail::NewChain(slot));
+            let handle =
+                if names(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };
+            if let Some(handle) = handle.filter(|handle| handle.offer_chain(chain)) {
+                let _ = self.inputs.try_send(Input::NewChain(handle));
             }
         }
-        for (&chain, slot) in self.slots.read().iter() {
+        for (&chain, handle) in self.replicas.read().iter() {
             let is_withheld = grant.withheld.contains(&(self.id, chain));
-            slot.offer_lease(if is_withheld { Moment::ZERO } else { lease_until });
+            handle.offer_lease(if is_withheld { Moment::ZERO } else { lease_until });
         }
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == self.id) {
-            self.slot_or_new(chain).inspect(Slot::discard_soon);
+            self.replica_or_new(chain).inspect(ReplicaHandle::discard_soon);
         }
     }
 
-    pub fn report(&self, slot: u16, with_holdings: bool, with_chains: bool) -> TargetReport {
+    pub fn report(&self, drive_number: u16, with_inventory: bool, with_chains: bool) -> TargetReport {
         let (capacity_bytes, free_bytes) = *self.space.lock();
-        let slots = self.slots();
-        let notes = slots.iter().flat_map(|slot| slot.notes()).collect();
-        let hot_files = with_holdings.then(|| self.meter.take_hot_files());
-        let with_holdings = with_holdings || slots.iter().any(|slot| !slot.chain().witnesses.is_empty());
+        let replicas = self.replicas();
+        let notes = replicas.iter().flat_map(|handle| handle.notes()).collect();
+        let hot_files = with_inventory.then(|| self.meter.take_hot_files());
+        let with_inventory =
+            with_inventory || replicas.iter().any(|handle| !handle.chain().unreconciled.is_empty());
         TargetReport {
             id: self.id,
-            slot,
-            opening: self.opening,
-            mark: self.drive.mark(),
-            mark_at_open: self.drive.mark_at_open(),
-            stamp: self.drive.stamp(),
-            lineage: self.witness.latest(),
-            chains: with_chains.then(|| self.witness.chains()),
+            drive_number,
+            open_sequence: self.open_sequence,
+            commit_sequence: self.drive.commit_sequence(),
+            commit_sequence_at_open: self.drive.commit_sequence_at_open(),
+            continuity_token: self.drive.continuity_token(),
+            lineage: self.lineage_guard.latest(),
+            chains: with_chains.then(|| self.lineage_guard.chains()),
             capacity_bytes,
             free_bytes,
-            is_host_full: self.drive.is_host_full(),
+            is_file_system_full: self.drive.is_file_system_full(),
             refused_chains: self.refused_chains.lock().iter().copied().collect(),
             has_lost_blocks: self.lost_chunks.any(),
             failure: self.failure(),
             warning: self.warning(),
             counters: self.meter.counters(&self.drive),
-            stuck_us: self.meter.stuck_for().max(self.drive.queue().stalled_for()).as_micros() as u64,
-            holdings: with_holdings.then(|| self.drive.holdings()),
-            newest_committed: if with_holdings { self.drive.newest_committed() } else { Vec::new() },
+            stalled_us: self.meter.stuck_for().max(self.drive.queue().stalled_for()).as_micros() as u64,
+            inventory: with_inventory.then(|| self.drive.inventory()),
+            newest_committed: if with_inventory { self.drive.newest_committed() } else { Vec::new() },
             hot_files,
             notes,
         }
@@ -189,7 +205,7 @@ impl Target {
     }
 
     pub fn is_hung(&self) -> bool {
-        self.last_tick.lock().elapsed() >= LONGEST_HOLD_UP
+        self.last_tick.lock().elapsed() >= MAX_HOLD_UP
     }
 
     pub fn failure(&self) -> Option<String> {
@@ -207,20 +223,20 @@ impl Target {
     /// While clients are active, background I/O goes one at a time, in the gaps between their requests.
     /// Hold the result until that I/O has been issued.
     pub fn yield_to_clients(&self) -> Option<MutexGuard<'_, ()>> {
-        let turn = self.meter.has_active_clients().then(|| self.background_turn.lock())?;
+        let permit = self.meter.has_active_clients().then(|| self.background_lock.lock())?;
         let began = Instant::now();
         loop {
             std::thread::sleep(Duration::from_millis(1));
-            if self.drive.queue_depth() == 0 || began.elapsed() >= LONGEST_YIELD {
-                return Some(turn);
+            if self.drive.queue_depth() == 0 || began.elapsed() >= MAX_YIELD {
+                return Some(permit);
             }
         }
     }
 
-    fn slot_or_new(self: &Arc<Self>, chain: ChainId) -> Option<Arc<Slot>> {
-        let mut slots = self.slots.write();
-        let new = || Slot::new(self.clone(), chain, self.write_memory_bytes / 8);
-        (!self.has_failed()).then(|| slots.entry(chain).or_insert_with(new).clone())
+    fn replica_or_new(self: &Arc<Self>, chain: ChainId) -> Option<Arc<ReplicaHandle>> {
+        let mut replicas = self.replicas.write();
+        let new = || ReplicaHandle::new(self.clone(), chain, self.write_memory_bytes / 8);
+        (!self.has_failed()).then(|| replicas.entry(chain).or_insert_with(new).clone())
     }
 
     fn measure_space(&self) {
@@ -231,21 +247,24 @@ impl Target {
         }
     }
 
-    fn read_mail(&self, mailbox: &Receiver<Mail>) {
+    fn process_inputs(&self, mailbox: &Receiver<Input>) {
         let mut tick_at = Instant::now();
         while !self.has_failed() {
             let first = mailbox.recv_timeout(tick_at.saturating_duration_since(Instant::now()));
             // Ticks count a neighbour's silence, so they wait until what it has said has been read.
-            for mail in first.into_iter().chain(mailbox.try_iter()).take(MAIL_BETWEEN_TICKS) {
-                match mail {
-                    Mail::Message(slot, envelope) => {
-                        slot.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
+            for inputs in first.into_iter().chain(mailbox.try_iter()).take(INPUTS_BETWEEN_TICKS) {
+                match inputs {
+                    Input::Message(handle, envelope) => {
+                        handle.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
                     }
-                    Mail::NewChain(slot) => slot.step(Event::Tick),
+                    Input::NewChain(handle) => handle.step(Event::Tick),
                 }
             }
             if Instant::now() >= tick_at {
-                self.slots().iter().filter(|slot| slot.is_busy()).for_each(|slot| slot.step(Event::Tick));
+                self.replicas()
+                    .iter()
+                    .filter(|handle| handle.is_busy())
+                    .for_each(|handle| handle.step(Event::Tick));
                 self.drive.failure().into_iter().for_each(|reason| self.fail(reason));
                 self.measure_space();
                 *self.last_tick.lock() = Instant::now();
@@ -253,7 +272,7 @@ impl Target {
             }
         }
         // Slots and their target own each other.
-        self.slots.write().clear();
+        self.replicas.write().clear();
     }
 }
 

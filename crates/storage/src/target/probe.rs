@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use catena_chunks::Error;
-use catena_types::heartbeat::{PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject};
+use catena_types::heartbeat::{PROBE_BYTES, PROBE_TIMEOUT, Probe, ProbeSubject};
 use catena_types::{Buffer, TargetId};
 use catena_wire::storage::Request;
 use catena_wire::{Endpoint, Lane, LanePool, runtime};
@@ -101,17 +101,17 @@ impl Run {
     }
 
     fn so_far(&self) -> Probe {
-        let took_us = self.began.elapsed().as_micros() as u64;
-        let (moved_bytes, starved_us) = match &self.source {
+        let elapsed_us = self.began.elapsed().as_micros() as u64;
+        let (moved_bytes, run_queue_us) = match &self.source {
             Source::Network(progress) => (progress.moved_bytes.load(Relaxed), 0),
             Source::Drive { target, moved_before, schedule } => (
                 target.upgrade().map_or(0, |target| target.drive.moved_bytes() - moved_before),
                 // A thread that has yet to run has done nothing but wait for a processor.
-                schedule.get().map_or(took_us, |schedule| schedule.waited_us().unwrap_or(0)),
+                schedule.get().map_or(elapsed_us, |schedule| schedule.waited_us().unwrap_or(0)),
             ),
         };
         let has_connected = matches!(&self.source, Source::Network(it) if it.has_connected.load(Relaxed));
-        Probe { number: 0, is_finished: false, has_connected, took_us, starved_us, moved_bytes }
+        Probe { number: 0, is_finished: false, has_connected, elapsed_us, run_queue_us, moved_bytes }
     }
 }
 
@@ -146,13 +146,13 @@ fn probe_drive(target: Arc<Target>) -> Arc<Run> {
     })
 }
 
-/// It ends after [`PROBE_PATIENCE`] at the latest, with what it has moved by then.
+/// It ends after [`PROBE_TIMEOUT`] at the latest, with what it has moved by then.
 fn probe_neighbour(server: &Server, address: SocketAddr, connections: usize) -> Arc<Run> {
     let (endpoint, progress) = (server.endpoint.clone(), Arc::new(NetworkProgress::default()));
     let (peers, asker) = (server.peers.clone(), server.config.listen);
     Run::start(Source::Network(progress.clone()), move |run| {
         // A pool of its own, so that every probe starts from new connections, whatever else the two servers are doing.
-        let (lanes, deadline) = (LanePool::new(&endpoint), run.began + PROBE_PATIENCE);
+        let (lanes, deadline) = (LanePool::new(&endpoint), run.began + PROBE_TIMEOUT);
         std::thread::scope(|scope| {
             for _ in 0..connections {
                 scope.spawn(|| {
@@ -210,7 +210,7 @@ fn exchange(lane: &mut Lane, asker: SocketAddr, moved_bytes: &AtomicU64) -> io::
 /// The neighbour's side of [`exchange`].
 pub fn answer(server: &Server, lane: &mut Lane, asker: SocketAddr) -> io::Result<()> {
     let mut bytes = vec![0; EXCHANGE_BYTES];
-    lane.set_deadline(Instant::now() + PROBE_PATIENCE);
+    lane.set_deadline(Instant::now() + PROBE_TIMEOUT);
     let outcome = lane.send_bytes(&bytes).and_then(|()| lane.receive_bytes(&mut bytes));
     server.peers.retransmissions.count(asker, lane);
     outcome?;

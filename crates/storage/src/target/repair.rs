@@ -1,4 +1,4 @@
-//! Mends a copy whose bytes are unreadable or fail their checksums, from other members' copies of the same version.
+//! Repairs a copy whose bytes are unreadable or fail their checksums, from other members' copies of the same version.
 //!
 //! It works block by block, so a chunk survives damage to every copy unless all lose the same block. The chain
 //! does not take part: the version stays what it is, so no reader can tell.
@@ -12,9 +12,9 @@ use catena_chunks::{Error, Pinned};
 use catena_types::{BLOCK_BYTES, Buffer, Chain, ChunkId, Member, Payload, Refusal, Version, checksum};
 use catena_wire::storage::{Read, Request, Response, Route};
 
-use crate::slot::Slot;
+use crate::replica::ReplicaHandle;
 
-const LONGEST_FETCH: Duration = Duration::from_secs(5);
+const MAX_FETCH: Duration = Duration::from_secs(5);
 
 /// As much of a chunk as could be found.
 pub struct Salvage {
@@ -25,13 +25,13 @@ pub struct Salvage {
 }
 
 /// A chunk that is being pieced together.
-struct Puzzle {
+struct Reassembly {
     bytes: Vec<u8>,
     /// In order.
     missing: Vec<Range<usize>>,
 }
 
-impl Puzzle {
+impl Reassembly {
     fn from_own_copy(pinned: &Pinned) -> Self {
         let (bytes, missing) = pinned.read_intact(0..pinned.length());
         Self { bytes, missing }
@@ -57,11 +57,11 @@ impl Puzzle {
 
     fn finish(self) -> Salvage {
         let lost_blocks = self.missing.iter().map(|block| block.start as u32 / BLOCK_BYTES).collect();
-        Salvage { payload: Payload::seal(0, self.bytes.into()), lost_blocks }
+        Salvage { payload: Payload::checksummed(0, self.bytes.into()), lost_blocks }
     }
 }
 
-impl Slot {
+impl ReplicaHandle {
     /// Whole blocks, verified. If they are corrupt here the reader waits for their repair, because every other
     /// member may be missing some other block of the same range.
     pub fn read_or_repair(
@@ -75,34 +75,37 @@ impl Slot {
             Err(Error::Corrupt) => {}
             outcome => return self.target.check(outcome).ok_or(Refusal::Unavailable),
         }
-        let _turn = self.repair_turn.lock();
-        // The reader may be one of many, and the copy mended since.
+        let _permit = self.repair_lock.lock();
+        // The reader may be one of many, and the copy repaired since.
         let pinned = self.pin(chunk, version).ok_or(Refusal::Unavailable)?;
         let chain = self.chain();
         pinned.read(range.clone()).or_else(|_| {
             let Salvage { payload, lost_blocks } =
                 self.repair(chunk, version, &pinned).ok_or(Refusal::Unavailable)?;
             if lost_blocks.iter().any(|block| range.contains(&(block * BLOCK_BYTES))) {
-                // An heir or a witness may have the block, and will be asked once it has joined.
-                let is_everywhere = chain.heirs.is_empty() && chain.witnesses.is_empty();
+                // An heir or an unreconciled replica may have the block, and will be asked once it has joined.
+                let is_everywhere = chain.heirs.is_empty() && chain.unreconciled.is_empty();
                 return Err(if is_everywhere { Refusal::Corrupt } else { Refusal::Unavailable });
             }
-            Ok(Payload::seal(range.start, payload.bytes().slice(range.start as usize..range.end as usize)))
+            Ok(Payload::checksummed(
+                range.start,
+                payload.bytes().slice(range.start as usize..range.end as usize),
+            ))
         })
     }
 
     /// Nothing, if a block is missing that a member may have, but that member is busy, away or on another version.
     pub fn repair(&self, chunk: ChunkId, version: Version, pinned: &Pinned) -> Option<Salvage> {
         let (chain, target) = (self.chain(), &self.target);
-        let (mut puzzle, mut all_answered) = (Puzzle::from_own_copy(pinned), true);
+        let (mut reassembly, mut all_answered) = (Reassembly::from_own_copy(pinned), true);
         for &member in chain.members.iter().filter(|member| member.target != target.id) {
-            all_answered &= self.fetch_missing(&chain, member, chunk, version, &mut puzzle).is_ok();
+            all_answered &= self.fetch_missing(&chain, member, chunk, version, &mut reassembly).is_ok();
         }
-        let salvage = puzzle.finish();
+        let salvage = reassembly.finish();
         if !salvage.lost_blocks.is_empty() {
             tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
             if all_answered {
-                target.meter.unmendable.fetch_add(1, Relaxed);
+                target.meter.unrepairable.fetch_add(1, Relaxed);
                 target.lost_chunks.note(chain.id, chunk);
             }
             return all_answered.then_some(salvage);
@@ -110,7 +113,7 @@ impl Slot {
         match target.drive.repair(pinned, &salvage.payload) {
             Ok(()) => {
                 target.meter.count(|counters| counters.repaired_chunks += 1);
-                tracing::warn!(target = %target.id, %chunk, "found and mended a corrupt or unreadable copy");
+                tracing::warn!(target = %target.id, %chunk, "found and repaired a corrupt or unreadable copy");
             }
             Err(Error::NoSpace) => {}
             failed => _ = target.check(failed),
@@ -124,12 +127,12 @@ impl Slot {
         member: Member,
         chunk: ChunkId,
         version: Version,
-        puzzle: &mut Puzzle,
+        reassembly: &mut Reassembly,
     ) -> io::Result<()> {
-        let Some(gap) = puzzle.gap() else { return Ok(()) };
+        let Some(gap) = reassembly.gap() else { return Ok(()) };
         let (offset, length) = (gap.start as u32, gap.len() as u32);
         let lanes = &self.target.peers.lanes;
-        let mut lane = lanes.get(member.address, Instant::now() + LONGEST_FETCH)?;
+        let mut lane = lanes.get(member.address, Instant::now() + MAX_FETCH)?;
         let route = Route { chain: chain.id, version: chain.version, target: member.target };
         lane.send(&Request::Read(Read {
             route,
@@ -149,7 +152,7 @@ impl Slot {
         let mut buffer = Buffer::new(gap.len());
         lane.receive_bytes(&mut buffer)?;
         lanes.put(lane);
-        puzzle.fill(gap.start, &buffer, &data.checksums);
+        reassembly.fill(gap.start, &buffer, &data.checksums);
         Ok(())
     }
 }

@@ -9,9 +9,9 @@ use catena_wire::CandidateId;
 use tokio::sync::watch;
 
 use super::messages::{Condition, KeyValue, Operation, Range, Transaction};
-use super::{Holder, PATIENCE, Role};
+use super::{Holder, Role, TIMEOUT};
 use crate::handover::{Bid, Nomination, Verdict};
-use crate::leader::Standing;
+use crate::leader::LeaderState;
 use crate::prefix_end;
 
 const READ_INTERVAL: Duration = Duration::from_millis(100);
@@ -20,7 +20,7 @@ impl Role {
     /// Bids against `leader`, if users reach this standby and not the leader.
     pub(super) async fn bid_against(&self, leader: &Holder) {
         let Some(candidate) = leader.candidate() else { return };
-        let Some(stranded_users) = self.census.lock().bid(candidate, Moment::now()) else { return };
+        let Some(stranded_users) = self.check_ins.lock().bid(candidate, Moment::now()) else { return };
         let key = [&self.bid_prefix[..], &self.candidate.0.to_be_bytes()].concat();
         self.put_while_led_by(leader, &key, &stranded_users.to_be_bytes()).await;
     }
@@ -33,14 +33,14 @@ impl Role {
     pub(super) async fn answer_bids(
         self: Arc<Self>,
         holder: Holder,
-        standing: watch::Sender<Standing>,
+        state: watch::Sender<LeaderState>,
         is_outbid: Arc<AtomicBool>,
     ) {
-        self.contest.lock().begin_term(Moment::now());
-        while !standing.is_closed() && *standing.borrow() != Standing::Deposed {
-            let entries = self.read_newest(&self.bids(), PATIENCE).await.entries;
+        self.bid_tracker.lock().begin_term(Moment::now());
+        while !state.is_closed() && *state.borrow() != LeaderState::Deposed {
+            let entries = self.read_newest(&self.bids(), TIMEOUT).await.entries;
             let bids: Vec<Bid> = entries.iter().filter_map(decode_bid).collect();
-            let verdict = self.contest.lock().judge(&bids, &self.census.lock(), Moment::now());
+            let verdict = self.bid_tracker.lock().judge(&bids, &self.check_ins.lock(), Moment::now());
             is_outbid.store(verdict != Verdict::Stay, Ordering::Relaxed);
             if let Verdict::HandOver(successor) = verdict {
                 let users = bids.iter().find(|bid| bid.standby == successor).map(|bid| bid.stranded_users);
@@ -49,7 +49,7 @@ impl Role {
                     "handing over to a standby, as nodes that reach it cannot reach this leader"
                 );
                 // The successor does not wait out the silence, so this leader's validity must end first.
-                standing.send_replace(Standing::Deposed);
+                state.send_replace(LeaderState::Deposed);
                 let nomination = [holder.term(), successor.0].map(u64::to_be_bytes).concat();
                 return self.put_while_led_by(&holder, &self.nominee_key, &nomination).await;
             }
@@ -63,7 +63,7 @@ impl Role {
             then: vec![Operation::put(key, value)],
             otherwise: Vec::new(),
         };
-        self.transact(&put, PATIENCE).await;
+        self.transact(&put, TIMEOUT).await;
     }
 }
 

@@ -35,7 +35,7 @@ const ATTEMPTS_IN_FLIGHT: u32 = 24;
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(30);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
-const TRIAL_PATIENCE: Duration = Duration::from_millis(125);
+const TRIAL_TIMEOUT: Duration = Duration::from_millis(125);
 
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 
@@ -71,9 +71,9 @@ impl Cluster {
     }
 
     pub async fn try_members(self) -> Vec<Result<String, String>> {
-        let (lane, mut outcomes) = (Lane::new(&self.into()), Vec::new());
-        for (index, member) in lane.cluster.members.iter().enumerate() {
-            let attempt = lane.clone().attempt(index, RANGE, Range::of(b"catena/"), TRIAL_PATIENCE);
+        let (client, mut outcomes) = (Client::new(&self.into()), Vec::new());
+        for (index, member) in client.cluster.members.iter().enumerate() {
+            let attempt = client.clone().attempt(index, RANGE, Range::of(b"catena/"), TRIAL_TIMEOUT);
             outcomes.push(
                 attempt
                     .await
@@ -147,7 +147,7 @@ struct Connection {
 
 /// A connection to each member. Requests on one lane never queue behind those on another.
 #[derive(Clone)]
-pub struct Lane {
+pub struct Client {
     cluster: Arc<Cluster>,
     connections: Arc<[Mutex<Connection>]>,
 }
@@ -155,7 +155,7 @@ pub struct Lane {
 /// The revision that a request named has been compacted away.
 pub struct Compacted;
 
-impl Lane {
+impl Client {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         Self {
             cluster: cluster.clone(),
@@ -167,12 +167,12 @@ impl Lane {
         self.cluster.preferred.load(Ordering::Relaxed)
     }
 
-    /// Asks until a member answers, turning to the next one after each `patience` without an answer.
+    /// Asks until a member answers, turning to the next one after each `time_limit` without an answer.
     pub async fn call<Question, Answer>(
         &self,
         method: &'static str,
         question: &Question,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Answer, Compacted>
     where
         Question: Message + Clone + 'static,
@@ -181,9 +181,9 @@ impl Lane {
         let mut attempts = JoinSet::new();
         let mut member = self.preferred();
         loop {
-            attempts.spawn(self.clone().attempt(member, method, question.clone(), patience));
+            attempts.spawn(self.clone().attempt(member, method, question.clone(), time_limit));
             member += 1;
-            match timeout(patience, attempts.join_next()).await {
+            match timeout(time_limit, attempts.join_next()).await {
                 Ok(Some(Ok(Ok(answer)))) => return Ok(answer),
                 Ok(Some(Ok(Err(status)))) if status.code() == Code::OutOfRange => return Err(Compacted),
                 Ok(_) => sleep(PAUSE_AFTER_ERROR).await,
@@ -192,13 +192,13 @@ impl Lane {
         }
     }
 
-    /// Asks one member once, for a caller that starts an attempt every `patience`. `member` wraps around.
+    /// Asks one member once, for a caller that starts an attempt every `time_limit`. `member` wraps around.
     pub async fn attempt<Question, Answer>(
         self,
         member: usize,
         method: &'static str,
         question: Question,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Answer, Status>
     where
         Question: Message + 'static,
@@ -212,7 +212,7 @@ impl Lane {
                 .unary(Request::new(question), PathAndQuery::from_static(method), ProstCodec::default())
                 .await
         };
-        let outcome = timeout(patience * ATTEMPTS_IN_FLIGHT, exchange).await;
+        let outcome = timeout(time_limit * ATTEMPTS_IN_FLIGHT, exchange).await;
         let outcome = outcome.unwrap_or_else(|_| Err(Status::deadline_exceeded("timed out")));
         match &outcome {
             Ok(_) => {

@@ -7,7 +7,7 @@
 //! | `office/bid/ID` | how many users reach that standby but not the leader | a standby; a claim deletes them |
 //! | `office/holder` | the term, a random number, and the leader's [`CandidateId`] and address | a claim |
 //! | `office/nominee` | a term, and the standby to which its leader has handed over | that leader |
-//! | `office/pulse` | the [`Stamp`] of the latest renewal; nothing before the first | a claim, each renewal |
+//! | `office/pulse` | the [`RenewalTime`] of the latest renewal; nothing before the first | a claim, each renewal |
 //! | `serial` | the holder, and how many batches it has committed | a claim, each batch |
 //! | `data/...` | the role's own keys | batches |
 //!
@@ -15,7 +15,7 @@
 //! leader and disarms a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
 
 mod bids;
-mod lane;
+mod client;
 mod messages;
 mod renewal;
 mod scan;
@@ -28,15 +28,15 @@ use catena_wire::CandidateId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::lane::Lane;
-pub use self::lane::{CERTIFICATE_FILE, Cluster};
+use self::client::Client;
+pub use self::client::{CERTIFICATE_FILE, Cluster};
 use self::messages::{
     Condition, Operation, Range, RangeAnswer, StatusAnswer, Transaction, TransactionAnswer,
 };
 pub use self::scan::Scan;
-use crate::election::{RENEWAL_INTERVAL, Stamp, Tenure, Watch};
-use crate::handover::{Census, Contest, Nomination};
-use crate::leader::Standing;
+use crate::election::{LeaderLease, RENEWAL_INTERVAL, RenewalTime, Watch};
+use crate::handover::{BidTracker, CheckIns, Nomination};
+use crate::leader::LeaderState;
 use crate::{Backend, Batch, Deposed, Leader, key_after};
 
 /// What every etcd member must be started with: room for the largest batch and for ten million files, and
@@ -58,11 +58,11 @@ pub const ETCD_FLAGS: &[&str] = &[
 pub const ETCD_QUOTA_BYTES: u64 = 8 << 30;
 
 /// How long a small request waits for one member before it also asks the next.
-const PATIENCE: Duration = Duration::from_millis(200);
+const TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The further wait for each key that a request reads or writes, and for each KiB that it carries.
-const PATIENCE_PER_KEY: Duration = Duration::from_micros(50);
-const PATIENCE_PER_KIB: Duration = Duration::from_micros(100);
+const TIMEOUT_PER_KEY: Duration = Duration::from_micros(50);
+const TIMEOUT_PER_KIB: Duration = Duration::from_micros(100);
 
 /// The value of the `holder` key. Only the term is left once its holder has resigned.
 #[derive(Clone, Default)]
@@ -95,35 +95,35 @@ impl Holder {
 }
 
 /// In the order of the stamps themselves.
-fn encode_stamp(stamp: Stamp) -> Vec<u8> {
-    [stamp.term, stamp.asked.0.as_nanos() as u64].map(u64::to_be_bytes).concat()
+fn encode_renewal_time(renewal_time: RenewalTime) -> Vec<u8> {
+    [renewal_time.term, renewal_time.asked.0.as_nanos() as u64].map(u64::to_be_bytes).concat()
 }
 
-fn decode_stamp(bytes: &[u8]) -> Option<Stamp> {
+fn decode_renewal_time(bytes: &[u8]) -> Option<RenewalTime> {
     let (term, asked) = bytes.split_first_chunk()?;
     let asked = Duration::from_nanos(u64::from_be_bytes(asked.try_into().ok()?));
-    Some(Stamp { term: u64::from_be_bytes(*term), asked: Moment(asked) })
+    Some(RenewalTime { term: u64::from_be_bytes(*term), asked: Moment(asked) })
 }
 
 /// What a standby reads of the office.
 struct View {
     holder: Holder,
-    /// The revision of the pulse.
-    pulse: i64,
-    stamp: Option<Stamp>,
+    /// The revision of the renewal record.
+    renewal_revision: i64,
+    renewal_time: Option<RenewalTime>,
     nomination: Option<Nomination>,
 }
 
 pub struct Role {
     candidate: CandidateId,
-    pub census: Mutex<Census>,
-    contest: Mutex<Contest>,
+    pub check_ins: Mutex<CheckIns>,
+    bid_tracker: Mutex<BidTracker>,
     cluster: Arc<Cluster>,
-    lane: Lane,
+    client: Client,
     holder_key: Vec<u8>,
     bid_prefix: Vec<u8>,
     nominee_key: Vec<u8>,
-    pulse_key: Vec<u8>,
+    renewal_key: Vec<u8>,
     serial_key: Vec<u8>,
     data_prefix: Vec<u8>,
     rival_address: Mutex<Option<String>>,
@@ -136,14 +136,14 @@ impl Role {
         let candidate = CandidateId(rand::random());
         Self {
             candidate,
-            census: Mutex::new(Census::new(candidate)),
-            contest: Mutex::default(),
+            check_ins: Mutex::new(CheckIns::new(candidate)),
+            bid_tracker: Mutex::default(),
             cluster: cluster.clone(),
-            lane: Lane::new(cluster),
+            client: Client::new(cluster),
             holder_key: key("office/holder"),
             bid_prefix: key("office/bid/"),
             nominee_key: key("office/nominee"),
-            pulse_key: key("office/pulse"),
+            renewal_key: key("office/pulse"),
             serial_key: key("serial"),
             data_prefix: key("data/"),
             rival_address: Mutex::default(),
@@ -154,18 +154,18 @@ impl Role {
         self.rival_address.lock().clone()
     }
 
-    pub async fn campaign(self: &Arc<Self>, address: &str, least_term: u64) -> Leader {
+    pub async fn campaign(self: &Arc<Self>, address: &str, min_term: u64) -> Leader {
         let mut watch = Watch::default();
         loop {
-            let View { holder: rival, pulse, stamp, nomination } = self.look().await;
-            let silent = watch.saw(pulse as u64, stamp, Moment::now());
+            let View { holder: rival, renewal_revision, renewal_time, nomination } = self.look().await;
+            let silent = watch.saw(renewal_revision as u64, renewal_time, Moment::now());
             *self.rival_address.lock() = rival.address();
             let is_nominated = nomination.is_some_and(|named| named.admits(self.candidate, rival.term()));
             if silent || is_nominated || rival.address().is_none() {
-                let holder = Holder::new(least_term.max(rival.term() + 1), self.candidate, address);
-                if self.claim(&holder, pulse).await {
+                let holder = Holder::new(min_term.max(rival.term() + 1), self.candidate, address);
+                if self.acquire_term(&holder, renewal_revision).await {
                     *self.rival_address.lock() = None;
-                    let leader = self.take_office(holder, watch.last_anchor(Moment::now()));
+                    let leader = self.become_leader(holder, watch.last_anchor(Moment::now()));
                     if leader.valid().await.is_ok() {
                         return leader;
                     }
@@ -176,62 +176,62 @@ impl Role {
     }
 
     pub async fn store_bytes(&self) -> Option<u64> {
-        let attempt = self.lane.clone().attempt(self.lane.preferred(), messages::STATUS, (), PATIENCE / 4);
+        let attempt = self.client.clone().attempt(self.client.preferred(), messages::STATUS, (), TIMEOUT / 4);
         attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)
     }
 
     async fn look(&self) -> View {
-        let office = Range { end: key_after(&self.pulse_key), ..Range::of(&self.holder_key) };
-        let answer = self.read_newest(&office, RENEWAL_INTERVAL).await;
+        let election_keys = Range { end: key_after(&self.renewal_key), ..Range::of(&self.holder_key) };
+        let answer = self.read_newest(&election_keys, RENEWAL_INTERVAL).await;
         let find = |key: &[u8]| answer.entries.iter().find(|entry| entry.key == key);
         let holder = find(&self.holder_key).map(|entry| Holder(entry.value.clone())).unwrap_or_default();
-        let pulse = find(&self.pulse_key);
+        let renewal_revision = find(&self.renewal_key);
         View {
             holder,
-            pulse: pulse.map_or(0, |entry| entry.mod_revision),
-            stamp: pulse.and_then(|entry| decode_stamp(&entry.value)),
+            renewal_revision: renewal_revision.map_or(0, |entry| entry.mod_revision),
+            renewal_time: renewal_revision.and_then(|entry| decode_renewal_time(&entry.value)),
             nomination: find(&self.nominee_key).and_then(|entry| bids::decode_nomination(&entry.value)),
         }
     }
 
-    async fn claim(&self, holder: &Holder, pulse: i64) -> bool {
-        let claim = Transaction {
-            condition: Condition::revision_is(&self.pulse_key, pulse),
+    async fn acquire_term(&self, holder: &Holder, renewal_revision: i64) -> bool {
+        let acquire_term = Transaction {
+            condition: Condition::revision_is(&self.renewal_key, renewal_revision),
             then: self.install(holder),
             otherwise: vec![Operation::get(&self.holder_key)],
         };
-        let answer = self.transact(&claim, PATIENCE).await;
+        let answer = self.transact(&acquire_term, TIMEOUT).await;
         answer.succeeded || answer.value() == Some(&holder.0)
     }
 
     fn install(&self, holder: &Holder) -> Vec<Operation> {
         vec![
             Operation::put(&self.holder_key, &holder.0),
-            Operation::put(&self.pulse_key, &[]),
+            Operation::put(&self.renewal_key, &[]),
             Operation::put(&self.serial_key, &holder.serial(0)),
             Operation::delete_range(self.bids()),
         ]
     }
 
     /// Validity comes from renewals alone: the claim that succeeded may have been an earlier attempt.
-    fn take_office(self: &Arc<Self>, holder: Holder, inherited_anchor: Moment) -> Leader {
-        let standing = watch::Sender::new(Standing::Elected(Tenure::default()));
+    fn become_leader(self: &Arc<Self>, holder: Holder, inherited_anchor: Moment) -> Leader {
+        let state = watch::Sender::new(LeaderState::Elected(LeaderLease::default()));
         let committer = Committer { role: self.clone(), holder: holder.clone(), batches: 0 };
-        let leader = Leader::new(holder.term(), inherited_anchor, standing.clone(), Backend::Etcd(committer));
-        tokio::spawn(self.clone().answer_bids(holder.clone(), standing.clone(), leader.outbid.clone()));
+        let leader = Leader::new(holder.term(), inherited_anchor, state.clone(), Backend::Etcd(committer));
+        tokio::spawn(self.clone().answer_bids(holder.clone(), state.clone(), leader.outbid.clone()));
         let role = self.clone();
-        renewal::start(Lane::new(&self.cluster), move |asked| role.renewal(&holder, asked), standing);
+        renewal::start(Client::new(&self.cluster), move |asked| role.renewal(&holder, asked), state);
         leader
     }
 
     /// Without a moment, it only asks whether the term is current. Renewals may overtake each other on their way
-    /// through different members, and the pulse must keep the latest stamp.
+    /// through different members, and the renewal record must keep the latest stamp.
     fn renewal(&self, holder: &Holder, asked: Option<Moment>) -> Transaction {
         let beat = |asked| {
-            let stamp = encode_stamp(Stamp { term: holder.term(), asked });
+            let renewal_time = encode_renewal_time(RenewalTime { term: holder.term(), asked });
             Operation::only_if(
-                Condition::value_is_below(&self.pulse_key, &stamp),
-                Operation::put(&self.pulse_key, &stamp),
+                Condition::value_is_below(&self.renewal_key, &renewal_time),
+                Operation::put(&self.renewal_key, &renewal_time),
             )
         };
         Transaction {
@@ -245,17 +245,17 @@ impl Role {
         [&self.data_prefix, key].concat()
     }
 
-    async fn read_newest(&self, range: &Range, patience: Duration) -> RangeAnswer {
+    async fn read_newest(&self, range: &Range, time_limit: Duration) -> RangeAnswer {
         loop {
-            if let Ok(answer) = self.lane.call(messages::RANGE, range, patience).await {
+            if let Ok(answer) = self.client.call(messages::RANGE, range, time_limit).await {
                 return answer;
             }
         }
     }
 
-    async fn transact(&self, transaction: &Transaction, patience: Duration) -> TransactionAnswer {
+    async fn transact(&self, transaction: &Transaction, time_limit: Duration) -> TransactionAnswer {
         loop {
-            if let Ok(answer) = self.lane.call(messages::TRANSACTION, transaction, patience).await {
+            if let Ok(answer) = self.client.call(messages::TRANSACTION, transaction, time_limit).await {
                 return answer;
             }
         }
@@ -270,10 +270,9 @@ pub struct Committer {
 
 impl Committer {
     pub async fn commit(&mut self, batch: &Batch) -> Result<(), Deposed> {
-        let patience = PATIENCE
-            + PATIENCE_PER_KEY * batch.len() as u32
-            + PATIENCE_PER_KIB * (batch.bytes() >> 10) as u32;
-        let answer = self.role.transact(&self.transaction(batch), patience).await;
+        let time_limit =
+            TIMEOUT + TIMEOUT_PER_KEY * batch.len() as u32 + TIMEOUT_PER_KIB * (batch.bytes() >> 10) as u32;
+        let answer = self.role.transact(&self.transaction(batch), time_limit).await;
         self.batches += 1;
         let applied = answer.succeeded || answer.value() == Some(&self.holder.serial(self.batches));
         if applied { Ok(()) } else { Err(Deposed) }
@@ -300,7 +299,7 @@ impl Committer {
             then: self.role.install(&Holder(self.holder.term().to_be_bytes().to_vec())),
             otherwise: Vec::new(),
         };
-        self.role.transact(&resignation, PATIENCE).await;
+        self.role.transact(&resignation, TIMEOUT).await;
     }
 }
 

@@ -11,10 +11,10 @@ use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use super::lane::Lane;
+use super::client::Client;
 use super::messages::{self, Compact, Transaction, TransactionAnswer};
-use crate::election::{RENEWAL_INTERVAL, Tenure};
-use crate::leader::Standing;
+use crate::election::{LeaderLease, RENEWAL_INTERVAL};
+use crate::leader::LeaderState;
 
 /// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
 /// gigabytes in a minute, and history counts against etcd's quota.
@@ -22,53 +22,53 @@ const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 
 /// Renews until the leader is deposed or dropped.
 pub fn start(
-    lane: Lane,
+    client: Client,
     renewal: impl Fn(Option<Moment>) -> Transaction + Send + 'static,
-    standing: watch::Sender<Standing>,
+    state: watch::Sender<LeaderState>,
 ) {
     let run = move || {
-        catena_wire::be_urgent();
+        catena_wire::raise_priority();
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => runtime.block_on(renew(&lane, &renewal, &standing)),
+            Ok(runtime) => runtime.block_on(renew(&client, &renewal, &state)),
             Err(error) => tracing::error!("cannot lead, for want of a runtime to renew on: {error}"),
         }
-        standing.send_replace(Standing::Deposed);
+        state.send_replace(LeaderState::Deposed);
     };
     std::thread::Builder::new().name("renewal".into()).spawn(run).expect("the system is out of threads");
 }
 
 async fn renew(
-    lane: &Lane,
+    client: &Client,
     renewal: &impl Fn(Option<Moment>) -> Transaction,
-    standing: &watch::Sender<Standing>,
+    state: &watch::Sender<LeaderState>,
 ) {
     let mut ticks = interval(RENEWAL_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut attempts = JoinSet::new();
     let mut unanswered = 0;
     let mut compactor = Compactor::default();
-    let mut tenure = Tenure::default();
-    tenure.heard(Moment::now());
-    while !standing.is_closed() && *standing.borrow() != Standing::Deposed {
+    let mut leader_lease = LeaderLease::default();
+    leader_lease.heard(Moment::now());
+    while !state.is_closed() && *state.borrow() != LeaderState::Deposed {
         tokio::select! {
             _ = ticks.tick() => {
-                let renews_at = Some(Moment::now()).filter(|&now| tenure.may_renew(now));
+                let renews_at = Some(Moment::now()).filter(|&now| leader_lease.may_renew(now));
                 let request = renewal(renews_at);
-                let member = lane.preferred() + unanswered;
-                let attempt = lane.clone().attempt(member, messages::TRANSACTION, request, RENEWAL_INTERVAL);
+                let member = client.preferred() + unanswered;
+                let attempt = client.clone().attempt(member, messages::TRANSACTION, request, RENEWAL_INTERVAL);
                 attempts.spawn(async move { (renews_at, attempt.await) });
                 unanswered += 1;
             }
             Some(Ok((renews_at, outcome))) = attempts.join_next() => match outcome {
                 Ok(TransactionAnswer { succeeded: true, header, .. }) => {
                     unanswered = 0;
-                    tenure.heard(Moment::now());
+                    leader_lease.heard(Moment::now());
                     match renews_at {
-                        Some(asked) => tenure.renewed(asked),
+                        Some(asked) => leader_lease.renewed(asked),
                         None => ticks.reset_immediately(),
                     }
-                    standing.send_modify(|standing| publish(standing, tenure));
-                    compactor.saw(lane, header.revision);
+                    state.send_modify(|state| publish(state, leader_lease));
+                    compactor.saw(client, header.revision);
                 }
                 Ok(_) => return,
                 Err(_) => {}
@@ -77,9 +77,9 @@ async fn renew(
     }
 }
 
-fn publish(standing: &mut Standing, tenure: Tenure) {
-    if *standing != Standing::Deposed {
-        *standing = Standing::Elected(tenure);
+fn publish(state: &mut LeaderState, leader_lease: LeaderLease) {
+    if *state != LeaderState::Deposed {
+        *state = LeaderState::Elected(leader_lease);
     }
 }
 
@@ -92,7 +92,7 @@ struct Compactor {
 }
 
 impl Compactor {
-    fn saw(&mut self, lane: &Lane, revision: i64) {
+    fn saw(&mut self, client: &Client, revision: i64) {
         let is_idle = self.running.as_ref().is_none_or(JoinHandle::is_finished);
         if let Some((revision, _)) =
             self.remembered.take_if(|(_, since)| is_idle && since.elapsed() >= HISTORY)
@@ -100,7 +100,7 @@ impl Compactor {
             // One try is enough: the next compaction covers this one.
             let compact = Compact { revision, physical: true };
             let attempt =
-                lane.clone().attempt::<_, ()>(lane.preferred(), messages::COMPACT, compact, HISTORY / 4);
+                client.clone().attempt::<_, ()>(client.preferred(), messages::COMPACT, compact, HISTORY / 4);
             self.running = Some(tokio::spawn(async { drop(attempt.await) }));
         }
         self.remembered.get_or_insert_with(|| (revision, Instant::now()));

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::lane::Compacted;
+use super::client::Compacted;
 use super::messages::{self, Range, RangeAnswer};
-use super::{PATIENCE, PATIENCE_PER_KEY, Role};
+use super::{Role, TIMEOUT, TIMEOUT_PER_KEY};
 use crate::{Entry, Expired, key_after, prefix_end};
 
 /// etcd counts all the keys that remain for each page, so pages grow as large as their bytes allow.
@@ -51,9 +51,9 @@ impl Scan {
 }
 
 async fn read_page(role: &Role, range: &mut Range) -> Result<RangeAnswer, Expired> {
-    let patience = PATIENCE + PATIENCE_PER_KEY * range.limit as u32;
+    let time_limit = TIMEOUT + TIMEOUT_PER_KEY * range.limit as u32;
     loop {
-        match role.lane.call::<_, RangeAnswer>(messages::RANGE, range, patience).await {
+        match role.client.call::<_, RangeAnswer>(messages::RANGE, range, time_limit).await {
             Ok(answer) => {
                 if range.revision == 0 {
                     range.revision = answer.header.revision;
@@ -67,7 +67,7 @@ async fn read_page(role: &Role, range: &mut Range) -> Result<RangeAnswer, Expire
 
 /// The newest revision, if the role's keys are the same in it as they were in `revision`.
 async fn equivalent_revision(role: &Role, revision: i64) -> Result<i64, Expired> {
-    let answer = role.read_newest(&Range::of(&role.serial_key), PATIENCE).await;
+    let answer = role.read_newest(&Range::of(&role.serial_key), TIMEOUT).await;
     let unchanged = answer.entries.iter().all(|serial| serial.mod_revision <= revision);
     if unchanged { Ok(answer.header.revision) } else { Err(Expired) }
 }

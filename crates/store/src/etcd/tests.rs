@@ -107,14 +107,14 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
     let etcd = Etcd::start(1);
     let role = etcd.raw_role("manager");
     let holder = Holder::new(1, CandidateId(1), "frozen");
-    assert!(timed("first claim", role.claim(&holder, 0)).await);
-    assert!(role.claim(&holder, 0).await, "a repeated claim recognises its own success");
-    assert!(!role.claim(&Holder::new(1, CandidateId(1), "frozen"), 0).await);
+    assert!(timed("first claim", role.acquire_term(&holder, 0)).await);
+    assert!(role.acquire_term(&holder, 0).await, "a repeated claim recognises its own success");
+    assert!(!role.acquire_term(&Holder::new(1, CandidateId(1), "frozen"), 0).await);
 
     let standby = etcd.store().role("manager");
     let successor = timed("failover", standby.campaign("standby")).await;
     assert_eq!(successor.term(), 2);
-    let woken = role.take_office(holder.clone(), Moment::now());
+    let woken = role.become_leader(holder.clone(), Moment::now());
     assert_eq!(woken.valid().await, Err(Deposed));
     assert_eq!(Committer { role, holder, batches: 0 }.commit(&put("key", "late")).await, Err(Deposed));
     assert_eq!(standby.get(b"key").await, None);
@@ -127,12 +127,12 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
 async fn a_renewal_that_was_overtaken_leaves_the_later_stamp() {
     let etcd = Etcd::start(1);
     let (role, holder) = (etcd.raw_role("manager"), Holder::new(1, CandidateId(1), ""));
-    assert!(timed("claim", role.claim(&holder, 0)).await);
+    assert!(timed("claim", role.acquire_term(&holder, 0)).await);
     let at = |seconds| Moment(Duration::from_secs(seconds));
     for asked in [at(1), at(300), at(2)] {
-        assert!(role.transact(&role.renewal(&holder, Some(asked)), PATIENCE).await.succeeded);
+        assert!(role.transact(&role.renewal(&holder, Some(asked)), TIMEOUT).await.succeeded);
     }
-    assert_eq!(role.look().await.stamp, Some(Stamp { term: 1, asked: at(300) }));
+    assert_eq!(role.look().await.renewal_time, Some(RenewalTime { term: 1, asked: at(300) }));
 }
 
 #[tokio::test]
@@ -140,14 +140,14 @@ async fn a_duplicate_batch_is_recognised_and_never_applies_late() {
     let etcd = Etcd::start(1);
     let role = etcd.raw_role("meta");
     let holder = Holder::new(1, CandidateId(1), "");
-    assert!(timed("claim", role.claim(&holder, 0)).await);
+    assert!(timed("claim", role.acquire_term(&holder, 0)).await);
     let mut committer = Committer { role: role.clone(), holder, batches: 0 };
 
     let unanswered = committer.transaction(&put("key", "a"));
-    role.transact(&unanswered, PATIENCE).await;
+    role.transact(&unanswered, TIMEOUT).await;
     assert_eq!(committer.commit(&put("key", "a")).await, Ok(()));
     assert_eq!(committer.commit(&put("key", "b")).await, Ok(()));
-    assert!(!role.transact(&unanswered, PATIENCE).await.succeeded);
+    assert!(!role.transact(&unanswered, TIMEOUT).await.succeeded);
     assert_eq!(etcd.store().role("meta").get(b"key").await.unwrap(), b"b");
 }
 
@@ -199,9 +199,9 @@ async fn history_is_compacted_and_a_scan_of_unchanged_keys_survives_it() {
     overtaken.next_page().await.unwrap();
 
     let mut old = Range::of(&raw.serial_key);
-    old.revision = raw.read_newest(&old, PATIENCE).await.header.revision;
+    old.revision = raw.read_newest(&old, TIMEOUT).await.header.revision;
     until("compaction", async || {
-        raw.lane.call::<_, RangeAnswer>(messages::RANGE, &old, PATIENCE).await.is_err()
+        raw.client.call::<_, RangeAnswer>(messages::RANGE, &old, TIMEOUT).await.is_err()
     })
     .await;
     seen.extend(lucky.collect().await.unwrap());
@@ -215,7 +215,7 @@ async fn history_is_compacted_and_a_scan_of_unchanged_keys_survives_it() {
 async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
     let directory = tempfile::tempdir().unwrap();
     let path = |name: &str| directory.path().join(name).display().to_string();
-    let authority = Authority::found(directory.path()).unwrap().for_etcd(directory.path()).unwrap();
+    let authority = Authority::create_cluster(directory.path()).unwrap().for_etcd(directory.path()).unwrap();
     let issue = |name, addresses: &[_], place| {
         authority.issue(name, addresses, Expiry::after(DAY), path(place).as_ref())
     };
@@ -262,7 +262,7 @@ async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
 
     assert!(trial("ours").await.unwrap_err().contains("give the user that our certificate names a role"));
     let foreign = tempfile::tempdir().unwrap();
-    let other = Authority::found(foreign.path()).unwrap().for_etcd(foreign.path()).unwrap();
+    let other = Authority::create_cluster(foreign.path()).unwrap().for_etcd(foreign.path()).unwrap();
     other.issue("catena", &[], Expiry::after(DAY), path("foreign").as_ref()).unwrap();
     assert!(trial("foreign").await.unwrap_err().contains("from one authority"));
     std::fs::copy(path("root/ca.pem"), path("foreign/ca.pem")).unwrap();
@@ -277,9 +277,9 @@ async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {
     assert_eq!(leader.commit(put("key", "value")).await, Ok(()));
 
     let mut old = Range::of(&raw.serial_key);
-    old.revision = raw.read_newest(&old, PATIENCE).await.header.revision;
+    old.revision = raw.read_newest(&old, TIMEOUT).await.header.revision;
     until("our user may compact", async || {
-        raw.lane.call::<_, RangeAnswer>(messages::RANGE, &old, PATIENCE).await.is_err()
+        raw.client.call::<_, RangeAnswer>(messages::RANGE, &old, TIMEOUT).await.is_err()
     })
     .await;
 }

@@ -31,7 +31,7 @@ use crate::{Endpoint, Error, Expiry, runtime};
 const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_TO_GIVE_UP: u32 = 5;
 /// It bounds how late a request can still be delivered.
-const LONGEST_DOUBT: Duration = Duration::from_secs(10);
+const MAX_SILENT_WAIT: Duration = Duration::from_secs(10);
 const SILENT: &str = "it has gone silent";
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -91,7 +91,7 @@ impl<S: Service> Caller<S> {
             return false;
         };
         let connection = self.connection();
-        connection.expect_life();
+        connection.expect_traffic();
         connection.outbox.try_write(&frame) || connection.outbox.try_push(frame)
     }
 
@@ -132,11 +132,11 @@ impl<S: Service> Caller<S> {
     /// Waits a while for one that is in doubt to recover or be replaced.
     async fn trusted_connection(&self) -> Result<Arc<Connection>, Error> {
         let connection = self.connection();
-        if !matches!(*connection.status.borrow(), Status::Doubted) {
+        if !matches!(*connection.status.borrow(), Status::Silent) {
             return Ok(connection);
         }
         let mut status = connection.status.subscribe();
-        let verdict = status.wait_for(|status| !matches!(status, Status::Doubted));
+        let verdict = status.wait_for(|status| !matches!(status, Status::Silent));
         if timeout(TICK * SILENT_TICKS_TO_GIVE_UP, verdict).await.is_err() {
             return Err(Error::Unreachable { address: self.address(), reason: SILENT.into() });
         }
@@ -178,7 +178,7 @@ enum Status {
     Dialing,
     Open,
     /// It has gone silent, and no other has got through yet.
-    Doubted,
+    Silent,
     Failed(Error),
 }
 
@@ -192,7 +192,7 @@ struct Connection {
     expiry: Expiry,
     status: watch::Sender<Status>,
     outbox: Outbox,
-    slots: Semaphore,
+    permits: Semaphore,
     next_call: AtomicU64,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Answer>>>,
     /// Something was sent, or a call was waiting, since the server was last heard.
@@ -225,7 +225,7 @@ impl Connection {
             expiry,
             status: watch::Sender::new(Status::Dialing),
             outbox,
-            slots: Semaphore::new(MAX_CALLS),
+            permits: Semaphore::new(MAX_CALLS),
             next_call: AtomicU64::new(0),
             waiting: Mutex::default(),
             owed: AtomicBool::new(false),
@@ -242,14 +242,14 @@ impl Connection {
         }
     }
 
-    fn expect_life(&self) {
+    fn expect_traffic(&self) {
         if !self.owed.swap(true, Relaxed) {
             self.wake_watchdog.notify_one();
         }
     }
 
     async fn call(&self, call: u64, frame: Frame) -> Answer {
-        let _slot = self.slots.acquire().await;
+        let _permit = self.permits.acquire().await;
         let (answer, answered) = oneshot::channel();
         self.waiting.lock().insert(call, answer);
         let _waiting = Waiting(self, call);
@@ -257,7 +257,7 @@ impl Connection {
         if let Some(error) = self.failure() {
             return Err(error);
         }
-        self.expect_life();
+        self.expect_traffic();
         if !self.outbox.try_write(&frame) {
             self.outbox.push(frame).await;
         }
@@ -336,24 +336,24 @@ impl Connection {
         let silence = Error::Lost { address: self.address, reason: SILENT.into() };
         loop {
             self.watch_for_silence().await;
-            self.status.send_replace(Status::Doubted);
+            self.status.send_replace(Status::Silent);
             let recovery = async {
                 while !self.heard.load(Relaxed) {
                     self.fail_calls(&silence);
                     sleep(TICK).await;
                 }
             };
-            let replacement = async |patience| {
+            let replacement = async |time_limit| {
                 let dial =
                     || handshake::dial(endpoint, self.address, Purpose::Control { service: service.into() });
-                while !matches!(timeout(patience, dial()).await, Ok(Ok(_))) {
+                while !matches!(timeout(time_limit, dial()).await, Ok(Ok(_))) {
                     sleep(REDIAL_INTERVAL).await;
                 }
             };
             tokio::select! {
                 () = recovery => self.status.send_replace(Status::Open),
                 // A slow link needs a patient handshake, but one that a cut has swallowed must not hide its healing.
-                _ = timeout(LONGEST_DOUBT, replacement(LONGEST_DOUBT)) => return,
+                _ = timeout(MAX_SILENT_WAIT, replacement(MAX_SILENT_WAIT)) => return,
                 () = replacement(2 * TICK) => return,
             };
         }

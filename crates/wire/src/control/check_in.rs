@@ -5,7 +5,7 @@
 //! its standbys, a few times a second. Each check-in lists the candidates that answered the previous ones. The
 //! election uses these lists to hand the term to a better connected standby (`catena_store::handover`).
 //!
-//! [`Contacts`] holds the rules, free of I/O. [`Leader::check_in_for_ever`] drives it.
+//! [`Contacts`] holds the rules, free of I/O. [`LeaderClient::check_in_for_ever`] drives it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::{Caller, Leader, Service};
+use super::{Caller, LeaderClient, Service};
 use crate::Endpoint;
-use crate::manager::{self, Manager, Office};
+use crate::manager::{self, Manager, ServiceKind};
 use crate::meta::Meta;
 
 /// A candidate that takes longer than this to answer a check-in counts as unreachable.
@@ -29,7 +29,7 @@ pub const CHECK_IN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest retransmission timeout of our connections. A slower answer may have lost a packet.
 const PROMPT: Duration = Duration::from_millis(50);
 /// A link counts as lossy if more of its last sixteen answers were slow. A busy processor may delay a few.
-const SLOW_ANSWERS_EXCUSED: u32 = 2;
+const SLOW_ANSWERS_TOLERATED: u32 = 2;
 /// Time for the first handshakes with new candidates.
 const SETTLING: Duration = Duration::from_secs(2);
 /// After a failure, and between two looks at the list of candidates.
@@ -69,7 +69,7 @@ pub enum LinkQuality {
 
 /// A candidate's answer to a [`CheckIn`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct CheckInAck {
     pub candidate: CandidateId,
     /// When to check in again.
     pub interval: Duration,
@@ -77,10 +77,10 @@ pub struct Receipt {
 
 /// A service whose servers elect a leader.
 pub trait Elected: Service {
-    const OFFICE: Office;
+    const KIND: ServiceKind;
 
     fn check_in(check_in: CheckIn) -> Self::Request;
-    fn receipt(response: Self::Response) -> Option<Receipt>;
+    fn check_in_ack(response: Self::Response) -> Option<CheckInAck>;
 }
 
 /// One node's record of which candidates answer it.
@@ -112,7 +112,9 @@ impl Contacts {
         let link = match self.links.get(&address) {
             _ if now < self.settled_at => LinkQuality::New,
             _ if now < self.healed_at => LinkQuality::Healing,
-            Some(contact) if contact.slow_answers.count_ones() <= SLOW_ANSWERS_EXCUSED => LinkQuality::Clean,
+            Some(contact) if contact.slow_answers.count_ones() <= SLOW_ANSWERS_TOLERATED => {
+                LinkQuality::Clean
+            }
             _ => LinkQuality::Lossy,
         };
         CheckIn { reaches: self.links.values().filter_map(|contact| contact.candidate).collect(), link }
@@ -137,9 +139,9 @@ impl Contacts {
     }
 }
 
-impl<S: Elected> Leader<S> {
+impl<S: Elected> LeaderClient<S> {
     /// Checks in with each of the servers, and tells `managers` of any that stays unreachable, for the status.
-    pub async fn check_in_for_ever(&self, managers: &Leader<Manager>) -> Infallible {
+    pub async fn check_in_for_ever(&self, managers: &LeaderClient<Manager>) -> Infallible {
         let sorted_addresses = || {
             let mut addresses = self.addresses();
             addresses.sort();
@@ -168,7 +170,7 @@ struct Rounds<'a> {
     contacts: Mutex<Contacts>,
     /// Some candidate has become reachable or unreachable, and the others should hear of it at once.
     news: Notify,
-    managers: &'a Leader<Manager>,
+    managers: &'a LeaderClient<Manager>,
 }
 
 impl Rounds<'_> {
@@ -176,16 +178,16 @@ impl Rounds<'_> {
         let answered_at = Mutex::new(Moment::now());
         let check_ins = async {
             loop {
-                let receipt = self.check_in_once(&caller).await;
-                if receipt.is_some() {
+                let check_in_ack = self.check_in_once(&caller).await;
+                if check_in_ack.is_some() {
                     *answered_at.lock() = Moment::now();
                 }
-                let pause = receipt.map_or(RETRY_INTERVAL, |receipt| receipt.interval);
+                let pause = check_in_ack.map_or(RETRY_INTERVAL, |check_in_ack| check_in_ack.interval);
                 let _ = timeout(pause, self.news.notified()).await;
             }
         };
         let reports = async {
-            let report = manager::Request::Unreachable(S::OFFICE, caller.address());
+            let report = manager::Request::Unreachable(S::KIND, caller.address());
             loop {
                 sleep(REPORT_INTERVAL).await;
                 if Moment::now() - *answered_at.lock() > REPORT_AFTER {
@@ -201,21 +203,26 @@ impl Rounds<'_> {
         }
     }
 
-    async fn check_in_once<S: Elected>(&self, caller: &Caller<S>) -> Option<Receipt> {
+    async fn check_in_once<S: Elected>(&self, caller: &Caller<S>) -> Option<CheckInAck> {
         let (address, sent) = (caller.address(), Moment::now());
         let request = S::check_in(self.contacts.lock().check_in(address, sent));
-        let receipt = caller.call(&request, CHECK_IN_TIMEOUT).await.ok().and_then(S::receipt);
-        if self.contacts.lock().note(address, receipt.map(|receipt| receipt.candidate), sent, Moment::now()) {
+        let check_in_ack = caller.call(&request, CHECK_IN_TIMEOUT).await.ok().and_then(S::check_in_ack);
+        if self.contacts.lock().note(
+            address,
+            check_in_ack.map(|check_in_ack| check_in_ack.candidate),
+            sent,
+            Moment::now(),
+        ) {
             self.news.notify_waiters();
         }
-        receipt
+        check_in_ack
     }
 }
 
 /// Checks in with the meta servers of every volume. A meta leader needs the manager and the storage servers to
 /// write appends, so they take part in its election as its clients do.
-pub async fn check_in_with_metas(endpoint: &Endpoint, managers: &Leader<Manager>) -> Infallible {
-    let metas = Leader::<Meta>::new(endpoint, &[]);
+pub async fn check_in_with_metas(endpoint: &Endpoint, managers: &LeaderClient<Manager>) -> Infallible {
+    let metas = LeaderClient::<Meta>::new(endpoint, &[]);
     let discovery = async {
         let mut listed_at = BTreeMap::new();
         loop {

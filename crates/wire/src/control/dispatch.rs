@@ -64,7 +64,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     }
 
     async fn read(&self, mut stream: ReadHalf<Stream>, peer: Peer, outbox: Outbox) -> io::Result<()> {
-        let slots = Arc::new(Semaphore::new(MAX_CALLS));
+        let permits = Arc::new(Semaphore::new(MAX_CALLS));
         loop {
             let head = Head::read(&mut stream, S::MAX_FRAME_BYTES).await?;
             let body = self.read_body(&mut stream, head.length, &outbox).await?;
@@ -73,8 +73,8 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
                 Kind::Message => {
                     self.handler.message(peer, postcard::from_bytes(&body.bytes).map_err(malformed)?);
                 }
-                Kind::Request => match slots.clone().try_acquire_owned() {
-                    Ok(slot) => self.start_call(peer, head.call, body, slot, outbox.clone())?,
+                Kind::Request => match permits.clone().try_acquire_owned() {
+                    Ok(permit) => self.start_call(peer, head.call, body, permit, outbox.clone())?,
                     Err(_) => outbox.push(Frame::new(Kind::Busy, head.call, &())).await,
                 },
                 kind => return Err(malformed(format!("a caller sent a {kind:?} frame"))),
@@ -114,7 +114,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         peer: Peer,
         call: u64,
         body: Body,
-        slot: OwnedSemaphorePermit,
+        permit: OwnedSemaphorePermit,
         outbox: Outbox,
     ) -> io::Result<()> {
         let request = postcard::from_bytes(&body.bytes).map_err(malformed)?;
@@ -126,7 +126,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
                 frame = Frame::new(Kind::TooLarge, call, &frame.body_bytes());
             }
             outbox.push(frame).await;
-            drop(slot);
+            drop(permit);
         });
         Ok(())
     }

@@ -105,7 +105,7 @@ type Writer = BufWriter<Box<dyn AsyncWrite + Send + Unpin>>;
 /// Frames on their way out, bounded by their bytes.
 #[derive(Clone)]
 pub struct Outbox {
-    room: Arc<Semaphore>,
+    space: Arc<Semaphore>,
     frames: mpsc::UnboundedSender<(Frame, OwnedSemaphorePermit)>,
     shortcut: Arc<Shortcut>,
 }
@@ -127,20 +127,20 @@ struct Shortcut {
 impl Outbox {
     pub fn new(max_frame_bytes: usize) -> (Self, Drain) {
         let ((frames, receiver), shortcut) = (mpsc::unbounded_channel(), Arc::<Shortcut>::default());
-        let room = Arc::new(Semaphore::new(max_frame_bytes + SPARE_QUEUE_BYTES));
-        (Self { room, frames, shortcut: shortcut.clone() }, Drain { frames: receiver, shortcut })
+        let space = Arc::new(Semaphore::new(max_frame_bytes + SPARE_QUEUE_BYTES));
+        (Self { space, frames, shortcut: shortcut.clone() }, Drain { frames: receiver, shortcut })
     }
 
     /// Waits for room. The frame is dropped if the connection has ended.
     pub async fn push(&self, frame: Frame) {
-        if let Ok(room) = self.room.clone().acquire_many_owned(frame.cost()).await {
-            self.queue(frame, room);
+        if let Ok(space) = self.space.clone().acquire_many_owned(frame.cost()).await {
+            self.queue(frame, space);
         }
     }
 
     pub fn try_push(&self, frame: Frame) -> bool {
-        let room = self.room.clone().try_acquire_many_owned(frame.cost());
-        room.is_ok_and(|room| self.queue(frame, room))
+        let space = self.space.clone().try_acquire_many_owned(frame.cost());
+        space.is_ok_and(|space| self.queue(frame, space))
     }
 
     /// Writes a small frame on this thread, if it has the connection to itself. It never blocks.
@@ -164,9 +164,9 @@ impl Outbox {
         true
     }
 
-    fn queue(&self, frame: Frame, room: OwnedSemaphorePermit) -> bool {
+    fn queue(&self, frame: Frame, space: OwnedSemaphorePermit) -> bool {
         self.shortcut.queued.fetch_add(1, SeqCst);
-        self.frames.send((frame, room)).is_ok()
+        self.frames.send((frame, space)).is_ok()
     }
 }
 
@@ -185,7 +185,7 @@ impl Drain {
                 () = self.shortcut.needs_flush.notified() => None,
             };
             writer = self.shortcut.writer.lock().take().expect("only the drain takes it");
-            while let Some((frame, _room)) = next {
+            while let Some((frame, _space)) = next {
                 writer.write_all(&frame.0).await?;
                 SENT_BYTES.fetch_add(frame.0.len() as u64, Relaxed);
                 self.shortcut.queued.fetch_sub(1, SeqCst);

@@ -12,23 +12,23 @@ use crate::{Endpoint, Error, runtime};
 
 /// How long a turn waits for a connection to open. A frozen server accepts and then says nothing; a slow
 /// handshake goes on in the background, and is ready at a later turn.
-const CONNECT_PATIENCE: Duration = Duration::from_millis(150);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(40);
 
 /// Calls whichever of a service's servers leads. Clones share what they learn.
-pub struct Leader<S> {
+pub struct LeaderClient<S> {
     endpoint: Endpoint,
     /// The one to try next comes first.
     candidates: Arc<Mutex<Vec<Caller<S>>>>,
 }
 
-impl<S> Clone for Leader<S> {
+impl<S> Clone for LeaderClient<S> {
     fn clone(&self) -> Self {
         Self { endpoint: self.endpoint.clone(), candidates: self.candidates.clone() }
     }
 }
 
-impl<S: Service> Leader<S> {
+impl<S: Service> LeaderClient<S> {
     pub fn new(endpoint: &Endpoint, addresses: &[SocketAddr]) -> Self {
         let leader = Self { endpoint: endpoint.clone(), candidates: Arc::default() };
         leader.set_addresses(addresses);
@@ -136,7 +136,7 @@ impl<S: Service> Leader<S> {
         request: &S::Request,
         attempt: Duration,
     ) -> Result<S::Response, Error> {
-        let connected = timeout(CONNECT_PATIENCE.min(attempt), caller.connected()).await;
+        let connected = timeout(CONNECT_TIMEOUT.min(attempt), caller.connected()).await;
         connected.map_err(|_| Error::Timeout { address: caller.address() })??;
         let response = caller.call(request, attempt).await?;
         if S::is_not_leader(&response) { Err(self.no_leader()) } else { Ok(response) }

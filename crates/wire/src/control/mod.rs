@@ -11,14 +11,14 @@ use std::sync::Arc;
 
 pub use caller::Caller;
 pub use check_in::{
-    CHECK_IN_TIMEOUT, CandidateId, CheckIn, Contacts, Elected, LinkQuality, REPORT_INTERVAL, Receipt,
+    CHECK_IN_TIMEOUT, CandidateId, CheckIn, CheckInAck, Contacts, Elected, LinkQuality, REPORT_INTERVAL,
     check_in_with_metas,
 };
 pub(crate) use dispatch::Dispatcher;
 pub use dispatch::{LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES};
 pub use frame::control_bytes_sent;
-pub use leader::Leader;
-pub use race::Race;
+pub use leader::LeaderClient;
+pub use race::HedgedCaller;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -40,7 +40,7 @@ pub trait Service: Send + Sync + 'static {
     /// Sent one way, with no answer. `()` for a service that has none.
     type Message: Serialize + DeserializeOwned + Send + 'static;
 
-    /// Whether a response means "ask another server". [`Leader`] moves on when it sees one.
+    /// Whether a response means "ask another server". [`LeaderClient`] moves on when it sees one.
     fn is_not_leader(_response: &Self::Response) -> bool {
         false
     }

@@ -16,12 +16,12 @@ use crate::{Endpoint, Error};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(60);
 
-pub struct Race<S> {
+pub struct HedgedCaller<S> {
     /// The last winner comes first.
     runners: Vec<Caller<S>>,
 }
 
-impl<S: Service> Race<S> {
+impl<S: Service> HedgedCaller<S> {
     pub fn new(endpoint: &Endpoint, addresses: &[SocketAddr]) -> Self {
         let runners = addresses.iter().chain(addresses).map(|&address| Caller::new(endpoint, address));
         Self { runners: runners.inspect(Caller::dial).collect() }

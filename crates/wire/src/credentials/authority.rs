@@ -38,12 +38,12 @@ pub struct Authority {
 pub struct EtcdAuthority(Authority);
 
 impl Authority {
-    pub const USUAL_DAYS: u32 = 365;
+    pub const DEFAULT_DAYS: u32 = 365;
 
     /// Founds a cluster in `directory`, with a year's credentials for each role.
-    pub fn found(directory: &Path) -> Result<Self> {
+    pub fn create_cluster(directory: &Path) -> Result<Self> {
         let authority = Self::create(directory, None)?;
-        let expiry = Expiry::after(DAY * Self::USUAL_DAYS);
+        let expiry = Expiry::after(DAY * Self::DEFAULT_DAYS);
         Role::ALL.iter().try_for_each(|&role| authority.issue(role, expiry, &role.file_in(directory)))?;
         Ok(authority)
     }

@@ -29,7 +29,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 pub use self::authority::{Authority, EtcdAuthority};
 pub use self::claims::{Claims, CredentialsId, DAY, Expiry, Role};
-pub use self::renewal::Reminder;
+pub use self::renewal::ExpiryWarner;
 pub use self::scope::{Scope, Volumes};
 use crate::Peer;
 
@@ -73,7 +73,7 @@ pub(crate) struct Keys {
 impl Credentials {
     /// Founds a cluster that exists only in memory: the admin's, the servers' and the clients' credentials.
     pub fn ephemeral() -> [Self; 3] {
-        let (authority, expiry) = (Authority::ephemeral(), Expiry::after(DAY * Authority::USUAL_DAYS));
+        let (authority, expiry) = (Authority::ephemeral(), Expiry::after(DAY * Authority::DEFAULT_DAYS));
         Role::ALL.map(|role| {
             Keys::parse(authority.credentials(role, Scope::UNLIMITED, expiry).as_bytes())
                 .expect("just issued")
@@ -105,7 +105,7 @@ impl Credentials {
 
     /// A client or an admin cannot outstay its credentials by keeping a connection open. Servers can: those that
     /// have renewed still use their old connections, and must not all lose them in one instant.
-    pub(crate) fn welcomes(&self, peer: &Peer) -> bool {
+    pub(crate) fn accepts(&self, peer: &Peer) -> bool {
         peer.role == Role::Server || !(peer.expiry.has_passed() || self.0.read().revoked.contains(&peer.id))
     }
 

@@ -15,7 +15,7 @@ const ALARM_INTERVAL: Duration = Duration::from_secs(60);
 /// Ends once nobody holds the keys.
 pub(super) fn follow(path: PathBuf, mut seen: Vec<u8>, keys: Weak<RwLock<Arc<Keys>>>) -> std::io::Result<()> {
     let run = move || {
-        let mut reminder = Reminder::new(path.clone());
+        let mut reminder = ExpiryWarner::new(path.clone());
         loop {
             std::thread::sleep(LOOK_INTERVAL);
             let Some(keys) = keys.upgrade() else { return };
@@ -49,12 +49,12 @@ pub(super) fn adopt(path: &Path, pem: &[u8], keys: &RwLock<Arc<Keys>>) -> Result
 }
 
 /// Logs that a certificate is about to expire, or has, now and then.
-pub struct Reminder {
+pub struct ExpiryWarner {
     path: PathBuf,
     last: Option<Instant>,
 }
 
-impl Reminder {
+impl ExpiryWarner {
     pub fn new(path: PathBuf) -> Self {
         Self { path, last: None }
     }

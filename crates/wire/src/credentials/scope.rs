@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use crate::meta::VolumeId;
 
-const LISTED_MAX: usize = 32;
+const MAX_LISTED: usize = 32;
 const READ: &str = "catena:read:";
 const WRITE: &str = "catena:write:";
 
@@ -22,7 +22,7 @@ pub struct Scope {
 pub enum Volumes {
     All,
     /// So many from the start of the array.
-    Listed(u8, [u16; LISTED_MAX]),
+    Listed(u8, [u16; MAX_LISTED]),
 }
 
 impl Scope {
@@ -76,7 +76,7 @@ impl fmt::Display for Scope {
 }
 
 impl Volumes {
-    pub const NONE: Self = Self::Listed(0, [0; LISTED_MAX]);
+    pub const NONE: Self = Self::Listed(0, [0; MAX_LISTED]);
 
     fn contains(&self, volume: VolumeId) -> bool {
         match self {
@@ -97,8 +97,8 @@ impl FromStr for Volumes {
         };
         numbers.sort_unstable();
         numbers.dedup();
-        if !(1..=LISTED_MAX).contains(&numbers.len()) {
-            return Err(format!("give all, none, or the numbers of up to {LISTED_MAX} volumes, such as 0,3"));
+        if !(1..=MAX_LISTED).contains(&numbers.len()) {
+            return Err(format!("give all, none, or the numbers of up to {MAX_LISTED} volumes, such as 0,3"));
         }
         let listed = std::array::from_fn(|position| numbers.get(position).copied().unwrap_or_default());
         Ok(Self::Listed(numbers.len() as u8, listed))

@@ -6,8 +6,8 @@ use super::*;
 #[test]
 fn each_role_gets_a_private_file_and_an_authority_is_never_overwritten() {
     let directory = tempfile::tempdir().unwrap();
-    let cluster = Authority::found(directory.path()).unwrap().cluster();
-    assert!(matches!(Authority::found(directory.path()), Err(CredentialsError::Exists(_))));
+    let cluster = Authority::create_cluster(directory.path()).unwrap().cluster();
+    assert!(matches!(Authority::create_cluster(directory.path()), Err(CredentialsError::Exists(_))));
     assert_eq!(Authority::open(directory.path()).unwrap().cluster(), cluster);
     for role in Role::ALL {
         let claims = Credentials::load(&role.file_in(directory.path())).unwrap().claims();

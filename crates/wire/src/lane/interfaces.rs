@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
 /// A host that is not on a network at all pays one failed attempt to connect this often.
-const PAUSE_MAX: Duration = Duration::from_secs(600);
+const MAX_PAUSE: Duration = Duration::from_secs(600);
 
 /// What a dialer knows of one server's interfaces.
 pub struct Interfaces {
     extras: Vec<Extra>,
     /// Starts at random. Most hosts keep only one lane to a server, and they must not all choose alike.
-    turn: usize,
+    next: usize,
 }
 
 struct Extra {
@@ -27,7 +27,7 @@ struct Extra {
 
 impl Default for Interfaces {
     fn default() -> Self {
-        Self { extras: Vec::new(), turn: usize::from(RandomState::new().hash_one(()) as u16) }
+        Self { extras: Vec::new(), next: usize::from(RandomState::new().hash_one(()) as u16) }
     }
 }
 
@@ -44,9 +44,9 @@ impl Interfaces {
 
     /// The index and address of the extra interface for the next lane, or `None` for the main interface.
     pub fn choose(&mut self, now: Instant) -> Option<(usize, IpAddr)> {
-        self.turn += 1;
+        self.next += 1;
         let mut usable = self.extras.iter().enumerate().filter(|(_, extra)| extra.paused_until <= now);
-        let position = self.turn % (usable.clone().count() + 1);
+        let position = self.next % (usable.clone().count() + 1);
         usable.nth(position).map(|(index, extra)| (index, extra.ip))
     }
 
@@ -57,7 +57,7 @@ impl Interfaces {
             extra.next_pause = FIRST_PAUSE;
         } else if extra.paused_until <= now {
             extra.paused_until = now + extra.next_pause;
-            extra.next_pause = PAUSE_MAX.min(2 * extra.next_pause);
+            extra.next_pause = MAX_PAUSE.min(2 * extra.next_pause);
         }
     }
 }

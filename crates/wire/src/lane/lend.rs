@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use rustix::pipe::{IoSliceRaw, PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, vmsplice};
 
 /// For less than this, a copy is cheaper than the extra system call.
-pub const LEAST_BYTES: usize = 128 << 10;
+pub const MIN_BYTES: usize = 128 << 10;
 const PIPE_BYTES: usize = 1 << 20;
 /// An ordinary user may have 64 MiB of pipes. Past that, every program of that user gets tiny ones.
-const MOST_PIPES: usize = 24;
+const MAX_PIPES: usize = 24;
 
 /// A pipe is needed only during a call that never blocks, so a few serve any number of threads.
 static PIPES: Mutex<Pipes> = Mutex::new(Pipes::of(0));
@@ -54,7 +54,7 @@ impl Pipes {
         if self.process != process {
             *self = Self::of(process);
         }
-        if self.idle.is_empty() && self.made < MOST_PIPES {
+        if self.idle.is_empty() && self.made < MAX_PIPES {
             self.made += 1;
             return Pipe::new().ok();
         }
@@ -91,8 +91,8 @@ mod tests {
     #[test]
     fn pipes_are_few_however_many_threads_send_and_none_is_inherited() {
         let mut pipes = Pipes::of(1);
-        pipes.idle = (0..10 * MOST_PIPES).filter_map(|_| pipes.take(1)).collect();
-        assert!(pipes.idle.len() <= MOST_PIPES);
+        pipes.idle = (0..10 * MAX_PIPES).filter_map(|_| pipes.take(1)).collect();
+        assert!(pipes.idle.len() <= MAX_PIPES);
         pipes.take(2);
         assert!(pipes.idle.is_empty());
     }

@@ -77,7 +77,7 @@ impl Lane {
     /// checks this too, so that a peer cannot stay by keeping a request unfinished.
     pub fn check_credentials(&self) -> io::Result<()> {
         match &self.served_by {
-            Some(server) if !server.welcomes(&self.peer) => {
+            Some(server) if !server.accepts(&self.peer) => {
                 Err(io::Error::other("its credentials have expired, or have been revoked"))
             }
             _ => Ok(()),
@@ -179,7 +179,7 @@ impl Lane {
 
     /// Whether [`Self::try_lend`] lends so many bytes, and does not copy them.
     pub fn would_lend(&self, bytes: usize) -> bool {
-        !self.is_encrypted() && bytes >= lend::LEAST_BYTES
+        !self.is_encrypted() && bytes >= lend::MIN_BYTES
     }
 
     /// Waits until it is worth trying to send again.

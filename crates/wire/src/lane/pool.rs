@@ -80,16 +80,16 @@ impl LanePool {
     /// Starts to open a new lane, without blocking.
     pub fn open(&self, address: SocketAddr) -> Result<Opening, Error> {
         let done = eventfd(0, EventfdFlags::CLOEXEC).map_err(|error| unreachable(address, error))?;
-        let slot = Arc::new(Slot { pool: self.clone(), done, outcome: Mutex::new(None) });
-        let (pool, wanted) = (self.clone(), Arc::downgrade(&slot));
+        let handshake = Arc::new(PendingHandshake { pool: self.clone(), done, outcome: Mutex::new(None) });
+        let (pool, wanted) = (self.clone(), Arc::downgrade(&handshake));
         runtime().spawn(async move {
             let Some(outcome) = pool.dial(address, &wanted).await else { return };
             match wanted.upgrade() {
-                Some(slot) => slot.fill(outcome),
+                Some(handshake) => handshake.fill(outcome),
                 None => outcome.into_iter().for_each(|lane| pool.put(lane)),
             }
         });
-        Ok(Opening(slot))
+        Ok(Opening(handshake))
     }
 
     /// Takes back a lane whose last exchange was finished.
@@ -107,9 +107,13 @@ impl LanePool {
     }
 
     /// Does not dial if nobody wants the lane by the time that its turn comes.
-    async fn dial(&self, address: SocketAddr, wanted: &Weak<Slot>) -> Option<Result<Lane, Error>> {
+    async fn dial(
+        &self,
+        address: SocketAddr,
+        wanted: &Weak<PendingHandshake>,
+    ) -> Option<Result<Lane, Error>> {
         let handshakes = self.0.servers.lock().entry(address).or_default().handshakes.clone();
-        let Ok(_turn) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshakes.acquire()).await else {
+        let Ok(_permit) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshakes.acquire()).await else {
             return Some(Err(Error::Timeout { address }));
         };
         wanted.upgrade()?;
@@ -171,22 +175,22 @@ async fn close_idle_lanes(shared: Weak<Shared>) {
 }
 
 /// A lane whose handshake is under way. Its descriptor becomes readable when that has ended.
-pub struct Opening(Arc<Slot>);
+pub struct Opening(Arc<PendingHandshake>);
 
-struct Slot {
+struct PendingHandshake {
     pool: LanePool,
     done: OwnedFd,
     outcome: Mutex<Option<Result<Lane, Error>>>,
 }
 
-impl Slot {
+impl PendingHandshake {
     fn fill(&self, outcome: Result<Lane, Error>) {
         *self.outcome.lock() = Some(outcome);
         let _ = rustix::io::write(&self.done, &1u64.to_ne_bytes());
     }
 }
 
-impl Drop for Slot {
+impl Drop for PendingHandshake {
     fn drop(&mut self) {
         if let Some(Ok(lane)) = self.outcome.get_mut().take() {
             self.pool.put(lane);

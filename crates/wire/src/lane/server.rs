@@ -24,7 +24,7 @@ use crate::{Credentials, Role};
 /// How long a thread waits for a lane's next request before it parks the lane.
 const LINGER: Duration = Duration::from_millis(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const IDLE_THREAD_LIFE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+const IDLE_THREAD_LIFETIME: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Parked lanes are known by their descriptors, and none has this number.
 const STOP: u64 = u64::MAX;
 
@@ -155,7 +155,7 @@ impl Crew {
     }
 
     fn work(self: Arc<Self>) {
-        crate::priority::be_usual();
+        crate::priority::reset_priority();
         while let Some(lane) = self.next_lane() {
             self.keep_one_waiting();
             let peer = lane.peer().address;
@@ -170,7 +170,7 @@ impl Crew {
     fn next_lane(&self) -> Option<Lane> {
         loop {
             let mut events = [MaybeUninit::uninit()];
-            let woken = epoll::wait(&self.epoll, &mut events, Some(&IDLE_THREAD_LIFE));
+            let woken = epoll::wait(&self.epoll, &mut events, Some(&IDLE_THREAD_LIFETIME));
             let key = woken.ok().and_then(|(events, _)| Some(events.first()?.data.u64()));
             let mut state = self.state.lock();
             if let Some((_, lane)) = key.and_then(|key| state.parked.remove(&key)) {

@@ -112,9 +112,9 @@ impl AsFd for Transport {
 /// Takes the outcome of a system call on the socket.
 fn progress(outcome: io::Result<usize>) -> io::Result<usize> {
     /// Less is not worth contending for the counter.
-    const LEAST_COUNTED_BYTES: usize = 1024;
+    const MIN_COUNTED_BYTES: usize = 1024;
     let bytes = ready(outcome)?;
-    if bytes >= LEAST_COUNTED_BYTES {
+    if bytes >= MIN_COUNTED_BYTES {
         MOVED_BYTES.fetch_add(bytes as u64, Relaxed);
     }
     Ok(bytes)

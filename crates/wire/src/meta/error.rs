@@ -16,7 +16,7 @@ pub enum Error {
     Busy,
     /// Everything is lost, and the outcome of calls in flight is unknown. Start over with a new identity.
     #[error("the session was silent for so long that it was ended")]
-    Expired,
+    SessionEnded,
     /// Acquire a lease again, and redo the write.
     #[error("the lease is being recalled")]
     Recalled,
@@ -114,7 +114,7 @@ impl Error {
             Self::NotLeader
             | Self::Rejoin { .. }
             | Self::Busy
-            | Self::Expired
+            | Self::SessionEnded
             | Self::Recalled
             | Self::NeedsOwnership
             | Self::Revoked

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use catena_types::InodeId;
 use serde::{Deserialize, Serialize};
 
-pub const NAME_BYTES_MAX: usize = 255;
-pub const TARGET_BYTES_MAX: usize = 4095;
+pub const MAX_NAME_BYTES: usize = 255;
+pub const MAX_TARGET_BYTES: usize = 4095;
 /// Entries' cookies start here, which leaves the lower ones for `.` and `..`.
 pub const FIRST_COOKIE: u64 = 3;
 

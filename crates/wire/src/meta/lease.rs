@@ -15,8 +15,8 @@ pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
 /// That is how a file drifts back to being cached or owned.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);
 /// The most chunks that one `LeaseRange` may ask for.
-pub const LEASED_CHUNKS_MAX: u64 = 512;
-/// The allowance of an owner in a volume that has no quota.
+pub const MAX_LEASED_CHUNKS: u64 = 512;
+/// The quota grant of an owner in a volume that has no quota.
 pub const UNLIMITED: u64 = u64::MAX;
 
 /// Orders a volume's grants and notices, also across leaders.
@@ -25,7 +25,7 @@ pub struct Serial(pub u64);
 
 /// A right to an inode's contents, size and times.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Mode {
+pub enum LeaseMode {
     #[default]
     None,
     /// Nobody writes: bytes, size, layout and modification time stay as they are. With names too, all the
@@ -45,7 +45,7 @@ pub enum Mode {
     Owned(Epoch),
 }
 
-impl Mode {
+impl LeaseMode {
     /// The epoch to write under, if the mode allows writes.
     pub fn epoch(self) -> Option<Epoch> {
         match self {
@@ -75,7 +75,7 @@ pub enum Want {
 
 /// An inode as it was at `serial`, with the rights that are granted now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Node {
+pub struct InodeInfo {
     pub inode: InodeId,
     pub serial: Serial,
     pub attributes: Attributes,
@@ -87,9 +87,9 @@ pub struct Node {
     pub names: bool,
     /// `None` leaves the mode as it was. A client that is already `Owned` at this epoch keeps its own size,
     /// times and layout, which are newer.
-    pub grant: Option<(Mode, Layout)>,
+    pub grant: Option<(LeaseMode, Layout)>,
     /// With a grant of `Owned`: the allocated size up to which the client may grow the file without asking.
-    pub allowance: u64,
+    pub quota_grant: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,7 +156,7 @@ pub struct Claim {
     /// being retried does not end what was granted after it.
     pub serial: Serial,
     pub names: bool,
-    pub mode: Mode,
+    pub mode: LeaseMode,
     /// The client has a lock on the inode, and no call in flight that would drop it.
     pub locked: bool,
 }

@@ -14,8 +14,8 @@
 //!
 //! # Leases
 //!
-//! Every [`Node`] that meta sends makes a *hold*, which keeps the inode alive, as an open file needs.
-//! A hold may carry two independent rights: *names* ([`Node::names`]) and a [`Mode`]. Meta changes nothing
+//! Every [`InodeInfo`] that meta sends makes a *hold*, which keeps the inode alive, as an open file needs.
+//! A hold may carry two independent rights: *names* ([`InodeInfo::names`]) and a [`LeaseMode`]. Meta changes nothing
 //! that a lease covers until its holder has answered a [`Recall`], **even for the holder's own call**. So
 //! a client never needs to patch its caches after a mutation, but it must answer recalls while its
 //! calls are waiting. It may save the recall's round trip by sending [`Call::releases`].
@@ -54,9 +54,9 @@ pub use requester::*;
 use serde::{Deserialize, Serialize};
 pub use usage::*;
 
-use crate::manager::Office;
+use crate::manager::ServiceKind;
 use crate::storage;
-use crate::{CheckIn, Elected, Receipt, Service};
+use crate::{CheckIn, CheckInAck, Elected, Service};
 
 pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 /// A poll with nothing to report is answered after this long.
@@ -64,13 +64,13 @@ pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the identity of a mount. Meta counts mounts' sessions apart, so that other clients cannot crowd them out.
 pub const MOUNT_BIT: u64 = 1 << 62;
 /// The most that [`Operation::Append`] takes. A longer append needs [`Operation::OrderDirect`].
-pub const APPEND_BYTES_MAX: usize = 1 << 20;
+pub const MAX_APPEND_BYTES: usize = 1 << 20;
 /// The most that [`Operation::OrderDirect`] takes.
-pub const DIRECT_APPEND_BYTES_MAX: u64 = 16 << 20;
+pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 20;
 /// The most that one [`Operation::Reserve`] covers.
-pub const RESERVE_BYTES_MAX: u64 = 1 << 30;
+pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
-pub const PAGE_ITEMS_MAX: usize = 16_384;
+pub const MAX_PAGE_ITEMS: usize = 16_384;
 
 /// Marks the meta [`Service`].
 pub struct Meta;
@@ -89,14 +89,14 @@ impl Service for Meta {
 }
 
 impl Elected for Meta {
-    const OFFICE: Office = Office::Meta;
+    const KIND: ServiceKind = ServiceKind::Meta;
 
     fn check_in(check_in: CheckIn) -> Request {
         Request::CheckIn(check_in)
     }
 
-    fn receipt(response: Response) -> Option<Receipt> {
-        if let Ok(Reply::Receipt(receipt)) = response { Some(receipt) } else { None }
+    fn check_in_ack(response: Response) -> Option<CheckInAck> {
+        if let Ok(Reply::CheckInAck(check_in_ack)) = response { Some(check_in_ack) } else { None }
     }
 }
 
@@ -109,13 +109,13 @@ pub enum Request {
     Call(Call),
     /// Answered with [`Reply::Usage`]. Needs no session.
     Usage,
-    /// Names the files with a chunk on any of these chains. Answered with [`Reply::Survey`]. Needs no session.
-    Survey {
+    /// Names the files with a chunk on any of these chains. Answered with [`Reply::FilesOnChains`]. Needs no session.
+    FilesOnChains {
         chains: Vec<ChainId>,
-        after: Option<SurveyCursor>,
+        after: Option<SearchCursor>,
     },
     /// For admins. Answered with [`Reply::Usage`] once it is durable.
-    SetQuota(Vec<Limit>),
+    SetQuota(Vec<QuotaLimit>),
     /// For admins. Reads the volume's log from this segment. Answered with [`Reply::Backup`].
     Backup {
         from: u64,
@@ -125,11 +125,11 @@ pub enum Request {
     /// For admins and servers. Searches for the names of these files. Answered with [`Reply::Paths`].
     Paths {
         inodes: Vec<InodeId>,
-        after: Option<SurveyCursor>,
+        after: Option<SearchCursor>,
     },
     /// For admins. Answered with [`Reply::Layout`], and recalls nothing.
     Layout(InodeId),
-    /// Answered with [`Reply::Receipt`], by standbys too. Needs no session.
+    /// Answered with [`Reply::CheckInAck`], by standbys too. Needs no session.
     CheckIn(CheckIn),
     /// Passes a write on to a chain's head, which the client cannot reach. Without a write, pings the head. Answered
     /// with [`Reply::Relayed`]. Needs no session.
@@ -165,14 +165,14 @@ pub struct Join {
     /// Every inode that the client has open, locked, or holds a right on.
     pub claims: Vec<Claim>,
     /// Every record that the client keeps, each file's in the order of their serials.
-    pub appends: Vec<Unwritten>,
+    pub appends: Vec<PendingAppend>,
     /// False if another page follows. Polls and calls are refused until the last.
     pub last: bool,
 }
 
 /// A record that was [`Ordered`], and is not known to be durable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unwritten {
+pub struct PendingAppend {
     pub inode: InodeId,
     /// Of the call that brought it.
     pub sequence: u64,
@@ -188,7 +188,7 @@ pub struct Joined {
     pub joined: Serial,
     /// The session was silent past its lease. Every right to names and every `Cached` or `SharedRead`
     /// lease is void, with all that was cached under it. Holds, write leases and locks stand unless `lost`.
-    pub lapsed: bool,
+    pub expired: bool,
     /// Claimed inodes that are gone, or whose claimed write lease or locks the session no longer has. Every
     /// right on them is void. Buffered writes are lost and descriptors give `EIO`, unless a `Commit` in flight
     /// gave the lease up: its retry then succeeds.
@@ -234,7 +234,7 @@ pub enum Operation {
     /// Ends the session, giving up everything. Write leases that are still held count as abandoned.
     Leave,
 
-    /// Answered with [`Reply::Node`], or [`Reply::Volume`] where another volume is grafted. `..` is allowed.
+    /// Answered with [`Reply::InodeInfo`], or [`Reply::Volume`] where another volume is grafted. `..` is allowed.
     Lookup {
         parent: InodeId,
         name: Name,
@@ -242,15 +242,15 @@ pub enum Operation {
     },
     /// As `Lookup` for [`Want::Name`], but a node is answered with [`Reply::Found`]. If its entry has the cookie
     /// `expected`, the client is going through the directory in order, and gets up to `ahead` of the next entries.
-    /// Otherwise it may get as many from the cookie `sweep` on.
-    Walk {
+    /// Otherwise it may get as many from the cookie `scan_cursor` on.
+    LookupWithPrefetch {
         parent: InodeId,
         name: Name,
         expected: u64,
         ahead: u32,
-        sweep: Option<u64>,
+        scan_cursor: Option<u64>,
     },
-    /// Answered with [`Reply::Node`]. An unlinked inode is found while anyone holds it and for a moment
+    /// Answered with [`Reply::InodeInfo`]. An unlinked inode is found while anyone holds it and for a moment
     /// after; then it is [`Error::Stale`], and an `open` should resolve its path again.
     Acquire {
         inode: InodeId,
@@ -273,19 +273,19 @@ pub enum Operation {
         after: u64,
         limit: u32,
     },
-    /// Answered with [`Reply::Node`], or for [`NewInode::renew_parent`] with [`Reply::Created`].
+    /// Answered with [`Reply::InodeInfo`], or for [`NewInode::renew_parent`] with [`Reply::Created`].
     Create {
         parent: InodeId,
         name: Name,
         inode: NewInode,
     },
-    /// Answered with [`Reply::Node`].
+    /// Answered with [`Reply::InodeInfo`].
     Link {
         inode: InodeId,
         parent: InodeId,
         name: Name,
     },
-    /// `rmdir` if `directory`, else `unlink`. With `renew_parent` the answer is the parent's [`Reply::Node`], unless the
+    /// `rmdir` if `directory`, else `unlink`. With `renew_parent` the answer is the parent's [`Reply::InodeInfo`], unless the
     /// parent has gone by the time of a retry.
     Remove {
         parent: InodeId,
@@ -308,7 +308,7 @@ pub enum Operation {
         name: Name,
         volume: VolumeId,
     },
-    /// Answered with [`Reply::Node`], as for [`Want::Status`]. A change of size or of modification time
+    /// Answered with [`Reply::InodeInfo`], as for [`Want::Status`]. A change of size or of modification time
     /// recalls every mode; any other recalls names.
     SetAttributes {
         inode: InodeId,
@@ -335,21 +335,21 @@ pub enum Operation {
     },
 
     /// An owner publishes its writes. If it keeps the file and the volume limits its growth, the answer is a new
-    /// [`Reply::Allowance`].
+    /// [`Reply::QuotaGrant`].
     Commit(Commit),
     /// An owner makes the size of a file's only chunk durable while that chunk is still on its way.
     Propose {
         inode: InodeId,
         proposal: Proposal,
     },
-    /// Comes before an owner's write that would take the file's allocated size past its [`Node::allowance`].
-    /// Answered with [`Reply::Allowance`], or [`Error::Recalled`] if the ownership has ended.
-    Allow {
+    /// Comes before an owner's write that would take the file's allocated size past its [`InodeInfo::quota_grant`].
+    /// Answered with [`Reply::QuotaGrant`], or [`Error::Recalled`] if the ownership has ended.
+    RequestQuota {
         inode: InodeId,
         epoch: Epoch,
         allocated_bytes: u64,
     },
-    /// Under [`Mode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and before
+    /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and before
     /// the first overwrite of the chunk in which the file may end, which must not overtake an [`Self::Order`].
     /// Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly with
     /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
@@ -359,14 +359,14 @@ pub enum Operation {
         epoch: Epoch,
         bytes: Range<u64>,
     },
-    /// Under [`Mode::SharedWrite`], sets the modification time. With `reserved`, the range of a reservation
+    /// Under [`LeaseMode::SharedWrite`], sets the modification time. With `reserved`, the range of a reservation
     /// whose bytes are now all on their chains, it also grows the file over them; the `write` returns only
     /// after that. Without, it is sent after overwrites, by `fsync`, `close`, or the lease's release.
     Wrote {
         inode: InodeId,
         reserved: Option<Range<u64>>,
     },
-    /// Under [`Mode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among the
+    /// Under [`LeaseMode::SharedWrite`], asks for a *range lease*: the exclusive right to create the first hole among the
     /// chunks at `needed`, and the holes that follow it, up to `ahead` chunks further. The client may buffer its writes to
     /// them, and must `Publish` them before it gives up its mode. Answered with [`Reply::Leased`], or as `Reserve` is.
     LeaseRange {
@@ -405,7 +405,7 @@ pub enum Operation {
         inode: InodeId,
         ordered_by: u64,
         stripe: Stripe,
-        report: Option<(Serial, Filled)>,
+        report: Option<(Serial, PlacementOutcome)>,
     },
     /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest` on,
     /// has been lost.
@@ -458,7 +458,7 @@ pub struct Commit {
     pub bound: Layout,
     /// Index and chain of copies that lost a hedge or failed, and will never be bound. Meta collects them.
     pub discarded: Vec<(u64, ChainId)>,
-    pub then: Tenure,
+    pub then: AfterCommit,
 }
 
 /// Returns leased chunks, and binds those that were written, in one durable step.
@@ -516,9 +516,9 @@ impl Proposal {
 /// What becomes of ownership after a commit. Once it has sent any but `Keep`, a client never adopts that
 /// epoch again. Giving ownership up this way also answers a recall of the mode alone, unless `Cache` is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tenure {
+pub enum AfterCommit {
     Keep,
-    /// Steps down to [`Mode::Cached`], as the last `close` should. Times stay exactly as committed:
+    /// Steps down to [`LeaseMode::Cached`], as the last `close` should. Times stay exactly as committed:
     /// `modified` is also the change time, unless that is already later.
     Cache,
     Release,
@@ -534,9 +534,9 @@ pub enum Reply {
         /// In the order of their serials.
         notices: Vec<Notice>,
         /// The client should forget idle inodes beyond this many. A new leader must hear of every hold again.
-        holds_max: u32,
+        max_holds: u32,
     },
-    Node(Box<Node>),
+    InodeInfo(Box<InodeInfo>),
     /// Continue at this volume's root. A graft never changes, so this may be cached without a lease.
     Volume(VolumeId),
     Found(Box<Found>),
@@ -561,23 +561,23 @@ pub enum Reply {
     Placed(Placement),
     Conflict(Option<Lock>),
     Usage(Usage),
-    Receipt(Receipt),
+    CheckInAck(CheckInAck),
     /// The storage server's answer. If there is none, the write may yet take effect.
     Relayed(Option<storage::Response>),
     /// Fewer than were asked for, if the chunk ends sooner.
     RelayedBytes(Bytes),
     /// Paths from the volume's root. Ask again from `next`, if there is one.
-    Survey {
+    FilesOnChains {
         paths: Vec<Name>,
-        next: Option<SurveyCursor>,
+        next: Option<SearchCursor>,
     },
-    /// Replaces [`Node::allowance`].
-    Allowance(u64),
+    /// Replaces [`InodeInfo::quota_grant`].
+    QuotaGrant(u64),
     Backup(BackupPage),
-    /// As `Survey`.
+    /// As `FilesOnChains`.
     Paths {
         paths: Vec<(InodeId, Name)>,
-        next: Option<SurveyCursor>,
+        next: Option<SearchCursor>,
     },
     /// As last published.
     Layout {
@@ -590,7 +590,7 @@ pub enum Reply {
 /// Also a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupPage {
-    pub founding: u64,
+    pub lineage_id: u64,
     /// Whatever was done under this epoch or an earlier one was durable before the page was read.
     pub epoch: Epoch,
     pub segments: Vec<Bytes>,
@@ -622,9 +622,9 @@ pub struct Placement {
 
 /// What came of writing a record to its [`Placement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Filled {
-    /// Every byte is on its chain. With `has_poor_chain`, one of those looks unhealthy, and later chunks should avoid it.
-    Written { has_poor_chain: bool },
+pub enum PlacementOutcome {
+    /// Every byte is on its chain. With `has_unhealthy_chain`, one of those looks unhealthy, and later chunks should avoid it.
+    Written { has_unhealthy_chain: bool },
     /// Some bytes may be missing, or may yet land. The client wants another placement.
     GivenUp,
     /// The same, but the client will not try again. The record is lost, with its writer's later ones.
@@ -633,8 +633,8 @@ pub enum Filled {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Created {
-    pub node: Node,
-    pub parent: Node,
+    pub info: InodeInfo,
+    pub parent: InodeInfo,
     /// The highest cookie in the parent, and the highest of an entry with another name.
     pub newest: u64,
     pub newest_other: Option<u64>,
@@ -642,12 +642,12 @@ pub struct Created {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Found {
-    pub node: Node,
-    pub following: Vec<(Name, Node)>,
+    pub info: InodeInfo,
+    pub following: Vec<(Name, InodeInfo)>,
     /// The cookie that a walk in order would come to next, or zero.
     pub next: u64,
     /// Where the sweep goes on, if the entries are from it.
-    pub sweep: Option<u64>,
+    pub scan_cursor: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -661,7 +661,7 @@ pub struct Reserved {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SurveyCursor {
+pub struct SearchCursor {
     pub directory: InodeId,
     pub cookie: u64,
 }

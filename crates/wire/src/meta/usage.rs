@@ -18,7 +18,7 @@ pub struct Quota {
 
 /// Sets or lifts one limit of a [`Quota`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Limit {
+pub enum QuotaLimit {
     Bytes(Option<u64>),
     Files(Option<u64>),
 }
@@ -30,15 +30,15 @@ pub struct Usage {
     pub files: u64,
     pub quota: Quota,
     /// As many files as the meta servers have memory for.
-    pub files_max: u64,
+    pub max_files: u64,
     /// The size of all names, attributes and layouts, each stated once.
     pub record_bytes: u64,
-    pub record_bytes_max: u64,
+    pub max_record_bytes: u64,
     /// The size of the volume's log.
     pub log_bytes: u64,
     /// All that the store holds, with its history and any other volumes. Zero for an embedded one.
     pub store_bytes: u64,
-    pub store_bytes_max: u64,
+    pub max_store_bytes: u64,
     pub sessions: u64,
     /// The inodes that clients have cached or open, counted once for each client.
     pub holds: u64,
@@ -52,8 +52,8 @@ impl Usage {
     /// How many more files may be created.
     pub fn free_files(&self) -> u64 {
         let by_size =
-            self.record_bytes_max.saturating_sub(self.record_bytes).saturating_mul(self.files.max(1));
-        let by_count = self.files_max.min(self.quota.files.unwrap_or(u64::MAX)).saturating_sub(self.files);
+            self.max_record_bytes.saturating_sub(self.record_bytes).saturating_mul(self.files.max(1));
+        let by_count = self.max_files.min(self.quota.files.unwrap_or(u64::MAX)).saturating_sub(self.files);
         by_count.min(by_size / self.record_bytes.max(1))
     }
 
@@ -66,21 +66,21 @@ impl Usage {
             (self.files, self.quota.files, "its quota of files", "creates", quota),
             (
                 self.files,
-                Some(self.files_max),
+                Some(self.max_files),
                 "the files that it can hold (--max-files)",
                 "creates",
                 capacity,
             ),
             (
                 self.record_bytes,
-                Some(self.record_bytes_max),
+                Some(self.max_record_bytes),
                 "its room for names and attributes",
                 "creates",
                 capacity,
             ),
             (
                 self.store_bytes,
-                Some(self.store_bytes_max),
+                Some(self.max_store_bytes),
                 "the room in its etcd cluster",
                 "creates",
                 capacity,
@@ -109,8 +109,8 @@ mod tests {
 
     #[test]
     fn room_beyond_counting_does_not_wrap_around() {
-        let (record_bytes, record_bytes_max) = (1 << 20, (1 << 63) + (1 << 20));
-        let usage = Usage { files: 2, files_max: 10, record_bytes, record_bytes_max, ..Usage::default() };
+        let (record_bytes, max_record_bytes) = (1 << 20, (1 << 63) + (1 << 20));
+        let usage = Usage { files: 2, max_files: 10, record_bytes, max_record_bytes, ..Usage::default() };
         assert_eq!(usage.free_files(), 8);
     }
 }

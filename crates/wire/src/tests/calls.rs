@@ -10,7 +10,7 @@ fn a_handler_sees_the_callers_role_and_source_address() {
     for endpoint in [cluster.client, cluster.server] {
         let role = endpoint.credentials.role();
         let caller = Caller::<Echo>::new(&endpoint.with_source_ip(Some(ip)), server.address());
-        assert_eq!(caller.call_blocking(&Ask::WhoAmI, PATIENCE), Ok(Answer::YouAre(role, ip)));
+        assert_eq!(caller.call_blocking(&Ask::WhoAmI, TIMEOUT), Ok(Answer::YouAre(role, ip)));
     }
 }
 
@@ -21,11 +21,11 @@ async fn long_calls_hold_up_no_others_and_outlive_the_silence_limit() {
     let caller = cluster.caller(server.address());
     let mut polls = JoinSet::new();
     for caller in vec![caller.clone(); 100] {
-        polls.spawn(async move { caller.call(&Ask::WaitForRelease, PATIENCE).await });
+        polls.spawn(async move { caller.call(&Ask::WaitForRelease, TIMEOUT).await });
     }
     let impatient = caller.call(&Ask::WaitForRelease, Duration::from_secs(2)).await;
     assert_eq!(impatient, Err(Error::Timeout { address: server.address() }));
-    assert!(caller.call(&hello(), PATIENCE).await.is_ok());
+    assert!(caller.call(&hello(), TIMEOUT).await.is_ok());
     node.release.send_replace(true);
     assert!(polls.join_all().await.into_iter().all(|answer| answer == Ok(Answer::Released)));
 }
@@ -35,14 +35,14 @@ fn abandoned_calls_cannot_pile_up_in_the_server() {
     let cluster = Cluster::new();
     let (server, node) = cluster.start();
     let caller = cluster.caller(server.address());
-    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    caller.call_blocking(&hello(), TIMEOUT).unwrap();
     for _ in 0..1100 {
         let _ = caller.call_blocking(&Ask::WaitForRelease, Duration::ZERO);
     }
-    assert_eq!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Busy { address: server.address() }));
+    assert_eq!(caller.call_blocking(&hello(), TIMEOUT), Err(Error::Busy { address: server.address() }));
     assert!(node.waiting.load(SeqCst) <= 1024);
     node.release.send_replace(true);
-    eventually(|| caller.call_blocking(&hello(), PATIENCE).is_ok());
+    eventually(|| caller.call_blocking(&hello(), TIMEOUT).is_ok());
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn large_frames_pass_and_oversized_ones_fail_alone() {
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
     let caller = cluster.caller(server.address());
-    let call = |length, times| caller.call_blocking(&Ask::Repeat("x".repeat(length), times), PATIENCE);
+    let call = |length, times| caller.call_blocking(&Ask::Repeat("x".repeat(length), times), TIMEOUT);
     assert!(matches!(call(2 << 20, 0), Err(Error::TooLarge { .. })));
     assert!(matches!(call(1, 2 << 20), Err(Error::TooLarge { .. })));
     assert!(call(1_000_000, 1) == Ok(Answer::Text("x".repeat(1_000_000))));
@@ -62,7 +62,7 @@ fn messages_arrive_in_order() {
     let (server, node) = cluster.start();
     let caller = cluster.caller(server.address());
     assert!((0..10_000).all(|number| caller.send(&number)));
-    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    caller.call_blocking(&hello(), TIMEOUT).unwrap();
     assert!(node.messages.lock().iter().copied().eq(0..10_000));
 }
 
@@ -79,11 +79,11 @@ fn a_caller_finds_a_restarted_server() {
     let (server, _) = cluster.start_at(([127, 0, 0, 78], 0).into()).unwrap();
     let address = server.address();
     let caller = cluster.caller(address);
-    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    caller.call_blocking(&hello(), TIMEOUT).unwrap();
     drop(server);
-    eventually(|| matches!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Unreachable { .. })));
+    eventually(|| matches!(caller.call_blocking(&hello(), TIMEOUT), Err(Error::Unreachable { .. })));
     let _server = cluster.start_at(address).unwrap();
-    eventually(|| caller.call_blocking(&hello(), PATIENCE).is_ok());
+    eventually(|| caller.call_blocking(&hello(), TIMEOUT).is_ok());
 }
 
 #[test]
@@ -92,14 +92,14 @@ fn a_silent_connection_is_replaced_for_calls_and_for_messages() {
     let (server, node) = cluster.start();
     let relay = Relay::to(server.address());
     let [calling, sending] = [(); 2].map(|()| cluster.caller(relay.address));
-    calling.call_blocking(&hello(), PATIENCE).unwrap();
-    sending.call_blocking(&hello(), PATIENCE).unwrap();
+    calling.call_blocking(&hello(), TIMEOUT).unwrap();
+    sending.call_blocking(&hello(), TIMEOUT).unwrap();
 
     relay.cut.store(true, SeqCst);
     sending.send(&1);
-    assert!(matches!(calling.call_blocking(&hello(), PATIENCE), Err(Error::Lost { .. })));
+    assert!(matches!(calling.call_blocking(&hello(), TIMEOUT), Err(Error::Lost { .. })));
     relay.cut.store(false, SeqCst);
-    assert!(calling.call_blocking(&hello(), PATIENCE).is_ok());
+    assert!(calling.call_blocking(&hello(), TIMEOUT).is_ok());
     eventually(|| sending.send(&2) && node.messages.lock().contains(&2));
 }
 
@@ -109,13 +109,13 @@ fn a_handshake_that_the_cut_swallowed_does_not_hide_its_healing() {
     let (server, _) = cluster.start();
     let relay = Relay::to(server.address());
     let caller = cluster.caller(relay.address);
-    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    caller.call_blocking(&hello(), TIMEOUT).unwrap();
 
     relay.cut.store(true, SeqCst);
-    assert!(matches!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Lost { .. })));
+    assert!(matches!(caller.call_blocking(&hello(), TIMEOUT), Err(Error::Lost { .. })));
     std::thread::sleep(Duration::from_millis(100));
     relay.cut.store(false, SeqCst);
-    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    caller.call_blocking(&hello(), TIMEOUT).unwrap();
 }
 
 #[test]
@@ -124,13 +124,13 @@ fn a_connection_that_is_only_late_is_kept_while_no_other_gets_through() {
     let (server, _) = cluster.start();
     let relay = Relay::to(server.address());
     let caller = cluster.caller(relay.address);
-    caller.call_blocking(&hello(), PATIENCE).unwrap();
+    caller.call_blocking(&hello(), TIMEOUT).unwrap();
 
     relay.refuses.store(true, SeqCst);
     relay.held.store(true, SeqCst);
-    assert!(matches!(caller.call_blocking(&hello(), PATIENCE), Err(Error::Lost { .. })));
+    assert!(matches!(caller.call_blocking(&hello(), TIMEOUT), Err(Error::Lost { .. })));
     relay.held.store(false, SeqCst);
-    eventually(|| caller.call_blocking(&hello(), PATIENCE).is_ok());
+    eventually(|| caller.call_blocking(&hello(), TIMEOUT).is_ok());
 }
 
 #[test]
@@ -140,17 +140,17 @@ fn the_leader_is_found_past_frozen_dead_and_standby_servers() {
     let ((first, first_node), (second, second_node)) = (cluster.start(), cluster.start());
     let dead = ([127, 0, 0, 1], 1).into();
     let addresses = [frozen.local_addr().unwrap(), dead, first.address(), second.address()];
-    let leader = Leader::<Echo>::new(&cluster.client, &addresses);
+    let leader = LeaderClient::<Echo>::new(&cluster.client, &addresses);
     for (standby, leading, address) in
         [(&first_node, &second_node, second.address()), (&second_node, &first_node, first.address())]
     {
         standby.standby.store(true, SeqCst);
         leading.standby.store(false, SeqCst);
-        assert_eq!(leader.call_blocking(&hello(), PATIENCE, soon()), Ok(Answer::Text("hello".into())));
+        assert_eq!(leader.call_blocking(&hello(), TIMEOUT, soon()), Ok(Answer::Text("hello".into())));
         assert_eq!(leader.addresses()[0], address);
     }
     first_node.standby.store(true, SeqCst);
-    assert!(leader.call_blocking(&hello(), PATIENCE, Instant::now() + Duration::from_millis(500)).is_err());
+    assert!(leader.call_blocking(&hello(), TIMEOUT, Instant::now() + Duration::from_millis(500)).is_err());
 }
 
 #[test]
@@ -158,10 +158,11 @@ fn a_race_hears_a_leader_that_is_late_and_a_standby_that_takes_over_meanwhile() 
     let cluster = Cluster::new();
     for winner in [0, 1] {
         let servers = [cluster.start(), cluster.start()];
-        let mut race = Race::<Echo>::new(&cluster.client, &servers.each_ref().map(|(it, _)| it.address()));
+        let mut race =
+            HedgedCaller::<Echo>::new(&cluster.client, &servers.each_ref().map(|(it, _)| it.address()));
         servers[1].1.standby.store(true, SeqCst);
         let call =
-            runtime().spawn(async move { race.call(&Ask::WaitForRelease, Duration::ZERO, PATIENCE).await });
+            runtime().spawn(async move { race.call(&Ask::WaitForRelease, Duration::ZERO, TIMEOUT).await });
         eventually(|| servers[0].1.waiting.load(SeqCst) == 2);
         let taken_over = catena_types::Moment::now();
         servers[1].1.standby.store(false, SeqCst);

@@ -6,7 +6,7 @@ use super::*;
 use crate::handshake::{Purpose, dial};
 
 fn rejection<S: Service<Request = Ask>>(endpoint: &Endpoint, address: SocketAddr) -> String {
-    match Leader::<S>::new(endpoint, &[address]).call_blocking(&hello(), PATIENCE, soon()) {
+    match LeaderClient::<S>::new(endpoint, &[address]).call_blocking(&hello(), TIMEOUT, soon()) {
         Err(Error::Rejected { reason, .. }) => reason,
         other => panic!("not rejected: {:?}", other.err()),
     }
@@ -18,7 +18,7 @@ fn greeting(cluster: &Cluster, version: u16, messages: &str) -> Vec<u8> {
 }
 
 fn assert_closed(mut socket: TcpStream) {
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     let outcome = socket.read_to_end(&mut Vec::new());
     assert!(!outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock), "it stayed open");
 }
@@ -66,10 +66,10 @@ fn an_answer_from_a_build_with_other_messages_is_an_error_even_if_its_beginning_
     let (server, _) = cluster.start();
     let errors = [
         Caller::<Misreading<u8>>::new(&cluster.client, server.address())
-            .call_blocking(&hello(), PATIENCE)
+            .call_blocking(&hello(), TIMEOUT)
             .err(),
         Caller::<Misreading<[u8; 30]>>::new(&cluster.client, server.address())
-            .call_blocking(&hello(), PATIENCE)
+            .call_blocking(&hello(), TIMEOUT)
             .err(),
     ];
     assert!(errors.iter().all(|error| matches!(error, Some(Error::Unreadable { .. }))), "{errors:?}");
@@ -102,7 +102,7 @@ fn no_certificate_and_a_foreign_certificate_are_refused() {
         let mut keys = Arc::unwrap_or_clone(cluster.client.credentials.keys());
         Arc::make_mut(&mut keys.dialing).client_auth_cert_resolver = Arc::new(Present(certificate));
         let intruder = Endpoint::new(keys.into());
-        assert!(Caller::<Echo>::new(&intruder, server.address()).call_blocking(&hello(), PATIENCE).is_err());
+        assert!(Caller::<Echo>::new(&intruder, server.address()).call_blocking(&hello(), TIMEOUT).is_err());
         assert!(LanePool::new(&intruder).get(server.address(), soon()).is_err());
     }
     cluster.assert_serves(server.address());
@@ -152,7 +152,7 @@ fn bad_frames_end_only_their_own_connection() {
     let cluster = Cluster::new();
     let (server, node) = cluster.start();
     let bystander = cluster.caller(server.address());
-    let waiting = runtime().spawn(async move { bystander.call(&Ask::WaitForRelease, PATIENCE).await });
+    let waiting = runtime().spawn(async move { bystander.call(&Ask::WaitForRelease, TIMEOUT).await });
     let frame =
         |length: u32, kind: u8, body: &[u8]| [&length.to_le_bytes()[..], &[kind], &[0; 8], body].concat();
     let oversized = frame(u32::MAX, 0, &[]);
@@ -165,7 +165,7 @@ fn bad_frames_end_only_their_own_connection() {
             let mut stream = dial(&cluster.client, server.address(), purpose).await.unwrap().stream;
             stream.write_all(&bytes).await.unwrap();
             stream.flush().await.unwrap();
-            assert!(tokio::time::timeout(PATIENCE, stream.read_u8()).await.unwrap().is_err());
+            assert!(tokio::time::timeout(TIMEOUT, stream.read_u8()).await.unwrap().is_err());
         });
     }
     node.release.send_replace(true);
@@ -188,7 +188,7 @@ fn bad_headers_end_only_their_own_lane() {
 #[test]
 fn credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side() {
     let directory = tempfile::tempdir().unwrap();
-    let authority = Authority::found(directory.path()).unwrap();
+    let authority = Authority::create_cluster(directory.path()).unwrap();
     let load = |role: Role, name: &str, lifetime| {
         let path = directory.path().join(format!("{name}-{role}"));
         authority.issue(role, Expiry::after(lifetime), &path).unwrap();
@@ -205,19 +205,19 @@ fn credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side
     round_trip(&mut lane, b"in time");
     assert!(
         caller
-            .call_blocking(&Ask::WaitForRelease, PATIENCE)
+            .call_blocking(&Ask::WaitForRelease, TIMEOUT)
             .is_err_and(|e| !matches!(e, Error::Timeout { .. }))
     );
 
     lane.send(&0_usize).unwrap();
     assert_ne!(lane.receive::<Role>().unwrap_err().kind(), io::ErrorKind::TimedOut);
 
-    let is_rejected = || caller.call_blocking(&hello(), PATIENCE).is_err_and(|error| error.is_permanent());
+    let is_rejected = || caller.call_blocking(&hello(), TIMEOUT).is_err_and(|error| error.is_permanent());
     eventually(is_rejected);
     assert!(
         rejection::<Echo>(&brief.client, lasting_server.address()).contains("our credentials have expired")
     );
-    eventually(|| lasting.caller(brief_server.address()).call_blocking(&hello(), PATIENCE).is_err());
+    eventually(|| lasting.caller(brief_server.address()).call_blocking(&hello(), TIMEOUT).is_err());
     assert!(
         rejection::<Echo>(&lasting.client, brief_server.address()).contains("its credentials have expired")
     );

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::*;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const LANE_THREADS: usize = 3;
 
 struct Echo;
@@ -121,7 +121,8 @@ impl Cluster {
     }
 
     fn assert_serves(&self, address: SocketAddr) {
-        let answer = Leader::<Echo>::new(&self.client, &[address]).call_blocking(&hello(), PATIENCE, soon());
+        let answer =
+            LeaderClient::<Echo>::new(&self.client, &[address]).call_blocking(&hello(), TIMEOUT, soon());
         assert_eq!(answer, Ok(Answer::Text("hello".into())));
         round_trip(&mut LanePool::new(&self.client).get(address, soon()).unwrap(), b"hello");
     }
@@ -132,7 +133,7 @@ fn hello() -> Ask {
 }
 
 fn soon() -> Instant {
-    Instant::now() + PATIENCE
+    Instant::now() + TIMEOUT
 }
 
 fn eventually(mut condition: impl FnMut() -> bool) {

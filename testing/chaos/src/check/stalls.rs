@@ -10,7 +10,7 @@ use crate::history::{Call, History, Request, SECOND, Time};
 pub const HANG: Time = 90 * SECOND;
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
-pub struct Tally {
+pub struct Stats {
     pub faults: usize,
     #[serde(rename = "longest_read_ns")]
     pub longest_read: Time,
@@ -25,7 +25,7 @@ pub struct Tally {
 
 #[derive(Default)]
 pub struct Stalls {
-    pub by_kind: BTreeMap<String, Tally>,
+    pub by_kind: BTreeMap<String, Stats>,
     /// The worst call of each episode that passed its limit.
     pub too_long: Vec<Violation>,
     pub hung: Vec<Violation>,
@@ -33,8 +33,8 @@ pub struct Stalls {
     pub longest_unjudged: Option<(Time, Call)>,
 }
 
-impl Tally {
-    pub fn add(&mut self, other: Tally) {
+impl Stats {
+    pub fn add(&mut self, other: Stats) {
         *self = Self {
             faults: self.faults + other.faults,
             longest_read: self.longest_read.max(other.longest_read),
@@ -69,14 +69,14 @@ pub fn measure(history: &History) -> Stalls {
         let longest_read = within.clone().filter(|(_, call)| reads(call)).map(|(wait, _)| wait).max();
         let Some((longest, worst)) = within.max_by_key(|(wait, _)| *wait) else { continue };
         let (faults, limit) = (episode.faults, episode.stall_limit);
-        let tally = Tally {
+        let stats = Stats {
             faults,
             longest_read: longest_read.unwrap_or(0),
             longest,
             limit,
             named_after: episode.named_after,
         };
-        stalls.by_kind.entry(episode.kind.clone()).or_default().add(tally);
+        stalls.by_kind.entry(episode.kind.clone()).or_default().add(stats);
         if limit.is_none() && stalls.longest_unjudged.as_ref().is_none_or(|(wait, _)| longest > *wait) {
             stalls.longest_unjudged = Some((longest, worst.clone()));
         }

@@ -17,25 +17,25 @@ const SPARED_MOUNTS: u16 = 2;
 pub struct Menu {
     choices: Vec<(Action, Kind)>,
     counts: Vec<(Kind, u16)>,
-    most_at_once: usize,
+    max_at_once: usize,
 }
 
 impl Menu {
     /// An empty list of actions or kinds allows all.
-    pub fn new(plan: &Plan, actions: &[Action], kinds: &[Kind], most_at_once: usize) -> Self {
-        Self::of(Kind::ALL.map(|kind| (kind, plan.count(kind))).into(), actions, kinds, most_at_once)
+    pub fn new(plan: &Plan, actions: &[Action], kinds: &[Kind], max_at_once: usize) -> Self {
+        Self::of(Kind::ALL.map(|kind| (kind, plan.count(kind))).into(), actions, kinds, max_at_once)
     }
 
-    fn of(counts: Vec<(Kind, u16)>, actions: &[Action], kinds: &[Kind], most_at_once: usize) -> Self {
+    fn of(counts: Vec<(Kind, u16)>, actions: &[Action], kinds: &[Kind], max_at_once: usize) -> Self {
         let actions = if actions.is_empty() { Action::value_variants() } else { actions };
         let mut choices = Vec::new();
         for &(kind, count) in counts.iter().filter(|(kind, _)| kinds.is_empty() || kinds.contains(kind)) {
             let enough = has_spare(kind, count);
             let fitting =
-                actions.iter().filter(|action| enough && most_at_once > 0 && applies(**action, kind));
+                actions.iter().filter(|action| enough && max_at_once > 0 && applies(**action, kind));
             choices.extend(fitting.map(|action| (*action, kind)));
         }
-        Self { choices, counts, most_at_once }
+        Self { choices, counts, max_at_once }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,8 +49,8 @@ impl Menu {
     }
 
     pub fn episode(&self, random: &mut Random) -> Vec<Fault> {
-        let wanted = if self.most_at_once > 1 && random.random() {
-            random.random_range(2..=self.most_at_once)
+        let wanted = if self.max_at_once > 1 && random.random() {
+            random.random_range(2..=self.max_at_once)
         } else {
             1
         };

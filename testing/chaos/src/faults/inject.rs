@@ -275,7 +275,7 @@ impl<'a> Injector<'a> {
         self.lab.kill(server)?;
         disks::copy(&self.lab.directory().data(server), &self.old_disks(server))?;
         self.lab.start(server)?;
-        self.await_whole()?;
+        self.await_full_replication()?;
         sleep(Duration::from_secs(1));
         Ok(())
     }
@@ -297,13 +297,13 @@ impl<'a> Injector<'a> {
             self.timeline.mishaps.push(format!("{node} ended by itself:\n{log}"));
             self.lab.start(node)?;
         }
-        self.await_whole()?;
+        self.await_full_replication()?;
         sleep(linger.saturating_sub(since.elapsed()).max(Duration::from_nanos(SECOND)));
         Ok(())
     }
 
-    fn await_whole(&self) -> Result<()> {
-        self.lab.wait(Goal::Whole, RECOVERY).context("the cluster does not become whole again")
+    fn await_full_replication(&self) -> Result<()> {
+        self.lab.wait(Goal::FullyReplicated, RECOVERY).context("the cluster does not become whole again")
     }
 
     fn end_hit(&mut self, node: Node, until: Time) {

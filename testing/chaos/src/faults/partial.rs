@@ -152,11 +152,11 @@ impl<'a> Partial<'a> {
         let (fault, plan) = (self.fault, self.lab.plan());
         let ends: Vec<_> =
             [fault.node].into_iter().chain(fault.neighbour).map(|node| plan.address(node)).collect();
-        let slot = self.cuts.is_empty().then_some(self.drive);
+        let drive_number = self.cuts.is_empty().then_some(self.drive);
         let servers = status.servers.iter().filter(move |server| ends.contains(&server.address));
         servers
             .flat_map(|server| &server.targets)
-            .filter(move |target| slot.is_none_or(|slot| slot == target.slot))
+            .filter(move |target| drive_number.is_none_or(|drive_number| drive_number == target.drive_number))
     }
 
     /// All that the status says against the faulty part.
@@ -184,7 +184,7 @@ impl<'a> Partial<'a> {
     fn is_rebuilt(&self, status: &Status) -> bool {
         let is_useless =
             matches!(self.fault.action, Action::HungDrive | Action::HungReplacement | Action::DeadAtBoot);
-        status.is_whole() && (!is_useless || self.drives(status).all(|target| target.chains == 0))
+        status.is_fully_replicated() && (!is_useless || self.drives(status).all(|target| target.chains == 0))
     }
 }
 

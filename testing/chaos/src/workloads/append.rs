@@ -19,7 +19,7 @@ use super::{Workload, either, plain};
 use crate::check::{Violation, each_path};
 use crate::faults::CLIENT_LEASE;
 use crate::history::{Access, Call, History, NEVER, Reply, Request, Rest, Run, Stamp, Time};
-use crate::pattern::LONGEST_RECORD;
+use crate::pattern::MAX_RECORD;
 use crate::recorder::{File, Outcome, Recorder, rest};
 use crate::{CHUNK, Random};
 
@@ -29,7 +29,7 @@ const TAILED: &str = "append/tailed";
 const UNWATCHED: &str = "append/unwatched";
 const LARGE: &str = "append/large";
 /// The longest record in the first two files.
-const LONGEST_SMALL_RECORD: u64 = 1 << 20;
+const MAX_SMALL_RECORD: u64 = 1 << 20;
 const LARGE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 fn start(recorder: &'static Recorder) -> Outcome {
@@ -83,8 +83,8 @@ fn keep_appending(
 
 fn pick_length(random: &mut Random) -> u64 {
     match random.random_range(0..200) {
-        0 => LONGEST_SMALL_RECORD,
-        1..3 => random.random_range(100..LONGEST_SMALL_RECORD),
+        0 => MAX_SMALL_RECORD,
+        1..3 => random.random_range(100..MAX_SMALL_RECORD),
         3..20 => random.random_range(100..64 << 10),
         20..40 => 100,
         _ => random.random_range(100..4096),
@@ -93,16 +93,16 @@ fn pick_length(random: &mut Random) -> u64 {
 
 fn pick_large_length(random: &mut Random) -> u64 {
     match random.random_range(0..20) {
-        0 => LONGEST_RECORD,
-        1..4 => random.random_range(CHUNK..LONGEST_RECORD),
-        4..6 => LONGEST_SMALL_RECORD + 1,
-        _ => random.random_range(LONGEST_SMALL_RECORD..CHUNK),
+        0 => MAX_RECORD,
+        1..4 => random.random_range(CHUNK..MAX_RECORD),
+        4..6 => MAX_SMALL_RECORD + 1,
+        _ => random.random_range(MAX_SMALL_RECORD..CHUNK),
     }
 }
 
 /// Reads as far as there are whole records, and returns where that is.
 fn read_on(file: &File, path: &str, mut offset: u64) -> Outcome<u64> {
-    let length = if path == LARGE { LONGEST_RECORD } else { LONGEST_SMALL_RECORD };
+    let length = if path == LARGE { MAX_RECORD } else { MAX_SMALL_RECORD };
     while let Reply::Records(records, rest) = file.scan(offset, length)? {
         offset += total(&records);
         if rest != Rest::More {

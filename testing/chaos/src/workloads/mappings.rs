@@ -2,7 +2,7 @@
 //!
 //! Each word must be a linearizable register, as in [`overwrite`]. So a mapping must be current after
 //! an `open`, and a store must not undo a neighbour's in the same page. Mappings of the third file are never refreshed
-//! by an `open`. They may lag by [`LAG_MAX`], not counting the time for which their host was hit. The fourth file is
+//! by an `open`. They may lag by [`MAX_LAG`], not counting the time for which their host was hit. The fourth file is
 //! watched with plain reads, which the mount's cache answers.
 
 use std::ops::Range;
@@ -28,7 +28,7 @@ const FILES: [(&str, Mapped, Mapped); 4] = [
 ];
 const PAGE: u64 = 4096;
 /// The documents say a little over a second. Dropping a page can also wait for a read that a fault has stalled.
-const LAG_MAX: Time = 10 * SECOND;
+const MAX_LAG: Time = 10 * SECOND;
 /// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's pause,
 /// after another host has been given the file.
 const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..20_000];
@@ -110,8 +110,8 @@ fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
 
 /// The earliest state that a lagging mapping may show. One whose mount was killed keeps its pages for ever.
 fn earliest(history: &History, look: &Call) -> Time {
-    let start = look.start.saturating_sub(LAG_MAX);
+    let start = look.start.saturating_sub(MAX_LAG);
     let hits = history.timeline.hits_during(look.host, history.opened(look), look.end);
     let hits = hits.filter(|hit| hit.killed || hit.until >= start);
-    hits.map(|hit| hit.from.saturating_sub(LAG_MAX)).fold(start, Time::min)
+    hits.map(|hit| hit.from.saturating_sub(MAX_LAG)).fold(start, Time::min)
 }

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use catena_client::XattrMode;
 use catena_types::{ChainId, ClientId, InodeId, Place, Run};
 use catena_wire::meta::{
-    Call, Commit, Error, Join, Kind, Meta, NewInode, Node, Operation, Poll, Release, Reply, Request, Serial,
-    Tenure, Timestamp,
+    AfterCommit, Call, Commit, Error, InodeInfo, Join, Kind, Meta, NewInode, Operation, Poll, Release, Reply,
+    Request, Serial, Timestamp,
 };
 use catena_wire::{Caller, Role, runtime};
 
@@ -130,11 +130,11 @@ impl Session {
 
     fn add_files(&mut self, parent: InodeId, numbers: Range<u64>) -> Result<()> {
         let nodes = self.create(parent, numbers, true)?;
-        let commit = |node: &Node| {
-            let epoch = node.grant.as_ref().and_then(|(mode, _)| mode.epoch()).context("not the owner")?;
+        let commit = |info: &InodeInfo| {
+            let epoch = info.grant.as_ref().and_then(|(mode, _)| mode.epoch()).context("not the owner")?;
             let place = Place { generation: epoch.0, chain: ChainId(rand::random_range(0..30_000)) };
             let (bound, modified) = ([Run::single(0, place)].into_iter().collect(), Some(Timestamp::now()));
-            let (inode, size, discarded) = (node.inode, 100_000, Vec::new());
+            let (inode, size, discarded) = (info.inode, 100_000, Vec::new());
             Ok(Operation::Commit(Commit {
                 inode,
                 epoch,
@@ -143,14 +143,14 @@ impl Session {
                 modified,
                 bound,
                 discarded,
-                then: Tenure::Release,
+                then: AfterCommit::Release,
             }))
         };
         self.call_all(nodes.iter().map(commit).collect::<Result<Vec<_>>>()?.into_iter())?;
         self.forget(&nodes)
     }
 
-    fn create(&mut self, parent: InodeId, numbers: Range<u64>, own: bool) -> Result<Vec<Node>> {
+    fn create(&mut self, parent: InodeId, numbers: Range<u64>, own: bool) -> Result<Vec<InodeInfo>> {
         let new = NewInode {
             renew_parent: false,
             kind: Kind::File,
@@ -163,12 +163,12 @@ impl Session {
         };
         let creates =
             numbers.map(|number| Operation::Create { parent, name: file_name(number), inode: new.clone() });
-        let node = |reply| if let Reply::Node(node) = reply { Ok(*node) } else { bail!("{reply:?}") };
-        self.call_all(creates)?.into_iter().map(node).collect()
+        let info = |reply| if let Reply::InodeInfo(info) = reply { Ok(*info) } else { bail!("{reply:?}") };
+        self.call_all(creates)?.into_iter().map(info).collect()
     }
 
-    fn forget(&mut self, nodes: &[Node]) -> Result<()> {
-        let release = |&Node { inode, serial, .. }: &Node| Release {
+    fn forget(&mut self, nodes: &[InodeInfo]) -> Result<()> {
+        let release = |&InodeInfo { inode, serial, .. }: &InodeInfo| Release {
             inode,
             serial,
             names: true,

@@ -46,7 +46,7 @@ impl Rig {
     pub fn opens(&self) -> Result<()> {
         let (corpus, clients) = (self.directory("corpus")?, self.connect_all()?);
         let servers = [self.nodes(Kind::Meta), self.nodes(Kind::Etcd)].concat();
-        let servers: Vec<_> = servers.into_iter().filter_map(|node| self.lab.process_id(node)).collect();
+        let servers: Vec<_> = servers.into_iter().filter_map(|info| self.lab.process_id(info)).collect();
         let spent =
             || [&servers[..], &[std::process::id()]].map(|processes| processor_time(processes).as_secs_f64());
         let run = |span: Duration| {

@@ -3,8 +3,8 @@
 use std::io::{Error, Result};
 
 use catena_client::{
-    Aim, AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Lock, LockFamily, LockKind, Meaning,
-    OpenOptions, ROOT, RenameMode, Shortcuts, XattrMode,
+    AttributeChanges, Attributes, Client, Creator, Handle, InodeId, KernelOffset, Lock, LockFamily, LockKind,
+    OpenOptions, ROOT, RenameMode, WriteKind, WriteOptions, XattrMode,
 };
 use rustix::fs::FallocateFlags;
 
@@ -121,9 +121,10 @@ impl File for Descriptor {
         if asks_where {
             return self.client().append(self.handle, bytes).map(Some).map_err(errno);
         }
-        let aim = Aim { offset: 0, expected_size: Some(0), meaning: &|| Meaning::Append };
+        let kernel_offset =
+            KernelOffset { offset: 0, expected_size: Some(0), write_kind: &|| WriteKind::Append };
         self.client()
-            .write_for_kernel(self.handle, aim, bytes, Shortcuts::default())
+            .write_for_kernel(self.handle, kernel_offset, bytes, WriteOptions::default())
             .map(|()| None)
             .map_err(errno)
     }

@@ -32,7 +32,7 @@ pub enum Move {
     Read(usize),
     Write {
         target: usize,
-        is_whole: bool,
+        is_fully_replicated: bool,
     },
     Retry {
         target: usize,
@@ -137,8 +137,8 @@ impl State {
             offer(target.drive.jobs().next().is_some(), Move::Sync(at));
             offer(replica.is_some_and(|replica| replica.chain().has_member(id)), Move::Read(at));
             offer(budget.ticks > 0 && replica.is_some_and(|replica| !replica.is_idle()), Move::Tick(at));
-            for is_whole in [false, true] {
-                offer(budget.writes > 0 && is_head, Move::Write { target: at, is_whole });
+            for is_fully_replicated in [false, true] {
+                offer(budget.writes > 0 && is_head, Move::Write { target: at, is_fully_replicated });
             }
             for client in 1..self.patches.len() {
                 offer(budget.retries > 0 && is_head, Move::Retry { target: at, client });
@@ -183,9 +183,9 @@ impl State {
                 self.step(at, Event::Tick)?;
             }
             Move::Read(at) => self.read(at)?,
-            Move::Write { target, is_whole } => {
+            Move::Write { target, is_fully_replicated } => {
                 let partial = Patch::overwrite(self.patches.len() as u32 % CELLS * CELL_BYTES, CELL_BYTES);
-                self.patches.push(if is_whole { Patch::replace(CELL_BYTES) } else { partial });
+                self.patches.push(if is_fully_replicated { Patch::replace(CELL_BYTES) } else { partial });
                 self.write(target, self.patches.len() - 1)?;
             }
             Move::Retry { target, client } => self.write(target, client)?,

@@ -32,7 +32,7 @@ impl Content {
 
     /// These ranges, end to end.
     pub fn payload(&self, ranges: Vec<Range<u32>>) -> Payload {
-        Payload::seal(0, ranges.into_iter().flatten().map(|at| self.bytes()[at as usize]).collect())
+        Payload::checksummed(0, ranges.into_iter().flatten().map(|at| self.bytes()[at as usize]).collect())
     }
 
     fn bytes(&self) -> &[u8] {
@@ -50,5 +50,5 @@ impl fmt::Debug for Content {
 /// The bytes that go with `patch`.
 pub fn stamped(patch: Patch, stamp: u16) -> Payload {
     let bytes = stamp.to_be_bytes().into_iter().cycle().take(patch.length as usize);
-    Payload::seal(patch.offset, bytes.collect())
+    Payload::checksummed(patch.offset, bytes.collect())
 }

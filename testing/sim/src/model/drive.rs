@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use catena_chain::Event;
-use catena_types::heartbeat::Holding;
+use catena_types::heartbeat::ChainInventory;
 use catena_types::{ChainId, ChunkId, ChunkState, TargetId, Version};
 
 use super::{Content, Place};
@@ -21,7 +21,7 @@ pub struct Copy {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Slot {
+struct Entry {
     committed: Option<Arc<Copy>>,
     staged: Option<Arc<Copy>>,
     /// The committed version by the marks on the disk.
@@ -45,9 +45,9 @@ enum Job {
 pub struct Drive {
     pub id: TargetId,
     /// How many jobs have landed.
-    pub mark: u64,
+    pub commit_sequence: u64,
     pub is_full: bool,
-    slots: BTreeMap<Place, Slot>,
+    entries: BTreeMap<Place, Entry>,
     jobs: BTreeMap<Place, Job>,
     highest: BTreeMap<ChainId, Version>,
 }
@@ -58,30 +58,30 @@ impl Drive {
     }
 
     pub fn committed(&self, place: Place) -> Option<&Arc<Copy>> {
-        self.slots.get(&place)?.committed.as_ref()
+        self.entries.get(&place)?.committed.as_ref()
     }
 
     /// A version that is on the disk, committed or staged.
     pub fn find(&self, place: Place, version: Version) -> Option<&Arc<Copy>> {
-        let slot = self.slots.get(&place)?;
-        slot.committed.iter().chain(&slot.staged).find(|copy| copy.state.version == version)
+        let entry = self.entries.get(&place)?;
+        entry.committed.iter().chain(&entry.staged).find(|copy| copy.state.version == version)
     }
 
     pub fn all_committed(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
-        self.slots_of(chain).filter_map(|(chunk, slot)| Some((chunk, slot.committed.as_ref()?)))
+        self.entries_of(chain).filter_map(|(chunk, entry)| Some((chunk, entry.committed.as_ref()?)))
     }
 
     pub fn all_staged(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Arc<Copy>)> {
-        self.slots_of(chain).filter_map(|(chunk, slot)| Some((chunk, slot.staged.as_ref()?)))
+        self.entries_of(chain).filter_map(|(chunk, entry)| Some((chunk, entry.staged.as_ref()?)))
     }
 
-    pub fn holdings(&self) -> Vec<Holding> {
-        let holding = |(&chain, &highest)| {
-            let chunks = self.slots_of(chain).count() as u64;
+    pub fn inventory(&self) -> Vec<ChainInventory> {
+        let chain_inventory = |(&chain, &highest)| {
+            let chunks = self.entries_of(chain).count() as u64;
             // As if the chunks were large, so that the manager takes copying seriously.
-            (chunks > 0).then_some(Holding { chain, chunks, bytes: chunks << 28, highest })
+            (chunks > 0).then_some(ChainInventory { chain, chunks, bytes: chunks << 28, highest })
         };
-        self.highest.iter().filter_map(holding).collect()
+        self.highest.iter().filter_map(chain_inventory).collect()
     }
 
     pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
@@ -94,15 +94,15 @@ impl Drive {
     }
 
     pub(super) fn commit(&mut self, place: Place, version: Version) -> Result<Arc<Copy>, String> {
-        let slot = self.slots.entry(place).or_default();
-        let staged = slot.staged.take_if(|copy| copy.state.version == version);
+        let entry = self.entries.entry(place).or_default();
+        let staged = entry.staged.take_if(|copy| copy.state.version == version);
         let copy = staged.ok_or_else(|| format!("committed {version:?}, which is not staged"))?;
-        slot.committed = Some(copy.clone());
+        entry.committed = Some(copy.clone());
         Ok(copy)
     }
 
     pub(super) fn start(&mut self, place: Place, work: Work) -> Result<(), String> {
-        let is_staged = self.slots.get(&place).is_some_and(|slot| slot.staged.is_some());
+        let is_staged = self.entries.get(&place).is_some_and(|entry| entry.staged.is_some());
         match work {
             _ if self.jobs.contains_key(&place) => Err(format!("started {work:?} during another job")),
             Work::Stage(_) if is_staged => Err(format!("started {work:?} over a staged version")),
@@ -118,33 +118,33 @@ impl Drive {
     pub fn land(&mut self, place: Place) {
         let Some(Job::Started(work)) = self.jobs.get(&place).cloned() else { return };
         let (chain, chunk) = place;
-        let slot = self.slots.entry(place).or_default();
+        let entry = self.entries.entry(place).or_default();
         let event = match work {
             Work::Stage(copy) => {
-                slot.staged = Some(copy);
+                entry.staged = Some(copy);
                 Event::Staged { chunk }
             }
             Work::Abort => {
-                slot.staged = None;
+                entry.staged = None;
                 Event::Aborted { chunk }
             }
             Work::Install(Some(copy)) if self.is_full && copy.state.length > 0 => {
                 Event::Installed { chunk, fitted: false }
             }
             Work::Install(copy) => {
-                (slot.committed, slot.staged) = (copy, None);
+                (entry.committed, entry.staged) = (copy, None);
                 Event::Installed { chunk, fitted: true }
             }
         };
-        slot.marked = slot.committed.clone();
-        match slot.committed.iter().chain(&slot.staged).map(|copy| copy.state.version).max() {
+        entry.marked = entry.committed.clone();
+        match entry.committed.iter().chain(&entry.staged).map(|copy| copy.state.version).max() {
             Some(version) => {
                 let highest = self.highest.entry(chain).or_default();
                 *highest = version.max(*highest);
             }
-            None => drop(self.slots.remove(&place)),
+            None => drop(self.entries.remove(&place)),
         }
-        self.mark += 1;
+        self.commit_sequence += 1;
         self.jobs.insert(place, Job::Landed(event.into()));
     }
 
@@ -167,11 +167,11 @@ impl Drive {
             }
         }
         self.jobs.clear();
-        for slot in self.slots.values_mut().filter(|slot| slot.marked != slot.committed) {
+        for entry in self.entries.values_mut().filter(|entry| entry.marked != entry.committed) {
             if survives() {
-                slot.marked = slot.committed.clone();
+                entry.marked = entry.committed.clone();
             } else {
-                slot.staged = std::mem::replace(&mut slot.committed, slot.marked.clone());
+                entry.staged = std::mem::replace(&mut entry.committed, entry.marked.clone());
                 lost += 1;
             }
         }
@@ -179,12 +179,12 @@ impl Drive {
     }
 
     pub(super) fn discard(&mut self, chain: ChainId) {
-        self.slots.retain(|place, _| place.0 != chain);
+        self.entries.retain(|place, _| place.0 != chain);
         self.highest.remove(&chain);
     }
 
-    fn slots_of(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Slot)> {
-        let from_first = self.slots.range((chain, ChunkId::default())..);
-        from_first.take_while(move |(place, _)| place.0 == chain).map(|(place, slot)| (place.1, slot))
+    fn entries_of(&self, chain: ChainId) -> impl Iterator<Item = (ChunkId, &Entry)> {
+        let from_first = self.entries.range((chain, ChunkId::default())..);
+        from_first.take_while(move |(place, _)| place.0 == chain).map(|(place, entry)| (place.1, entry))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catena_chain::{Action, Envelope, Event, Index, Limits, Replica, Scope, Ticket};
+use catena_chain::{Action, CopyScope, Envelope, Event, Index, Limits, Replica, Ticket};
 use catena_types::{
     ChainId, ChunkId, ChunkState, Member, Moment, Patch, Payload, RangeDigest, Refusal, Version,
 };
@@ -113,7 +113,7 @@ impl View<'_> {
             }
             Action::Abort { chunk, .. } => self.start(chunk, Work::Abort),
             Action::Install { chunk, state, scope, payload } => {
-                let base = self.drive.committed((self.chain, chunk)).filter(|_| scope != Scope::WHOLE);
+                let base = self.drive.committed((self.chain, chunk)).filter(|_| scope != CopyScope::WHOLE);
                 let base = base.map(|copy| copy.content).unwrap_or_default();
                 let copy = state.map(|state| {
                     let content = scope.unpack(&state, &payload).iter().fold(base, Content::overwritten);

@@ -13,8 +13,8 @@ use super::scenario::Scenario;
 use super::world::Node;
 use crate::model::Target;
 
-const LONGEST_STALL: Duration = Duration::from_secs(3);
-const LONGEST_PARTIAL_STALL: Duration = Duration::from_secs(6);
+const MAX_STALL: Duration = Duration::from_secs(3);
+const MAX_PARTIAL_STALL: Duration = Duration::from_secs(6);
 
 /// What the faults have destroyed, and so what the protocol cannot be blamed for.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub struct Destruction {
     targets: BTreeMap<TargetId, Destroyed>,
     /// Chains that may have no copy left.
     endangered: BTreeSet<ChainId>,
-    /// A copy that the manager may not recognise. It may lack writes for as long as its chain has witnesses.
+    /// A copy that the manager may not recognise. It may lack writes for as long as its chain has unreconciled replicas.
     rolled_back: Option<TargetId>,
 }
 
@@ -30,15 +30,15 @@ pub struct Destruction {
 enum Destroyed {
     /// The manager has admitted no process since this boot.
     After { boot: u64 },
-    /// It has admitted one. Seats from before this life of the target are empty.
-    Before { life: u32 },
+    /// It has admitted one. Memberships from before this life of the target are empty.
+    Before { drive_incarnation: u32 },
 }
 
 impl Destruction {
-    fn has_emptied(&self, target: TargetId, seat_life: u32) -> bool {
+    fn has_emptied(&self, target: TargetId, membership_incarnation: u32) -> bool {
         self.targets.get(&target).is_some_and(|destroyed| match *destroyed {
             Destroyed::After { .. } => true,
-            Destroyed::Before { life } => seat_life < life,
+            Destroyed::Before { drive_incarnation } => membership_incarnation < drive_incarnation,
         })
     }
 }
@@ -54,10 +54,10 @@ impl Cluster {
     }
 
     /// Zero while an earlier old copy is yet to be admitted, which will lower the mark.
-    pub(super) fn recorded_mark(&self, target: TargetId) -> u64 {
+    pub(super) fn recorded_sequence(&self, target: TargetId) -> u64 {
         let is_pending = matches!(self.destruction.targets.get(&target), Some(Destroyed::After { .. }));
         match self.store.records.get(&Key::Target(target)) {
-            Some(Record::Target(record)) if !is_pending => record.mark,
+            Some(Record::Target(record)) if !is_pending => record.commit_sequence,
             _ => 0,
         }
     }
@@ -68,19 +68,21 @@ impl Cluster {
 
     /// The members and heirs that have not been destroyed.
     fn holders(&self, id: ChainId) -> impl Iterator<Item = TargetId> {
-        let (seats, is_in_doubt) = match self.store.records.get(&Key::Chain(id)) {
+        let (memberships, is_reconciling) = match self.store.records.get(&Key::Chain(id)) {
             Some(Record::Chain(record)) => {
-                (record.members.iter().chain(&record.heirs), !record.witnesses.is_empty())
+                (record.members.iter().chain(&record.heirs), !record.unreconciled.is_empty())
             }
             _ => ([].iter().chain(&[]), false),
         };
-        let excused = self.destruction.rolled_back.filter(|_| is_in_doubt);
-        let intact = seats.filter(|seat| !self.destruction.has_emptied(seat.target, seat.life));
-        intact.map(|seat| seat.target).filter(move |&target| Some(target) != excused)
+        let excused = self.destruction.rolled_back.filter(|_| is_reconciling);
+        let intact = memberships.filter(|membership| {
+            !self.destruction.has_emptied(membership.target, membership.drive_incarnation)
+        });
+        intact.map(|membership| membership.target).filter(move |&target| Some(target) != excused)
     }
 
     fn is_lost(&self, chain: &Chain) -> bool {
-        let has_hope = self.destruction.rolled_back.is_some() && !chain.witnesses.is_empty();
+        let has_hope = self.destruction.rolled_back.is_some() && !chain.unreconciled.is_empty();
         self.holders(chain.id).next().is_none() && !has_hope
     }
 
@@ -144,7 +146,7 @@ impl Cluster {
             ));
         }
         let stalls = self.clients.iter().map(|client| client.longest_stall);
-        let limit = if self.world.scenario.lasting.is_some() { LONGEST_PARTIAL_STALL } else { LONGEST_STALL };
+        let limit = if self.world.scenario.lasting.is_some() { MAX_PARTIAL_STALL } else { MAX_STALL };
         match stalls.max().filter(|_| self.world.scenario.has_one_fault).unwrap_or_default() {
             stall if stall > limit => {
                 let Scenario { faults, lasting, .. } = &self.world.scenario;
@@ -162,7 +164,7 @@ impl Cluster {
                 if let Some(destroyed) = self.destruction.targets.get_mut(&record.id)
                     && matches!(*destroyed, Destroyed::After { boot } if record.incarnation > boot)
                 {
-                    *destroyed = Destroyed::Before { life: record.life };
+                    *destroyed = Destroyed::Before { drive_incarnation: record.drive_incarnation };
                 }
                 Ok(false)
             }
@@ -171,7 +173,8 @@ impl Cluster {
                 if after.has_lost_writes && is_unharmed {
                     return Err(format!("no drive lost anything, but the manager says so: {after:?}"));
                 }
-                let is_reseated = after.members.len() == 1 && !before.members.contains(&after.members[0]);
+                let has_current_memberships =
+                    after.members.len() == 1 && !before.members.contains(&after.members[0]);
                 let (before, after) = (before.chain(), after.chain());
                 self.world.trace(format_args!("CHAIN {after:?}"));
                 self.check_durability(after.id)?;
@@ -183,8 +186,8 @@ impl Cluster {
                 if holds_file {
                     let is_cut_off = self.has_evicted_for_a_cut(&before, &after);
                     self.world.coverage.add(Path::CutOffEvicted, is_cut_off);
-                    self.world.coverage.add(Path::SlowEvicted, self.has_evicted_a_laggard(&before, &after));
-                    count_change(&mut self.world.coverage, &before, &after, is_reseated);
+                    self.world.coverage.add(Path::SlowEvicted, self.has_evicted_a_straggler(&before, &after));
+                    count_change(&mut self.world.coverage, &before, &after, has_current_memberships);
                 }
                 Ok(holds_file)
             }
@@ -192,7 +195,7 @@ impl Cluster {
         }
     }
 
-    fn has_evicted_a_laggard(&self, before: &Chain, after: &Chain) -> bool {
+    fn has_evicted_a_straggler(&self, before: &Chain, after: &Chain) -> bool {
         let slow =
             self.servers.iter().flat_map(|server| &server.bays).filter(|bay| bay.is_slow || bay.is_hung);
         let mut gone = slow.filter(|bay| before.has_member(bay.id()) && !after.has_member(bay.id()));
@@ -228,7 +231,7 @@ impl Cluster {
         for file in self.files.iter_mut().filter(|file| lost.iter().any(|chain| chain.id == file.chain)) {
             self.world.coverage.add(Path::ChainLost, !std::mem::replace(&mut file.is_lost, true));
         }
-        if let Some(chain) = chains.iter().find(|chain| !self.is_whole(chain)) {
+        if let Some(chain) = chains.iter().find(|chain| !self.is_fully_replicated(chain)) {
             return Some(format!("{chain:?} to be whole"));
         }
         self.clients.iter_mut().for_each(|client| client.wind_down(&self.world));
@@ -244,7 +247,7 @@ impl Cluster {
             .map(|chain| format!("the copies of {chain:?} to agree"))
     }
 
-    fn is_whole(&self, chain: &Chain) -> bool {
+    fn is_fully_replicated(&self, chain: &Chain) -> bool {
         let is_current = |id| {
             let replica = self.target(id).and_then(|target| target.replicas.get(&chain.id));
             replica.is_some_and(|replica| replica.chain() == chain)
@@ -264,7 +267,7 @@ impl Cluster {
     }
 }
 
-fn count_change(coverage: &mut Coverage, before: &Chain, after: &Chain, is_reseated: bool) {
+fn count_change(coverage: &mut Coverage, before: &Chain, after: &Chain, has_current_memberships: bool) {
     for (position, _) in
         before.members.iter().enumerate().filter(|(_, member)| !after.has_member(member.target))
     {
@@ -281,11 +284,12 @@ fn count_change(coverage: &mut Coverage, before: &Chain, after: &Chain, is_resea
     let is_promotion = after.members.len() > before.members.len();
     let begins_copying =
         before.joiner.is_none() && after.joiner.is_some_and(|joiner| joiner.stage == JoinStage::Copying);
-    coverage.add(Path::HeirTookOver, is_reseated && was_heir);
-    coverage.add(Path::RestartedTookOver, is_reseated && !was_heir);
+    coverage.add(Path::HeirTookOver, has_current_memberships && was_heir);
+    coverage.add(Path::RestartedTookOver, has_current_memberships && !was_heir);
     coverage.add(Path::Heirs, before.heirs.is_empty() && !after.heirs.is_empty());
     coverage.add(Path::HeirsDropped, !before.heirs.is_empty() && after.heirs.is_empty() && !is_promotion);
-    coverage.add(Path::Turn, before.is_turning && before.head() != after.head() && after.members.len() > 2);
+    coverage
+        .add(Path::Next, before.is_reordering && before.head() != after.head() && after.members.len() > 2);
     coverage.add(Path::Promotion, is_promotion);
     coverage.add(Path::Move, after.members.len() > 3);
     coverage.add(Path::BackgroundJoin, begins_copying);

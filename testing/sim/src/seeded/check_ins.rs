@@ -1,7 +1,7 @@
 //! A storage server's check-ins with the managers, around the production rules.
 
 use catena_types::Moment;
-use catena_wire::{CHECK_IN_TIMEOUT, CandidateId, Contacts, Receipt};
+use catena_wire::{CHECK_IN_TIMEOUT, CandidateId, CheckInAck, Contacts};
 
 use super::world::{MANAGERS, Node, Packet, World, address_of};
 
@@ -29,11 +29,11 @@ impl CheckIns {
         }
     }
 
-    pub fn take_receipt(&mut self, from: Node, sent: Moment, receipt: Receipt, now: Moment) {
+    pub fn take_check_in_ack(&mut self, from: Node, sent: Moment, check_in_ack: CheckInAck, now: Moment) {
         let Node::Manager(manager) = from else { unreachable!("only managers send receipts") };
         if self.sent[manager] == Some(sent) {
-            self.note(manager, Some(receipt.candidate), now);
-            self.due[manager] = now + receipt.interval;
+            self.note(manager, Some(check_in_ack.candidate), now);
+            self.due[manager] = now + check_in_ack.interval;
         }
     }
 

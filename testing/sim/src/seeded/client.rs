@@ -1,11 +1,11 @@
 //! A client that does one operation at a time, retries it until it knows the outcome, and writes down what it
-//! saw. Its reads go through the production [`Sharing`], which some clients have in common as a mount's threads do.
+//! saw. Its reads go through the production [`Coalescer`], which some clients have in common as a mount's threads do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_chain::{Event, Ticket};
-use catena_chunk_client::sharing::{self, Arrival, Fetched, Sharing, Turn};
+use catena_chunk_client::coalescer::{self, Arrival, Coalescer, Fetched, Next};
 use catena_types::{
     CHUNK_BYTES, ChainId, ChunkId, ClientId, Epoch, InodeId, Operation, Patch, Payload, Refusal, RequestId,
     Version, Write,
@@ -18,7 +18,7 @@ use super::world::{MANAGERS, Packet, Timer, World};
 use crate::model::{Answer, CELL_BYTES, CELLS, Content, Reply, stamped};
 
 const TABLE_INTERVAL: Duration = Duration::from_millis(700);
-pub const LONGEST_BACKOFF: Duration = Duration::from_millis(120);
+pub const MAX_BACKOFF: Duration = Duration::from_millis(120);
 /// A client with this many writes in doubt only reads, since each doubles the checker's work.
 const MAX_LINGERING: usize = 2;
 
@@ -31,21 +31,21 @@ pub struct File {
     newest_epoch: Epoch,
     last_stamp: u16,
     /// By mount and chunk.
-    crowds: BTreeMap<(usize, usize), Crowd>,
+    coalesced_ranges: BTreeMap<(usize, usize), CoalescedRange>,
 }
 
 #[derive(Default)]
-struct Crowd {
-    sharing: Sharing<Content>,
+struct CoalescedRange {
+    sharing: Coalescer<Content>,
     waiting: Vec<Ticket>,
 }
 
-impl Crowd {
+impl CoalescedRange {
     fn end_fetch(
         &mut self,
         world: &mut World,
         fetched: Fetched<Content>,
-    ) -> Option<sharing::Answer<Content>> {
+    ) -> Option<coalescer::Answer<Content>> {
         world
             .coverage
             .add(Path::FetchAbandoned, matches!(fetched, Fetched::Nothing) && !self.waiting.is_empty());
@@ -59,8 +59,8 @@ impl Crowd {
 
 impl File {
     pub fn new(chain: ChainId) -> Self {
-        let (history, crowds) = Default::default();
-        Self { chain, history, is_lost: false, newest_epoch: Epoch(0), last_stamp: 0, crowds }
+        let (history, coalesced_ranges) = Default::default();
+        Self { chain, history, is_lost: false, newest_epoch: Epoch(0), last_stamp: 0, coalesced_ranges }
     }
 }
 
@@ -171,9 +171,9 @@ impl Client {
         world.set_timer(self.routes.node(), after, Timer::Wake(self.ticket()));
     }
 
-    fn crowd<'a>(&self, file: &'a mut File, call: Call) -> &'a mut Crowd {
+    fn coalesced<'a>(&self, file: &'a mut File, call: Call) -> &'a mut CoalescedRange {
         let (Call::Read { chunk } | Call::Write { chunk, .. }) = call;
-        file.crowds.entry((self.mount, chunk)).or_default()
+        file.coalesced_ranges.entry((self.mount, chunk)).or_default()
     }
 
     fn attempt(&mut self, world: &mut World, files: &mut [File]) {
@@ -185,27 +185,27 @@ impl Client {
         };
         if let Some(task @ Task { call: Call::Read { .. }, .. }) = self.task.take_if(is_dropped) {
             if let Some(Part::Fetching { .. }) = task.part {
-                self.crowd(&mut files[task.file], task.call).end_fetch(world, Fetched::Nothing);
+                self.coalesced(&mut files[task.file], task.call).end_fetch(world, Fetched::Nothing);
             }
             files[task.file].history.end(task.entry, Outcome::Nothing);
         }
         let Some(mut task) = self.task.or_else(|| self.next_task(world, files)) else {
             return self.wake_within(world, TABLE_INTERVAL);
         };
-        if world.scenario.has_one_fault && world.now - task.began >= world.scenario.client_patience {
+        if world.scenario.has_one_fault && world.now - task.began >= world.scenario.client_timeout {
             // Elsewhere clients are slow to learn, so as to be stale. Here their stalls are measured.
             (0..MANAGERS).for_each(|manager| self.routes.ask_for_table(world, manager));
         }
         let file = &mut files[task.file];
         if let Some(Part::Waiting(arrival)) = task.part {
-            let crowd = self.crowd(file, task.call);
-            match crowd.sharing.turn(arrival) {
-                Turn::Take(answer) => {
+            let coalesced = self.coalesced(file, task.call);
+            match coalesced.sharing.next(arrival) {
+                Next::Take(answer) => {
                     world.coverage.hit(Path::FetchShared);
                     return self.finish(world, file, task, outcome_of(answer));
                 }
-                Turn::Wait => crowd.waiting.push(self.ticket()),
-                Turn::Fetch { known } => task.part = Some(Part::Fetching { known }),
+                Next::Wait => coalesced.waiting.push(self.ticket()),
+                Next::Fetch { known } => task.part = Some(Part::Fetching { known }),
             }
         }
         if !matches!(task.part, Some(Part::Waiting(_))) {
@@ -213,7 +213,7 @@ impl Client {
             task.is_awaiting_reply = self.send(world, &task, file.chain).is_some();
         }
         self.task = Some(task);
-        world.set_timer(self.routes.node(), world.patience(), Timer::Wake(self.ticket()));
+        world.set_timer(self.routes.node(), world.timeout(), Timer::Wake(self.ticket()));
     }
 
     fn send(&self, world: &mut World, task: &Task, chain: ChainId) -> Option<()> {
@@ -247,7 +247,7 @@ impl Client {
         };
         let entry = (!files[file].is_lost).then(|| files[file].history.begin(call))?;
         let (sequence, floor) = (self.attempts, self.handles[file].floor);
-        let arrive = || Part::Waiting(self.crowd(&mut files[file], call).sharing.arrive());
+        let arrive = || Part::Waiting(self.coalesced(&mut files[file], call).sharing.arrive());
         let part = matches!(call, Call::Read { .. }).then(arrive);
         Some(Task {
             file,
@@ -314,10 +314,10 @@ impl Client {
                 world.coverage.add(Path::Unchanged, is_known);
                 let fetched =
                     if is_known { Fetched::Unchanged } else { Fetched::New(Some((version, content))) };
-                self.crowd(file, task.call).end_fetch(world, fetched).map(outcome_of)
+                self.coalesced(file, task.call).end_fetch(world, fetched).map(outcome_of)
             }
             (Some(_), Err(Refusal::Absent)) => {
-                self.crowd(file, task.call).end_fetch(world, Fetched::New(None)).map(outcome_of)
+                self.coalesced(file, task.call).end_fetch(world, Fetched::New(None)).map(outcome_of)
             }
             (_, reply) => self.interpret(world, &mut task, reply)?,
         };
@@ -325,7 +325,7 @@ impl Client {
             Some(outcome) => self.finish(world, file, task, outcome),
             None => {
                 self.task = Some(task);
-                self.wake_within(world, LONGEST_BACKOFF);
+                self.wake_within(world, MAX_BACKOFF);
             }
         }
         Ok(())
@@ -411,6 +411,6 @@ impl Client {
     }
 }
 
-fn outcome_of(answer: sharing::Answer<Content>) -> Outcome {
+fn outcome_of(answer: coalescer::Answer<Content>) -> Outcome {
     answer.map_or(Outcome::Absent, |(_, content)| Outcome::Bytes(content))
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use catena_chain::{Event, Ticket};
 use catena_types::{ClientId, Epoch, Operation, Payload, Refusal, RequestId, Version, Write};
 
-use super::client::LONGEST_BACKOFF;
+use super::client::MAX_BACKOFF;
 use super::routes::Routes;
 use super::world::{Timer, World};
 use crate::model::{Place, Reply};
@@ -91,7 +91,7 @@ impl Courier {
             reply => return Some((delivery.parcel, reply.map(drop))),
         }
         delivery.is_awaiting_reply = false;
-        let (ticket, pause) = (self.next_ticket(), world.dice.up_to(LONGEST_BACKOFF));
+        let (ticket, pause) = (self.next_ticket(), world.dice.up_to(MAX_BACKOFF));
         world.set_timer(self.routes.node(), pause, Timer::Wake(ticket));
         self.deliveries.insert(ticket, delivery);
         None
@@ -109,7 +109,7 @@ impl Courier {
             self.routes.request(world, chain.id, chain.members[0], event);
             delivery.is_awaiting_reply = true;
         }
-        world.set_timer(self.routes.node(), world.patience(), Timer::Wake(ticket));
+        world.set_timer(self.routes.node(), world.timeout(), Timer::Wake(ticket));
         self.deliveries.insert(ticket, delivery);
     }
 

@@ -61,7 +61,7 @@ paths! {
     JoinerDropped "joiners dropped",
     Promotion "joiners promoted",
     Move "copies moved to drain or rebalance",
-    Turn "chains whose members changed places",
+    Next "chains whose members changed places",
     Heirs "chains frozen with heirs",
     HeirsDropped "heirs dropped so that the only member could commit",
     HeirTookOver "heirs that took a chain over",
@@ -69,7 +69,7 @@ paths! {
     LeaseHandedBack "grants that withheld a lease",
     Failover "manager failovers",
     Handover "terms handed to a standby that more servers reached",
-    ValidityLapsed "heartbeats turned away by a leader whose validity had lapsed",
+    ValidityExpired "heartbeats turned away by a leader whose validity had lapsed",
     FencedCommit "commits of a deposed manager refused",
     Crash "server crashes",
     PowerLoss "power losses of the whole cluster",
@@ -82,7 +82,7 @@ paths! {
     Wipe "drives wiped",
     OldCopy "drives replaced by old copies",
     RecentCopy "drives replaced in a power loss by copies of a moment before",
-    WitnessAhead "versions that a witness kept, as the chain lacked them",
+    UnreconciledAhead "versions that a witness kept, as the chain lacked them",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

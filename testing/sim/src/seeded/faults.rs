@@ -85,7 +85,7 @@ pub enum Cure {
     Reboot(usize),
     MakeRoom(usize),
     SpeedUp(usize),
-    MendLink(usize),
+    RepairLink(usize),
     /// A drive stops being slower than its peers, because they all become as slow.
     SlowAllDown,
     RollBack {
@@ -149,7 +149,7 @@ impl Cluster {
             }
             Fault::BadLink => {
                 self.world.bad_links[server] = true;
-                self.world.schedule(2 * span, Happening::Cure(Cure::MendLink(server)));
+                self.world.schedule(2 * span, Happening::Cure(Cure::RepairLink(server)));
             }
             Fault::FailedDrive => self.fail_drive(server, bay, span),
             Fault::Wipe => self.wipe(server, bay, span),
@@ -185,7 +185,7 @@ impl Cluster {
                 .bays
                 .iter_mut()
                 .for_each(|bay| (bay.is_slow, bay.is_hung) = (false, false)),
-            Cure::MendLink(server) => self.world.bad_links[server] = false,
+            Cure::RepairLink(server) => self.world.bad_links[server] = false,
             Cure::SlowAllDown => {
                 self.servers.iter_mut().flat_map(|server| &mut server.bays).for_each(|bay| bay.is_slow = true)
             }
@@ -234,7 +234,7 @@ impl Cluster {
         let spares_managers = self.world.dice.percent(50);
         // A server that keeps its stamps stands for one whose process alone was killed.
         for server in self.servers.iter_mut().filter(|_| self.world.dice.percent(70)) {
-            server.bays.iter_mut().for_each(|bay| bay.stamp += 1);
+            server.bays.iter_mut().for_each(|bay| bay.continuity_token += 1);
         }
         for node in self.world.nodes() {
             let span = self.draw_span();
@@ -338,17 +338,18 @@ impl Cluster {
     /// Only a copy from before the mark that the manager has on record, which it must therefore recognise.
     fn restore_old_copy(&mut self, server: usize, bay: usize, span: Duration) {
         let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
-        let (id, backup_mark) = (target.drive.id, backup.as_ref().map_or(u64::MAX, |backup| backup.mark));
-        let recorded_mark = self.recorded_mark(id);
-        if recorded_mark > backup_mark && self.may_destroy(&[id]) {
+        let (id, backup_sequence) =
+            (target.drive.id, backup.as_ref().map_or(u64::MAX, |backup| backup.commit_sequence));
+        let recorded_sequence = self.recorded_sequence(id);
+        if recorded_sequence > backup_sequence && self.may_destroy(&[id]) {
             self.crash(Node::Server(server), span);
             let bay = &mut self.servers[server].bays[bay];
             let mut backup = bay.backup.take().expect("it has a mark");
             backup.is_full = false;
-            bay.stamp += 1;
+            bay.continuity_token += 1;
             bay.target.drive = backup.clone();
             bay.crash(&mut self.world);
-            if bay.target.drive.mark >= recorded_mark {
+            if bay.target.drive.commit_sequence >= recorded_sequence {
                 // The jobs that were under way when it was copied have carried it up to the mark.
                 bay.target.drive = backup;
                 bay.target.crash(|| false);
@@ -366,13 +367,14 @@ impl Cluster {
         let Bay { target, backup, .. } = &self.servers[server].bays[bay];
         let Some(mut copy) = backup.clone() else { return };
         copy.crash(|| false);
-        let revives = copy.holdings().iter().any(|holding| {
-            copy.all_staged(holding.chain).any(|(chunk, staged)| {
-                let (place, version) = ((holding.chain, chunk), staged.state.version);
+        let revives = copy.inventory().iter().any(|chain_inventory| {
+            copy.all_staged(chain_inventory.chain).any(|(chunk, staged)| {
+                let (place, version) = ((chain_inventory.chain, chunk), staged.state.version);
                 !self.world.ledger.is_committed(place, version) && target.drive.find(place, version).is_none()
             })
         });
-        let is_unrecognisable = (self.recorded_mark(copy.id)..target.drive.mark).contains(&copy.mark);
+        let is_unrecognisable =
+            (self.recorded_sequence(copy.id)..target.drive.commit_sequence).contains(&copy.commit_sequence);
         if self.world.is_stormy && is_unrecognisable && !revives && self.may_roll_back(copy.id) {
             self.lose_power();
             // Long enough for the copy to be left alone with its chains.
@@ -384,7 +386,7 @@ impl Cluster {
             (0..MANAGERS).for_each(|manager| self.crash(Node::Manager(manager), Duration::ZERO));
             copy.is_full = false;
             self.servers[server].bays[bay].target.drive = copy;
-            self.servers[server].bays[bay].stamp += 1;
+            self.servers[server].bays[bay].continuity_token += 1;
             self.servers[server].start(&mut self.world);
             self.world.coverage.hit(Path::RecentCopy);
         }
@@ -399,11 +401,11 @@ impl Cluster {
         }
     }
 
-    /// The operator's part, once every holder that will ever return has. A chain whose witness is back gets no help.
+    /// The operator's part, once every holder that will ever return has. A chain whose unreconciled replica is back gets no help.
     pub(super) fn trust_last_survivors(&mut self) {
         let bays = || self.servers.iter().filter(|server| !server.is_retired).flat_map(|server| &server.bays);
-        let is_back = |&witness: &TargetId| bays().any(|bay| bay.id() == witness);
-        let alone = self.chains().filter(|chain| !chain.witnesses.iter().any(is_back));
+        let is_back = |&replica: &TargetId| bays().any(|bay| bay.id() == replica);
+        let alone = self.chains().filter(|chain| !chain.unreconciled.iter().any(is_back));
         let alone: Vec<_> = alone.map(|chain| chain.id).collect();
         let leader = self.managers.iter_mut().find_map(|manager| manager.leading(&self.world));
         if let Some((planner, now)) = leader.filter(|_| self.world.now > self.storm_end + OPERATOR_DELAY) {
@@ -416,7 +418,7 @@ impl Cluster {
         let leader = self.managers.iter_mut().find_map(|manager| manager.leading(&self.world));
         if let Some((planner, now)) = leader.filter(|_| self.has_spare_server) {
             self.has_spare_server = false;
-            planner.admin(&Admin::Drain(Drives { server: name_of(server), slot: None }), now);
+            planner.admin(&Admin::Drain(Drives { server: name_of(server), drive_number: None }), now);
         }
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_manager::planner::{Change, Key, Planner, Record, Vigil, first_misfit};
-use catena_store::election::{RENEWAL_INTERVAL, Stamp, Tenure, Watch};
-use catena_store::handover::{Bid, Census, Contest, Nomination, UserKind, Verdict};
+use catena_manager::planner::{Change, Key, Planner, Record, StandbyLiveness, first_misfit};
+use catena_store::election::{LeaderLease, RENEWAL_INTERVAL, RenewalTime, Watch};
+use catena_store::handover::{Bid, BidTracker, CheckIns, Nomination, UserKind, Verdict};
 use catena_types::Moment;
 use catena_wire::CandidateId;
 use catena_wire::manager::Response;
@@ -19,8 +19,8 @@ const PLAN_INTERVAL: Duration = Duration::from_millis(50);
 pub enum StoreRequest {
     Look,
     /// The answer brings the watch back, as a real campaign does not look again while it claims.
-    Claim {
-        pulse: u64,
+    AcquireTerm {
+        renewal_revision: u64,
         watch: Watch,
         candidate: CandidateId,
     },
@@ -44,7 +44,7 @@ pub enum StoreRequest {
 
 #[derive(Clone, Debug)]
 pub enum StoreAnswer {
-    Pulse(View),
+    Renewal(View),
     Elected { term: u64, records: Vec<Record>, watch: Watch },
     Renewed { term: u64, asked: Option<Moment>, bids: Vec<Bid> },
     Committed { term: u64, serial: u64 },
@@ -57,8 +57,8 @@ pub enum StoreAnswer {
 pub struct View {
     term: u64,
     holder: Option<CandidateId>,
-    pulse: u64,
-    stamp: Option<Stamp>,
+    renewal_revision: u64,
+    renewal_time: Option<RenewalTime>,
     nomination: Option<Nomination>,
 }
 
@@ -67,8 +67,8 @@ pub struct View {
 pub struct Store {
     pub records: BTreeMap<Key, Record>,
     term: u64,
-    pulse: u64,
-    stamp: Option<Stamp>,
+    renewal_revision: u64,
+    renewal_time: Option<RenewalTime>,
     serial: u64,
     holder: Option<CandidateId>,
     bids: BTreeMap<CandidateId, Bid>,
@@ -84,11 +84,14 @@ impl Store {
     ) -> (StoreAnswer, Vec<(Key, Option<Record>)>) {
         let mut replaced = Vec::new();
         let answer = match request {
-            StoreRequest::Claim { pulse, watch, candidate } if pulse == self.pulse => {
+            StoreRequest::AcquireTerm { renewal_revision, watch, candidate }
+                if renewal_revision == self.renewal_revision =>
+            {
                 self.holder = Some(candidate);
                 self.bids.clear();
                 world.coverage.add(Path::Failover, self.term > 0);
-                (self.term, self.pulse, self.stamp, self.serial) = (self.term + 1, pulse + 1, None, 0);
+                (self.term, self.renewal_revision, self.renewal_time, self.serial) =
+                    (self.term + 1, renewal_revision + 1, None, 0);
                 StoreAnswer::Elected {
                     term: self.term,
                     records: self.records.values().cloned().collect(),
@@ -104,14 +107,14 @@ impl Store {
                 StoreAnswer::Noted
             }
             StoreRequest::Bid { .. } | StoreRequest::Nominate(_) => StoreAnswer::Noted,
-            StoreRequest::Look | StoreRequest::Claim { .. } => {
-                let Self { term, holder, pulse, stamp, nomination, .. } = *self;
-                StoreAnswer::Pulse(View { term, holder, pulse, stamp, nomination })
+            StoreRequest::Look | StoreRequest::AcquireTerm { .. } => {
+                let Self { term, holder, renewal_revision, renewal_time, nomination, .. } = *self;
+                StoreAnswer::Renewal(View { term, holder, renewal_revision, renewal_time, nomination })
             }
             StoreRequest::Renew { term, asked } if term == self.term => {
-                let stamp = asked.map(|asked| Stamp { term, asked });
-                if stamp > self.stamp {
-                    (self.pulse, self.stamp) = (self.pulse + 1, stamp);
+                let renewal_time = asked.map(|asked| RenewalTime { term, asked });
+                if renewal_time > self.renewal_time {
+                    (self.renewal_revision, self.renewal_time) = (self.renewal_revision + 1, renewal_time);
                 }
                 StoreAnswer::Renewed { term, asked, bids: self.bids.values().copied().collect() }
             }
@@ -141,9 +144,9 @@ impl Store {
     }
 }
 
-struct Office {
+struct Leadership {
     term: u64,
-    tenure: Tenure,
+    leader_lease: LeaderLease,
     planner: Planner,
     /// The number of the last batch, which is `uncommitted` until the store has confirmed it.
     serial: u64,
@@ -153,11 +156,11 @@ struct Office {
 pub struct Manager {
     node: Node,
     watch: Watch,
-    vigil: Vigil,
+    standby: StandbyLiveness,
     /// Nothing until the process first needs it.
-    census: Option<Census>,
-    contest: Contest,
-    office: Option<Office>,
+    check_ins: Option<CheckIns>,
+    bid_tracker: BidTracker,
+    leadership: Option<Leadership>,
     last_term: u64,
     store_due: Moment,
 }
@@ -167,10 +170,10 @@ impl Manager {
         Self {
             node: Node::Manager(index),
             watch: Watch::default(),
-            vigil: Vigil::default(),
-            census: None,
-            contest: Contest::default(),
-            office: None,
+            standby: StandbyLiveness::default(),
+            check_ins: None,
+            bid_tracker: BidTracker::default(),
+            leadership: None,
             last_term: 0,
             store_due: Moment::ZERO,
         }
@@ -179,21 +182,21 @@ impl Manager {
     /// The planner and the time, if this manager may act.
     pub fn leading(&mut self, world: &World) -> Option<(&mut Planner, Moment)> {
         let now = world.clock(self.node);
-        self.office
+        self.leadership
             .as_mut()
-            .filter(|office| office.tenure.is_valid(now))
-            .map(|office| (&mut office.planner, now))
+            .filter(|leadership| leadership.leader_lease.is_valid(now))
+            .map(|leadership| (&mut leadership.planner, now))
     }
 
     pub fn tick(&mut self, world: &mut World) {
         world.set_timer(self.node, PLAN_INTERVAL, Timer::Tick);
         let now = world.clock(self.node);
-        self.vigil.listen(now);
+        self.standby.listen(now);
         if now >= self.store_due {
             self.store_due = now + (RENEWAL_INTERVAL - PLAN_INTERVAL / 2);
-            let renewal = self.office.as_ref().map(|office| StoreRequest::Renew {
-                term: office.term,
-                asked: office.tenure.may_renew(now).then_some(now),
+            let renewal = self.leadership.as_ref().map(|leadership| StoreRequest::Renew {
+                term: leadership.term,
+                asked: leadership.leader_lease.may_renew(now).then_some(now),
             });
             self.ask(world, renewal.unwrap_or(StoreRequest::Look));
             self.send_batch(world);
@@ -205,11 +208,13 @@ impl Manager {
         match packet {
             Packet::Heartbeat(number, heartbeat) => {
                 let now = world.clock(self.node);
-                self.vigil.hear(&heartbeat.server, now);
-                let office = self.office.as_mut().filter(|office| office.tenure.is_valid(now));
-                let response =
-                    office.map(|office| office.planner.heartbeat(&heartbeat, now, office.tenure.anchor(now)));
-                world.coverage.add(Path::ValidityLapsed, response.is_none() && self.office.is_some());
+                self.standby.hear(&heartbeat.server, now);
+                let leadership =
+                    self.leadership.as_mut().filter(|leadership| leadership.leader_lease.is_valid(now));
+                let response = leadership.map(|leadership| {
+                    leadership.planner.heartbeat(&heartbeat, now, leadership.leader_lease.anchor(now))
+                });
+                world.coverage.add(Path::ValidityExpired, response.is_none() && self.leadership.is_some());
                 world.send(
                     self.node,
                     from,
@@ -220,8 +225,9 @@ impl Manager {
                 let (Node::Server(server), now) = (from, world.clock(self.node)) else {
                     unreachable!("only servers check in")
                 };
-                let receipt = self.census(world).hear(address_of(server), UserKind::Server, check_in, now);
-                world.send(self.node, from, Packet::Receipt(sent, receipt));
+                let check_in_ack =
+                    self.check_ins(world).hear(address_of(server), UserKind::Server, check_in, now);
+                world.send(self.node, from, Packet::CheckInAck(sent, check_in_ack));
             }
             Packet::TableSince(revision) => {
                 if let Some(table) = self.leading(world).map(|(planner, _)| planner.table(revision)) {
@@ -238,30 +244,34 @@ impl Manager {
 
     fn take_answer(&mut self, world: &mut World, answer: StoreAnswer) {
         let now = world.clock(self.node);
-        match (answer, &mut self.office) {
-            (StoreAnswer::Pulse(view), None) => self.stand_by(world, view, now),
+        match (answer, &mut self.leadership) {
+            (StoreAnswer::Renewal(view), None) => self.stand_by(world, view, now),
             (StoreAnswer::Elected { term, records, watch }, _) if term > self.last_term => {
-                let mut tenure = Tenure::default();
-                tenure.heard(now);
+                let mut leader_lease = LeaderLease::default();
+                leader_lease.heard(now);
                 let planner = Planner::new(world.scenario.settings.clone(), term, records, now)
-                    .inherit(watch.last_anchor(now), &self.vigil);
-                self.office = Some(Office { term, tenure, planner, serial: 0, uncommitted: None });
+                    .inherit(watch.last_anchor(now), &self.standby);
+                self.leadership =
+                    Some(Leadership { term, leader_lease, planner, serial: 0, uncommitted: None });
                 (self.last_term, self.store_due) = (term, Moment::ZERO);
-                self.contest.begin_term(now);
+                self.bid_tracker.begin_term(now);
             }
-            (StoreAnswer::Renewed { term, asked, bids }, Some(office)) if term == office.term => {
-                office.tenure.heard(now);
-                asked.into_iter().for_each(|asked| office.tenure.renewed(asked));
+            (StoreAnswer::Renewed { term, asked, bids }, Some(leadership)) if term == leadership.term => {
+                leadership.leader_lease.heard(now);
+                asked.into_iter().for_each(|asked| leadership.leader_lease.renewed(asked));
                 self.answer_bids(world, term, &bids, now);
             }
-            (StoreAnswer::Committed { term, serial }, Some(office))
-                if (term, serial) == (office.term, office.serial) && office.uncommitted.is_some() =>
+            (StoreAnswer::Committed { term, serial }, Some(leadership))
+                if (term, serial) == (leadership.term, leadership.serial)
+                    && leadership.uncommitted.is_some() =>
             {
-                office.uncommitted = None;
-                office.planner.committed(now);
+                leadership.uncommitted = None;
+                leadership.planner.committed(now);
                 self.plan(world);
             }
-            (StoreAnswer::Deposed { term }, Some(office)) if term == office.term => self.office = None,
+            (StoreAnswer::Deposed { term }, Some(leadership)) if term == leadership.term => {
+                self.leadership = None
+            }
             _ => {}
         }
     }
@@ -270,31 +280,31 @@ impl Manager {
         CandidateId(world.machine(self.node).boot)
     }
 
-    fn census(&mut self, world: &mut World) -> &mut Census {
+    fn check_ins(&mut self, world: &mut World) -> &mut CheckIns {
         let candidate = self.candidate(world);
-        self.census.get_or_insert_with(|| Census::new(candidate))
+        self.check_ins.get_or_insert_with(|| CheckIns::new(candidate))
     }
 
     fn stand_by(&mut self, world: &mut World, view: View, now: Moment) {
-        let (View { term, pulse, .. }, candidate) = (view, self.candidate(world));
+        let (View { term, renewal_revision, .. }, candidate) = (view, self.candidate(world));
         let is_nominated = view.nomination.is_some_and(|nomination| nomination.admits(candidate, term));
-        if self.watch.saw(pulse, view.stamp, now) || is_nominated || pulse == 0 {
-            self.ask(world, StoreRequest::Claim { pulse, watch: self.watch, candidate });
+        if self.watch.saw(renewal_revision, view.renewal_time, now) || is_nominated || renewal_revision == 0 {
+            self.ask(world, StoreRequest::AcquireTerm { renewal_revision, watch: self.watch, candidate });
         } else if let Some(stranded_users) =
-            view.holder.and_then(|holder| self.census(world).bid(holder, now))
+            view.holder.and_then(|holder| self.check_ins(world).bid(holder, now))
         {
             self.ask(world, StoreRequest::Bid { term, standby: candidate, stranded_users });
         }
     }
 
     fn answer_bids(&mut self, world: &mut World, term: u64, bids: &[Bid], now: Moment) {
-        let Some(census) = &self.census else { return };
-        match self.contest.judge(bids, census, now) {
+        let Some(check_ins) = &self.check_ins else { return };
+        match self.bid_tracker.judge(bids, check_ins, now) {
             Verdict::Stay => {}
-            Verdict::Outbid => _ = self.leading(world).map(|(planner, now)| planner.doubt_silence(now)),
+            Verdict::Outbid => _ = self.leading(world).map(|(planner, now)| planner.postpone_evictions(now)),
             Verdict::HandOver(successor) => {
                 world.coverage.hit(Path::Handover);
-                self.office = None;
+                self.leadership = None;
                 self.ask(world, StoreRequest::Nominate(Nomination { term, successor }));
             }
         }
@@ -302,15 +312,15 @@ impl Manager {
 
     fn plan(&mut self, world: &mut World) {
         let changes = self.leading(world).and_then(|(planner, now)| planner.plan(now));
-        if let (Some(changes), Some(office)) = (changes, &mut self.office) {
-            office.serial += 1;
-            office.uncommitted = Some(changes);
+        if let (Some(changes), Some(leadership)) = (changes, &mut self.leadership) {
+            leadership.serial += 1;
+            leadership.uncommitted = Some(changes);
             self.send_batch(world);
         }
     }
 
     fn send_batch(&self, world: &mut World) {
-        if let Some(Office { term, serial, uncommitted: Some(changes), .. }) = &self.office {
+        if let Some(Leadership { term, serial, uncommitted: Some(changes), .. }) = &self.leadership {
             self.ask(world, StoreRequest::Commit { term: *term, serial: *serial, changes: changes.clone() });
         }
     }

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use catena_meta::Settings;
 use catena_meta::decisions::{GarbageCursor, Output, Reader, Ticket, Time, Volume};
 use catena_types::{ClientId, Epoch, InodeId, Layout};
-use catena_wire::meta::{Call, Commit, Join, Kind, NewInode, Node, Operation, Reply, Request, Serial, Want};
+use catena_wire::meta::{
+    Call, Commit, InodeInfo, Join, Kind, NewInode, Operation, Reply, Request, Serial, Want,
+};
 
 use crate::model::{Ledger, Place};
 
@@ -82,8 +84,8 @@ impl Meta {
         !listed.is_empty()
     }
 
-    fn node(&mut self, operation: Operation) -> Node {
-        let Reply::Node(node) = self.call(operation) else { panic!("a node was asked for") };
+    fn node(&mut self, operation: Operation) -> InodeInfo {
+        let Reply::InodeInfo(node) = self.call(operation) else { panic!("a node was asked for") };
         *node
     }
 

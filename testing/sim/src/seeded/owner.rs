@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_client::binding::{COPIES_AT_ONCE_MAX, Excuse, Hedging, Outbox, Placed, Race, may_move};
+use catena_client::binding::{Exemption, Hedging, MAX_COPIES_AT_ONCE, Outbox, Placed, Race, may_move};
 use catena_types::{
     CHUNK_BYTES, ChainId, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Refusal, Run,
 };
-use catena_wire::meta::{Commit, Tenure};
+use catena_wire::meta::{AfterCommit, Commit};
 
 use super::courier::{Courier, Errand, Parcel};
 use super::coverage::Path;
@@ -20,7 +20,7 @@ use super::world::{MANAGERS, Packet, Timer, World};
 use crate::model::{CELL_BYTES, CELLS, Content, Ledger, Place, stamped};
 
 const TICK: Duration = Duration::from_millis(40);
-const CHUNKS_MAX: usize = 8;
+const MAX_CHUNKS: usize = 8;
 const WHOLE_BYTES: u32 = CELLS * CELL_BYTES;
 
 pub struct Owner {
@@ -40,7 +40,7 @@ pub struct Owner {
     written: Vec<Content>,
     last_stamp: u16,
     /// The commit that waits for the sends to end. Writes wait too.
-    draining: Option<Tenure>,
+    draining: Option<AfterCommit>,
     has_finished: bool,
 }
 
@@ -114,7 +114,7 @@ impl Owner {
     fn act(&mut self, world: &mut World) {
         if !world.is_stormy || world.dice.percent(3) {
             let keeps = world.is_stormy && world.dice.percent(50);
-            self.draining = Some(if keeps { Tenure::Keep } else { Tenure::Release });
+            self.draining = Some(if keeps { AfterCommit::Keep } else { AfterCommit::Release });
             self.outbox.make_all_due().into_iter().for_each(|index| self.advance(world, index));
         } else if world.dice.percent(if self.races.is_empty() { 10 } else { 30 }) {
             self.write(world);
@@ -122,7 +122,7 @@ impl Owner {
     }
 
     fn write(&mut self, world: &mut World) {
-        let index = world.dice.below(CHUNKS_MAX.min(self.written.len() + 1));
+        let index = world.dice.below(MAX_CHUNKS.min(self.written.len() + 1));
         self.written.resize(self.written.len().max(index + 1), Content::default());
         let length = world.dice.pick(&[CELL_BYTES, 2 * CELL_BYTES, WHOLE_BYTES, WHOLE_BYTES]);
         self.last_stamp += 1;
@@ -130,9 +130,9 @@ impl Owner {
             self.written[index].overwritten(&stamped(Patch::replace(length), self.last_stamp));
         let index = index as u64;
         world.coverage.add(Path::OverwriteWaited, self.races.contains_key(&index));
-        let slot = self.outbox.slots.entry(index).or_default();
-        slot.dirty = slot.dirty.max(Some(length));
-        slot.is_due |= world.dice.percent(80);
+        let buffer = self.outbox.buffers.entry(index).or_default();
+        buffer.dirty = buffer.dirty.max(Some(length));
+        buffer.is_due |= world.dice.percent(80);
         self.advance(world, index);
     }
 
@@ -154,9 +154,9 @@ impl Owner {
     }
 
     fn begin_round(&mut self, world: &mut World, index: u64, payload: Payload, earlier: Option<Race>) {
-        let is_detour = world.dice.percent(30);
+        let is_redirect = world.dice.percent(30);
         let stripe =
-            if is_detour { [world.dice.pick(&self.chains)].into() } else { self.chains.clone().into() };
+            if is_redirect { [world.dice.pick(&self.chains)].into() } else { self.chains.clone().into() };
         let race = Race::begin(Run { indexes: index..index + 1, generation: self.epoch.0, stripe }, earlier);
         let chain = race.first_chain();
         self.races.insert(index, Running { race, payload, began: Moment::ZERO });
@@ -174,8 +174,8 @@ impl Owner {
         }
         // A real owner also hedges at once when the manager doubts a drive, which it may do wrongly.
         let has_turned_bad = world.dice.percent(5);
-        if copies < COPIES_AT_ONCE_MAX
-            && (has_turned_bad || self.hedging.should_hedge(0, began, now, Excuse::Chance))
+        if copies < MAX_COPIES_AT_ONCE
+            && (has_turned_bad || self.hedging.should_hedge(0, began, now, Exemption::Chance))
         {
             self.try_another_chain(world, index);
         }
@@ -238,7 +238,7 @@ impl Owner {
 
     fn commit_if_drained(&mut self, world: &mut World) -> Result<(), String> {
         let Some(then) = self.draining.take_if(|_| self.outbox.is_drained()) else { return Ok(()) };
-        let (bound, discarded) = self.outbox.cut();
+        let (bound, discarded) = self.outbox.seal();
         let (inode, size) = (self.meta.inode, self.written.len() as u64 * u64::from(CHUNK_BYTES));
         self.published.overlay(&bound);
         let commit =
@@ -246,7 +246,7 @@ impl Owner {
         world.trace(format_args!("{commit:?}"));
         world.coverage.hit(Path::OwnerCommit);
         self.meta.commit(commit);
-        if then == Tenure::Release {
+        if then == AfterCommit::Release {
             let granted_size;
             (self.epoch, granted_size, self.layout) = self.meta.grant();
             if granted_size != size || !self.layout.places().eq(self.published.places()) {

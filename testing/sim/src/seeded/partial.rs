@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use catena_types::heartbeat::{NetworkReport, PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject, Segments};
+use catena_types::heartbeat::{NetworkReport, PROBE_BYTES, PROBE_TIMEOUT, Probe, ProbeSubject, Segments};
 use catena_types::{Chain, Member};
 
 use super::Cluster;
@@ -137,12 +137,14 @@ impl Cluster {
     }
 
     fn depends_on(&self, chain: &Chain, fault: Partial) -> bool {
-        let seats = || chain.members.iter().copied().chain(chain.joiner.map(|joiner| joiner.member));
-        let is_on =
-            |server| seats().any(|seat: Member| Node::server_at(seat.address) == Node::Server(server));
+        let memberships = || chain.members.iter().copied().chain(chain.joiner.map(|joiner| joiner.member));
+        let is_on = |server| {
+            memberships()
+                .any(|membership: Member| Node::server_at(membership.address) == Node::Server(server))
+        };
         match fault {
             Partial::HungDrive | Partial::HungReplacement | Partial::SlowDrive => {
-                seats().any(|seat| seat.target == self.servers[FAULTY].bays[0].id())
+                memberships().any(|membership| membership.target == self.servers[FAULTY].bays[0].id())
             }
             Partial::BadLink | Partial::BadLinkAmongFull => is_on(FAULTY),
             Partial::BadPathAmongFull => is_on(FAULTY) && is_on(NEIGHBOUR),
@@ -201,16 +203,16 @@ impl Server {
                 let slowness = if is_slow { BAD_LINK_SLOWNESS } else { 1 };
                 (
                     world.connects(ends[0], ends[1]).then_some(PROBE_US * slowness),
-                    PROBE_PATIENCE.as_micros() as u64,
+                    PROBE_TIMEOUT.as_micros() as u64,
                 )
             }
         };
         let (all, left) = (u64::from(PROBE_BYTES), u64::from(PROBE_BYTES) - probe.moved_bytes);
         let spent_us = whole_us.map_or(step_us, |us| step_us.min((us * left).div_ceil(all)));
         probe.moved_bytes += whole_us.map_or(0, |us| left.min((all * spent_us).div_ceil(us)));
-        probe.took_us += spent_us;
+        probe.elapsed_us += spent_us;
         probe.has_connected |= whole_us.is_some();
         let is_enough = probe.has_connected && matches!(subject, ProbeSubject::Connection(_));
-        probe.is_finished = is_enough || probe.moved_bytes == all || probe.took_us >= limit_us;
+        probe.is_finished = is_enough || probe.moved_bytes == all || probe.elapsed_us >= limit_us;
     }
 }

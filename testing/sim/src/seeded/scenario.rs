@@ -31,7 +31,7 @@ pub struct Scenario {
     pub delete_percent: usize,
     pub fence_percent: usize,
     pub think_time: Duration,
-    pub client_patience: Duration,
+    pub client_timeout: Duration,
 
     pub network_lag: Duration,
     pub disk_lag: Duration,
@@ -85,7 +85,7 @@ impl Scenario {
         Self {
             limits: Limits::default(),
             think_time: ms(20),
-            client_patience: ms(100),
+            client_timeout: ms(100),
             network_lag: ms(1),
             disk_lag: ms(2),
             loss_percent: 0,
@@ -116,12 +116,12 @@ impl Scenario {
         let beside_dead_server = fault != Partial::HungReplacement && dice.percent(50);
         let rebuild_after = Settings::default().rebuild_after;
         // A cut is found when a write first crosses it. Turns and the owner's scattered writes could make that late.
-        let (turn_after, has_owner) = (rebuild_after, self.has_owner && fault != Partial::CutPath);
+        let (reorder_after, has_owner) = (rebuild_after, self.has_owner && fault != Partial::CutPath);
         Self {
             settings: Settings {
                 expect_servers: Some(5),
                 rebuild_after,
-                turn_after,
+                reorder_after,
                 ..self.settings.clone()
             },
             servers: 5,
@@ -151,7 +151,7 @@ impl Scenario {
                 min_copies,
                 expect_servers: Some(servers - usize::from(has_latecomer)),
                 rebuild_after: ms(dice.pick(&[0, 1000, 4000])),
-                turn_after: ms(dice.pick(&[0, 3000, 10_000])),
+                reorder_after: ms(dice.pick(&[0, 3000, 10_000])),
                 chains_per_target: if has_latecomer || has_owner { 4 } else { dice.within(1..=2) },
                 ..Settings::default()
             },
@@ -171,7 +171,7 @@ impl Scenario {
             delete_percent: dice.pick(&[0, 5, 25]),
             fence_percent: dice.pick(&[0, 0, 3, 15]),
             think_time: ms(dice.pick(&[5, 20, 60, 300])),
-            client_patience: ms(dice.pick(&[60, 250, 700])),
+            client_timeout: ms(dice.pick(&[60, 250, 700])),
             network_lag: ms(dice.pick(&[2, 10, 25])),
             disk_lag: ms(dice.pick(&[2, 20, 120])),
             loss_percent: dice.pick(&[0, 0, 1, 5]),

@@ -18,8 +18,8 @@ use super::routes::client_of;
 use super::world::{MANAGERS, Node, Packet, Timer, World, address_of};
 use crate::model::{Answer, Drive, Output, Target};
 
-const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(400);
-const HOLDINGS_INTERVAL: Duration = Duration::from_secs(1);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(400);
+const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 const CAPACITY_BYTES: u64 = 1 << 40;
 /// How late a server on a bad link finds its heartbeats to be.
 const BAD_LINK_DELAY: Duration = Duration::from_millis(150);
@@ -34,10 +34,10 @@ pub struct Bay {
     pub is_slow: bool,
     /// Its jobs wait until it recovers.
     pub is_hung: bool,
-    stuck_us: u64,
+    stalled_us: u64,
     /// Drawn anew when its machine restarts, or its drive is put back.
-    pub stamp: u64,
-    mark_at_open: u64,
+    pub continuity_token: u64,
+    commit_sequence_at_open: u64,
     counters: Counters,
 }
 
@@ -50,9 +50,9 @@ impl Bay {
             backup: None,
             is_slow: false,
             is_hung: false,
-            stuck_us: 0,
-            stamp: 0,
-            mark_at_open: 0,
+            stalled_us: 0,
+            continuity_token: 0,
+            commit_sequence_at_open: 0,
             counters: Counters::default(),
         }
     }
@@ -74,7 +74,7 @@ impl Bay {
     /// Simulated chunks are too few and too small to give a drive a pace, so it reports a steady load.
     fn count_load(&mut self) {
         let busy_us = HEARTBEAT_INTERVAL.as_micros() as u64;
-        self.stuck_us = if self.is_hung { self.stuck_us + busy_us } else { 0 };
+        self.stalled_us = if self.is_hung { self.stalled_us + busy_us } else { 0 };
         if self.is_hung {
             return;
         }
@@ -82,33 +82,33 @@ impl Bay {
         self.counters.busy_bytes += busy_us * u64::from(PROBE_BYTES / self.slowness()) / PROBE_US;
     }
 
-    fn report(&self, slot: usize, with_holdings: bool) -> TargetReport {
+    fn report(&self, drive_number: usize, with_inventory: bool) -> TargetReport {
         let drive = &self.target.drive;
-        let has_witnesses =
-            self.target.replicas.values().any(|replica| !replica.chain().witnesses.is_empty());
-        let with_holdings = with_holdings || has_witnesses;
+        let is_reconciling =
+            self.target.replicas.values().any(|replica| !replica.chain().unreconciled.is_empty());
+        let with_inventory = with_inventory || is_reconciling;
         TargetReport {
-            newest_committed: if with_holdings { drive.newest_committed() } else { Vec::new() },
+            newest_committed: if with_inventory { drive.newest_committed() } else { Vec::new() },
             chains: None,
             id: drive.id,
-            slot: slot as u16,
-            opening: 0,
-            mark: drive.mark,
-            mark_at_open: self.mark_at_open,
-            stamp: self.stamp,
+            drive_number: drive_number as u16,
+            open_sequence: 0,
+            commit_sequence: drive.commit_sequence,
+            commit_sequence_at_open: self.commit_sequence_at_open,
+            continuity_token: self.continuity_token,
             lineage: None,
             capacity_bytes: CAPACITY_BYTES,
             free_bytes: if drive.is_full { 0 } else { CAPACITY_BYTES / 2 },
             failure: self.has_failed.then(|| "a sync failed".to_owned()),
-            is_host_full: drive.is_full,
+            is_file_system_full: drive.is_full,
             refused_chains: Vec::new(),
             has_lost_blocks: false,
             warning: None,
-            holdings: with_holdings.then(|| drive.holdings()),
+            inventory: with_inventory.then(|| drive.inventory()),
             hot_files: None,
             notes: self.target.replicas.values().flat_map(|replica| replica.notes()).collect(),
             counters: self.counters,
-            stuck_us: self.stuck_us,
+            stalled_us: self.stalled_us,
         }
     }
 }
@@ -123,7 +123,7 @@ struct Memory {
     /// The heartbeat in flight, and when it was sent.
     asking: Option<(u64, Moment)>,
     heartbeat_due: Moment,
-    holdings_due: Moment,
+    inventory_due: Moment,
     moved_bytes: u64,
     probes: BTreeMap<u64, (ProbeSubject, Probe)>,
     check_ins: CheckIns,
@@ -161,11 +161,11 @@ impl Server {
         self.memory = Memory { incarnation, manager, ..Memory::default() };
         for bay in &mut self.bays {
             let drive = &bay.target.drive;
-            (bay.has_failed, bay.mark_at_open) = (false, drive.mark);
+            (bay.has_failed, bay.commit_sequence_at_open) = (false, drive.commit_sequence);
             let staged = drive
-                .holdings()
+                .inventory()
                 .iter()
-                .map(|holding| drive.all_staged(holding.chain).count() as u64)
+                .map(|chain_inventory| drive.all_staged(chain_inventory.chain).count() as u64)
                 .sum::<u64>();
             world.coverage.add(Path::OrphanRecovered, staged);
         }
@@ -199,8 +199,8 @@ impl Server {
                     None => Ok(()),
                 }
             }
-            Packet::Receipt(sent, receipt) => {
-                self.memory.check_ins.take_receipt(from, sent, receipt, world.clock(self.node()));
+            Packet::CheckInAck(sent, check_in_ack) => {
+                self.memory.check_ins.take_check_in_ack(from, sent, check_in_ack, world.clock(self.node()));
                 Ok(())
             }
             other => unreachable!("a server is never sent {other:?}"),
@@ -249,7 +249,7 @@ impl Server {
         let node = self.node();
         self.memory.check_ins.tick(world, node);
         let (now, memory) = (world.clock(self.node()), &mut self.memory);
-        if memory.asking.take_if(|(_, asked)| now - *asked >= HEARTBEAT_PATIENCE).is_some() {
+        if memory.asking.take_if(|(_, asked)| now - *asked >= HEARTBEAT_TIMEOUT).is_some() {
             memory.manager += 1;
         }
         if memory.asking.is_none() && now >= memory.heartbeat_due {
@@ -260,9 +260,9 @@ impl Server {
 
     fn send_heartbeat(&mut self, world: &mut World, now: Moment) {
         let (node, memory) = (self.node(), &mut self.memory);
-        let with_holdings = memory.applied.is_none() || now >= memory.holdings_due;
-        if with_holdings {
-            memory.holdings_due = now + HOLDINGS_INTERVAL;
+        let with_inventory = memory.applied.is_none() || now >= memory.inventory_due;
+        if with_inventory {
+            memory.inventory_due = now + INVENTORY_INTERVAL;
         }
         self.bays.iter_mut().for_each(Bay::count_load);
         let network = network_report(world, self.index, memory.moved_bytes);
@@ -282,7 +282,7 @@ impl Server {
                 .bays
                 .iter()
                 .enumerate()
-                .map(|(slot, bay)| bay.report(slot, with_holdings))
+                .map(|(drive_number, bay)| bay.report(drive_number, with_inventory))
                 .collect(),
         };
         let number = world.next_number();
@@ -383,9 +383,9 @@ fn path_of(envelope: &Envelope) -> Option<Path> {
         Message::Query { .. } => Some(Path::Query),
         Message::List { after: Some(_), .. } => Some(Path::LaterPage),
         Message::Fetch { urgent: true, .. } => Some(Path::UrgentCopy),
-        Message::Behind { .. } => Some(Path::WitnessAhead),
+        Message::Behind { .. } => Some(Path::UnreconciledAhead),
         Message::Confirm { .. } => Some(Path::OrphanConfirmed),
-        Message::Copy { scope: catena_chain::Scope::Since(_), .. } => Some(Path::ChangesCopied),
+        Message::Copy { scope: catena_chain::CopyScope::Since(_), .. } => Some(Path::ChangesCopied),
         Message::Copy { state: Some(_), .. } => Some(Path::Copy),
         Message::Copy { state: None, .. } => Some(Path::ExtraRemoved),
         _ => None,

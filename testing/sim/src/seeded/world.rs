@@ -10,7 +10,7 @@ use catena_chain::{Envelope, Event, Message, Ticket};
 use catena_types::heartbeat::Heartbeat;
 use catena_types::{ChainId, Moment, Payload, TargetId};
 use catena_wire::manager::{Response, Table};
-use catena_wire::{CheckIn, Receipt};
+use catena_wire::{CheckIn, CheckInAck};
 
 use super::coverage::Coverage;
 use super::dice::Dice;
@@ -29,7 +29,7 @@ const DRIFT: usize = 24;
 const SLOW_KIND_LAG: Duration = Duration::from_millis(250);
 /// What a bad link adds to a small message. It holds data back as long as a straggler.
 const BAD_LINK_LAG: Duration = Duration::from_millis(150);
-const LONGEST_STRAGGLE: Duration = Duration::from_secs(6);
+const MAX_STRAGGLE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Node {
@@ -69,7 +69,7 @@ pub enum Packet {
     HeartbeatAnswer(u64, Response),
     /// The moment is the sender's, and comes back with the receipt.
     CheckIn(Moment, CheckIn),
-    Receipt(Moment, Receipt),
+    CheckInAck(Moment, CheckInAck),
     TableSince(u64),
     Table(Table),
     /// The number is the asker's boot.
@@ -264,7 +264,7 @@ impl World {
             let mut delay = link.held_until.saturating_sub(self.now) + self.delay(&packet);
             if self.is_lossy(from, to) {
                 let is_bulk = matches!(&packet, Packet::Peer(_, payload) if !payload.bytes().is_empty());
-                delay += self.dice.up_to(if is_bulk { LONGEST_STRAGGLE } else { BAD_LINK_LAG });
+                delay += self.dice.up_to(if is_bulk { MAX_STRAGGLE } else { BAD_LINK_LAG });
             }
             self.schedule(delay, Happening::Arrival { from, to, packet: packet.into() });
         }
@@ -272,9 +272,9 @@ impl World {
 
     /// How long a client waits for an answer. Impatience is a fault too: no write could finish in a calm if every
     /// attempt were cut short.
-    pub fn patience(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         let is_impatient = self.is_stormy || self.scenario.has_one_fault;
-        if is_impatient { self.scenario.client_patience } else { Duration::from_secs(1) }
+        if is_impatient { self.scenario.client_timeout } else { Duration::from_secs(1) }
     }
 
     /// Usually up to `usual`; in a storm, sometimes far more.
@@ -284,7 +284,7 @@ impl World {
 
     fn delay(&mut self, packet: &Packet) -> Duration {
         if self.is_stormy && self.dice.below(1000) < self.scenario.stragglers {
-            return self.dice.up_to(LONGEST_STRAGGLE);
+            return self.dice.up_to(MAX_STRAGGLE);
         }
         // An owner's write is most dangerous when it lands long after it was given up.
         if let Packet::Request(_, _, Event::Write { write, .. }) = packet
@@ -292,7 +292,7 @@ impl World {
             && write.chunk.generation > 0
             && self.dice.percent(10)
         {
-            return self.dice.up_to(LONGEST_STRAGGLE);
+            return self.dice.up_to(MAX_STRAGGLE);
         }
         if let Packet::Peer(envelope, _) = packet
             && self.is_stormy

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::job::{Job, POLL};
 use crate::sampler::Sampler;
-use crate::tally::Meter;
+use crate::stats::Meter;
 
 pub struct Feed<'job> {
     job: &'job Job,

@@ -13,14 +13,14 @@ use anyhow::Result;
 use serde_json::json;
 
 use self::run::{Outcome, Training};
-use self::search::{LEAST_USE, Next, Search, retreat};
+use self::search::{MIN_USE, Next, Search, retreat};
 use crate::corpus::Corpus;
 use crate::job::Job;
 use crate::report::Report;
-use crate::tally::Tally;
+use crate::stats::Stats;
 
 const TRIAL_SCALE: f64 = 0.25;
-const MOST_CONFIRMATIONS: usize = 5;
+const MAX_CONFIRMATIONS: usize = 5;
 
 pub fn run(job: &Job) -> Result<Report> {
     let options = &job.plan.options;
@@ -70,9 +70,9 @@ impl Trainer<'_> {
                 Next::Confirm(found) => break found,
             }
         };
-        for _ in 1..MOST_CONFIRMATIONS {
+        for _ in 1..MAX_CONFIRMATIONS {
             let outcome = self.measure(demand)?;
-            if outcome.accelerator_use() >= LEAST_USE {
+            if outcome.accelerator_use() >= MIN_USE {
                 return Ok(outcome);
             }
             demand = retreat(demand, outcome.accelerator_use());
@@ -103,7 +103,7 @@ impl Trainer<'_> {
 
 fn summarise(job: &Job, outcome: Outcome, report: &mut Report) {
     let (gibps, percent) = (outcome.gibps(), 100.0 * outcome.accelerator_use());
-    let sustained = outcome.accelerator_use() >= LEAST_USE;
+    let sustained = outcome.accelerator_use() >= MIN_USE;
     let verdict = if sustained { "" } else { ", BELOW the 90% that counts" };
     report.line("rate", format!("{gibps:.2} GiB/s with accelerators {percent:.1}% busy{verdict}"));
     report
@@ -115,7 +115,7 @@ fn summarise(job: &Job, outcome: Outcome, report: &mut Report) {
         report.line("meanwhile", format!("reads went on at {gibps:.2} GiB/s"));
         report.field("gib_per_second_during_checkpoints", gibps);
     }
-    let reads = Tally::sum(outcome.reads.iter().cloned());
+    let reads = Stats::sum(outcome.reads.iter().cloned());
     report.cost(&outcome.cost, reads.totals().bytes).operation("read", reads);
     if job.plan.methods.len() > 1 {
         for (method, reads) in job.plan.methods.iter().zip(outcome.reads) {

@@ -16,12 +16,12 @@ use crate::corpus::Corpus;
 use crate::job::Job;
 use crate::report::Cost;
 use crate::sampler::Sampler;
-use crate::tally::{Meter, Tally, gibps};
+use crate::stats::{Meter, Stats, gibps};
 use crate::workload::append::Log;
 use crate::workload::checkpoint::{Series, Times};
 
 /// Fewer steps than this say little about a slow file system, however long they take.
-const LEAST_STEPS: usize = 4;
+const MIN_STEPS: usize = 4;
 
 pub struct Training<'job> {
     job: &'job Job,
@@ -32,11 +32,11 @@ pub struct Training<'job> {
 
 pub struct Outcome {
     /// Each step's stall, and the bytes that all hosts consumed in it.
-    pub steps: Tally,
+    pub steps: Stats,
     computing: Duration,
     /// One for each of the plan's methods.
-    pub reads: Vec<Tally>,
-    pub appends: Tally,
+    pub reads: Vec<Stats>,
+    pub appends: Stats,
     pub checkpoints: Times,
     pub gibps_while_saving: Option<f64>,
     pub cost: Cost,
@@ -88,7 +88,7 @@ impl<'job> Training<'job> {
         Ok(Outcome {
             computing: compute * steps.len() as u32,
             gibps_while_saving: gibps_during(&steps, &saves),
-            steps: tally(job, &steps, compute)?,
+            steps: stats(job, &steps, compute)?,
             reads: job.group.combine(reads, merge_each)?,
             appends,
             checkpoints,
@@ -97,18 +97,18 @@ impl<'job> Training<'job> {
     }
 }
 
-fn load(job: &Job, corpus: &Corpus, feeds: &[Feed]) -> Result<Vec<Tally>> {
+fn load(job: &Job, corpus: &Corpus, feeds: &[Feed]) -> Result<Vec<Stats>> {
     let (start, methods) = (Instant::now(), &job.plan.methods);
-    let tallies = job.threads(feeds.len() * job.plan.options.loaders as usize, |loader| {
+    let all_stats = job.threads(feeds.len() * job.plan.options.loaders as usize, |loader| {
         let host = loader % feeds.len();
         let mut meters: Vec<Meter> = methods.iter().map(|_| job.meter(start)).collect();
         feeds[host].load(Sampler::new(corpus, job.worker(host, feeds.len()).mount, methods), &mut meters)?;
         Ok(meters.into_iter().map(Meter::finish).collect())
     })?;
-    Ok(tallies.into_iter().reduce(merge_each).unwrap_or_default())
+    Ok(all_stats.into_iter().reduce(merge_each).unwrap_or_default())
 }
 
-fn merge_each(one: Vec<Tally>, other: Vec<Tally>) -> Vec<Tally> {
+fn merge_each(one: Vec<Stats>, other: Vec<Stats>) -> Vec<Stats> {
     one.into_iter().zip(other).map(|(one, other)| one.merge(other)).collect()
 }
 
@@ -125,7 +125,7 @@ fn take_steps(
     let mut steps = Vec::new();
     loop {
         job.sleep_until(free)?;
-        let more = free < began + duration || saving.load(SeqCst) || steps.len() < LEAST_STEPS;
+        let more = free < began + duration || saving.load(SeqCst) || steps.len() < MIN_STEPS;
         let (step, more) = step(job, feeds, free, more)?;
         free = step.start + compute;
         steps.push(step);
@@ -170,14 +170,14 @@ fn gibps_during(steps: &[Step], spans: &[Range<Instant>]) -> Option<f64> {
 }
 
 /// The same on every rank, so that all take the same next turn in the search.
-fn tally(job: &Job, steps: &[Step], compute: Duration) -> Result<Tally> {
+fn stats(job: &Job, steps: &[Step], compute: Duration) -> Result<Stats> {
     let mut meter = job.meter(Instant::now());
     let mut elapsed = Duration::ZERO;
     for step in steps {
         elapsed += step.stall + compute;
         meter.record(elapsed, step.stall, step.bytes as usize)?;
     }
-    let mut tally = meter.finish();
-    tally.elapsed = elapsed;
-    Ok(tally)
+    let mut stats = meter.finish();
+    stats.elapsed = elapsed;
+    Ok(stats)
 }

@@ -1,8 +1,8 @@
 //! The search for the highest demand at which the accelerators stay busy enough.
 
 /// MLPerf Storage's rule.
-pub const LEAST_USE: f64 = 0.9;
-const MOST_TRIALS: u32 = 10;
+pub const MIN_USE: f64 = 0.9;
+const MAX_TRIALS: u32 = 10;
 /// The search ends when a demand that passed is this close to one that failed.
 const PRECISION: f64 = 1.04;
 const GROWTH: f64 = 1.12;
@@ -24,10 +24,10 @@ impl Search {
     /// Takes the accelerator use that a trial at `demand` reached.
     pub fn next(&mut self, demand: f64, accelerator_use: f64) -> Next {
         self.trials += 1;
-        *if accelerator_use >= LEAST_USE { &mut self.passed } else { &mut self.failed } = Some(demand);
+        *if accelerator_use >= MIN_USE { &mut self.passed } else { &mut self.failed } = Some(demand);
         match (self.passed, self.failed) {
             (Some(passed), Some(failed)) if failed / passed <= PRECISION => Next::Confirm(passed),
-            (passed, _) if self.trials == MOST_TRIALS => {
+            (passed, _) if self.trials == MAX_TRIALS => {
                 Next::Confirm(passed.unwrap_or(retreat(demand, accelerator_use)))
             }
             (Some(passed), Some(failed)) => Next::Try((passed + failed) / 2.0),
@@ -59,7 +59,7 @@ mod tests {
 
     #[test]
     fn it_finds_the_limit_from_either_side() {
-        let limit = 10.0 / LEAST_USE;
+        let limit = 10.0 / MIN_USE;
         for first in [1.0, 2.0, 7.0, 10.0, 11.0, 12.0, 30.0] {
             let found = search(first, |demand| (10.0 / demand).min(1.0));
             assert!(found <= limit && found >= limit / PRECISION, "from {first}: {found}");

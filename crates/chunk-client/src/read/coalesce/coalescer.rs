@@ -13,23 +13,23 @@ use catena_types::sabotage::Bug;
 /// `None` if the chunk does not exist.
 pub type Answer<Contents> = Option<(Version, Contents)>;
 
-pub struct Sharing<Contents> {
+pub struct Coalescer<Contents> {
     fetches_begun: u64,
     is_fetching: bool,
     latest: Answer<Contents>,
     /// The last fetch to find `latest` current.
-    vouched_by: u64,
+    validated_by: u64,
 }
 
 /// The last fetch to begin before a reader came, which is therefore too old for it.
 #[derive(Clone, Copy)]
 pub struct Arrival(u64);
 
-pub enum Turn<Contents> {
+pub enum Next<Contents> {
     Take(Answer<Contents>),
     /// Until the fetch that is out has ended.
     Wait,
-    /// The reader must fetch for all, and then call [`Sharing::end_fetch`] whatever happens.
+    /// The reader must fetch for all, and then call [`Coalescer::end_fetch`] whatever happens.
     Fetch {
         known: Option<Version>,
     },
@@ -41,26 +41,26 @@ pub enum Fetched<Contents> {
     Nothing,
 }
 
-impl<Contents> Default for Sharing<Contents> {
+impl<Contents> Default for Coalescer<Contents> {
     fn default() -> Self {
-        Self { fetches_begun: 0, is_fetching: false, latest: None, vouched_by: 0 }
+        Self { fetches_begun: 0, is_fetching: false, latest: None, validated_by: 0 }
     }
 }
 
-impl<Contents: Clone> Sharing<Contents> {
+impl<Contents: Clone> Coalescer<Contents> {
     pub fn arrive(&self) -> Arrival {
         Arrival(self.fetches_begun - u64::from(Bug::EarlierFetchJoined.is_on() && self.is_fetching))
     }
 
-    pub fn turn(&mut self, arrival: Arrival) -> Turn<Contents> {
-        if self.vouched_by > arrival.0 {
-            return Turn::Take(self.latest.clone());
+    pub fn next(&mut self, arrival: Arrival) -> Next<Contents> {
+        if self.validated_by > arrival.0 {
+            return Next::Take(self.latest.clone());
         }
         if std::mem::replace(&mut self.is_fetching, true) {
-            return Turn::Wait;
+            return Next::Wait;
         }
         self.fetches_begun += 1;
-        Turn::Fetch { known: self.latest.as_ref().map(|(version, _)| *version) }
+        Next::Fetch { known: self.latest.as_ref().map(|(version, _)| *version) }
     }
 
     /// Returns the fetcher's own answer, if it has one. Those who wait must then take their turns again.
@@ -70,10 +70,10 @@ impl<Contents: Clone> Sharing<Contents> {
             Fetched::New(None) if Bug::DeletedCopyKept.is_on() => {}
             Fetched::New(answer) => self.latest = answer,
             Fetched::Unchanged if self.latest.is_some() => {}
-            Fetched::Nothing if Bug::FailedFetchVouches.is_on() => {}
+            Fetched::Nothing if Bug::FailedFetchValidates.is_on() => {}
             Fetched::Unchanged | Fetched::Nothing => return None,
         }
-        self.vouched_by = self.fetches_begun;
+        self.validated_by = self.fetches_begun;
         Some(self.latest.clone())
     }
 }

@@ -1,6 +1,8 @@
 //! Lets the readers of one range of a chunk share their fetches, while others may be rewriting it.
 //!
-//! The rules are in [`Sharing`]. Here are the threads that wait, and the bound on memory.
+//! The rules are in [`Coalescer`]. Here are the threads that wait, and the bound on memory.
+
+pub mod coalescer;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -9,22 +11,22 @@ use bytes::Bytes;
 use catena_types::{Buffer, ChainId, ChunkId};
 use parking_lot::{Condvar, FairMutex, Mutex, MutexGuard};
 
-use super::sharing::{Answer, Fetched, Sharing, Turn};
+use self::coalescer::{Answer, Coalescer, Fetched, Next};
 use super::{Outcome, Piece};
-use crate::patience::TICK;
-use crate::{Error, Patience};
+use crate::deadline::TICK;
+use crate::{Deadline, Error};
 
 /// What the ranges that are remembered may add up to.
 const REMEMBERED_BYTES: usize = 128 << 20;
 /// A range counts as at least this, which bounds their number.
-const LEAST_BYTES: usize = 16 << 10;
+const MIN_BYTES: usize = 16 << 10;
 
 type Key = (ChainId, ChunkId, u32, usize);
 
 /// The ranges that were read last.
 #[derive(Default)]
-pub struct Crowds {
-    by_range: HashMap<Key, (u64, Arc<Crowd>)>,
+pub struct CoalescedRanges {
+    by_range: HashMap<Key, (u64, Arc<CoalescedRange>)>,
     by_use: BTreeMap<u64, Key>,
     uses: u64,
     bytes: usize,
@@ -32,21 +34,21 @@ pub struct Crowds {
 }
 
 fn footprint((.., length): Key) -> usize {
-    length.max(LEAST_BYTES).next_power_of_two()
+    length.max(MIN_BYTES).next_power_of_two()
 }
 
-impl Crowds {
+impl CoalescedRanges {
     /// Nothing for a range's first reader, so that what is read only once is never copied.
-    pub fn join(&mut self, piece: &Piece<'_>) -> Option<Arc<Crowd>> {
+    pub fn join(&mut self, piece: &Piece<'_>) -> Option<Arc<CoalescedRange>> {
         let key = (piece.chain, piece.chunk, piece.offset, piece.into.len());
         self.uses += 1;
         self.by_use.insert(self.uses, key);
-        if let Some((last_use, crowd)) = self.by_range.get_mut(&key) {
+        if let Some((last_use, coalesced)) = self.by_range.get_mut(&key) {
             self.by_use.remove(&std::mem::replace(last_use, self.uses));
-            return Some(crowd.clone());
+            return Some(coalesced.clone());
         }
-        let crowd = Crowd { copying: self.copying.clone(), ..Crowd::default() };
-        self.by_range.insert(key, (self.uses, crowd.into()));
+        let coalesced = CoalescedRange { copying: self.copying.clone(), ..CoalescedRange::default() };
+        self.by_range.insert(key, (self.uses, coalesced.into()));
         self.bytes += footprint(key);
         while self.bytes > REMEMBERED_BYTES {
             let (_, oldest) = self.by_use.pop_first().expect("something is remembered");
@@ -58,8 +60,8 @@ impl Crowds {
 }
 
 #[derive(Default)]
-pub struct Crowd {
-    sharing: Mutex<Sharing<Contents>>,
+pub struct CoalescedRange {
+    coalescer: Mutex<Coalescer<Contents>>,
     fetch_ended: Condvar,
     /// All of a client's crowds have the same.
     copying: Arc<FairMutex<()>>,
@@ -71,32 +73,34 @@ struct Contents {
     chunk_length: u32,
 }
 
-impl Crowd {
+impl CoalescedRange {
     /// If the reader that fetches fails or gives up, the error is its own, and another takes over.
     pub fn read(
         &self,
         piece: &mut Piece<'_>,
-        patience: Patience<'_>,
+        deadline: Deadline<'_>,
         fetch: impl FnOnce(&mut Piece<'_>) -> Result<Outcome, Error>,
     ) -> Result<Outcome, Error> {
-        let mut sharing = self.sharing.lock();
-        let arrival = sharing.arrive();
+        let mut coalescer = self.coalescer.lock();
+        let arrival = coalescer.arrive();
         loop {
-            match sharing.turn(arrival) {
-                Turn::Take(answer) => {
-                    drop(sharing);
+            match coalescer.next(arrival) {
+                Next::Take(answer) => {
+                    drop(coalescer);
                     return Ok(self.deliver(answer, piece.into));
                 }
-                Turn::Fetch { known } => {
-                    drop(sharing);
+                Next::Fetch { known } => {
+                    drop(coalescer);
                     (piece.known, piece.is_hot) = (known, true);
                     let outcome = fetch(piece);
                     return self.share(piece, outcome);
                 }
-                Turn::Wait => {}
+                Next::Wait => {}
             }
-            if self.fetch_ended.wait_for(&mut sharing, TICK).timed_out() {
-                MutexGuard::unlocked(&mut sharing, || patience.check(format_args!("chain {}", piece.chain)))?;
+            if self.fetch_ended.wait_for(&mut coalescer, TICK).timed_out() {
+                MutexGuard::unlocked(&mut coalescer, || {
+                    deadline.check(format_args!("chain {}", piece.chain))
+                })?;
             }
         }
     }
@@ -111,7 +115,7 @@ impl Crowd {
             Ok(Outcome::Unchanged) => Fetched::Unchanged,
             Err(_) => Fetched::Nothing,
         };
-        let answer = self.sharing.lock().end_fetch(fetched);
+        let answer = self.coalescer.lock().end_fetch(fetched);
         self.fetch_ended.notify_all();
         match (outcome, answer) {
             (Ok(Outcome::Unchanged), Some(answer)) => Ok(self.deliver(answer, piece.into)),
@@ -124,7 +128,7 @@ impl Crowd {
     /// been woken, so the longer the processors' queues are, the fewer readers come through.
     fn deliver(&self, answer: Answer<Contents>, into: &mut [u8]) -> Outcome {
         let Some((version, Contents { bytes, chunk_length })) = answer else { return Outcome::Absent };
-        let _turn = self.copying.lock();
+        let _guard = self.copying.lock();
         into[..bytes.len()].copy_from_slice(&bytes);
         Outcome::Filled { version, bytes: bytes.len(), chunk_length }
     }
@@ -153,19 +157,23 @@ mod tests {
     }
 
     fn read(
-        crowd: &Crowd,
-        patience: Patience<'_>,
+        coalesced: &CoalescedRange,
+        deadline: Deadline<'_>,
         fetch: impl FnOnce(&mut Piece<'_>) -> Result<Outcome, Error>,
     ) -> Result<Option<u64>, Error> {
         let mut bytes = [0xff; 8];
-        let outcome =
-            crowd.read(&mut Piece::new(ChainId(0), ChunkId::default(), 0, &mut bytes), patience, fetch)?;
+        let outcome = coalesced.read(
+            &mut Piece::new(ChainId(0), ChunkId::default(), 0, &mut bytes),
+            deadline,
+            fetch,
+        )?;
         Ok(matches!(outcome, Outcome::Filled { .. }).then_some(u64::from_le_bytes(bytes)))
     }
 
     /// Eight readers arrive, after version 2 is written, while a fetch that began before that is still out.
     fn readers_behind(first: impl FnOnce(&mut Piece<'_>) -> Result<Outcome, Error>) {
-        let (crowd, waiting, fetches) = (&Crowd::default(), &AtomicU64::new(0), &AtomicU64::new(0));
+        let (coalesced, waiting, fetches) =
+            (&CoalescedRange::default(), &AtomicU64::new(0), &AtomicU64::new(0));
         let reader = move || {
             let has_waited = AtomicBool::new(false);
             let note_waiting = || {
@@ -176,10 +184,10 @@ mod tests {
                 fetches.fetch_add(1, SeqCst);
                 serve(piece, 2)
             };
-            assert_eq!(read(crowd, Patience::default().unless(&note_waiting), fetch).unwrap(), Some(2));
+            assert_eq!(read(coalesced, Deadline::default().unless(&note_waiting), fetch).unwrap(), Some(2));
         };
         std::thread::scope(|scope| {
-            let _ = read(crowd, Patience::default(), |piece| {
+            let _ = read(coalesced, Deadline::default(), |piece| {
                 let readers: Vec<_> = (0..8).map(|_| scope.spawn(reader)).collect();
                 while waiting.load(SeqCst) < 8 && !readers.iter().any(|reader| reader.is_finished()) {
                     std::thread::sleep(Duration::from_millis(1));
@@ -202,18 +210,18 @@ mod tests {
 
     #[test]
     fn a_waiting_reader_can_give_up() {
-        let crowd = Crowd::default();
+        let coalesced = CoalescedRange::default();
         let fetch = |piece: &mut Piece<'_>| {
-            let behind = read(&crowd, Patience::default().unless(&|| true), |_| unreachable!());
+            let behind = read(&coalesced, Deadline::default().unless(&|| true), |_| unreachable!());
             assert!(matches!(behind, Err(Error::Cancelled)));
             serve(piece, 1)
         };
-        assert_eq!(read(&crowd, Patience::default(), fetch).unwrap(), Some(1));
+        assert_eq!(read(&coalesced, Deadline::default(), fetch).unwrap(), Some(1));
     }
 
     #[test]
     fn a_copy_is_used_only_while_a_replica_vouches_for_it() {
-        let crowd = Crowd::default();
+        let coalesced = CoalescedRange::default();
         for (known, current) in
             [(None, Some(1)), (Some(1), Some(1)), (Some(1), Some(2)), (Some(2), None), (None, Some(4))]
         {
@@ -221,20 +229,20 @@ mod tests {
                 assert_eq!(piece.known, known.map(version));
                 current.map_or(Ok(Outcome::Absent), |current| serve(piece, current))
             };
-            assert_eq!(read(&crowd, Patience::default(), fetch).unwrap(), current);
+            assert_eq!(read(&coalesced, Deadline::default(), fetch).unwrap(), current);
         }
     }
 
     #[test]
     fn ranges_that_are_read_once_are_neither_copied_nor_remembered_for_long() {
-        let (mut crowds, mut bytes) = (Crowds::default(), [0; 8]);
+        let (mut coalesced_ranges, mut bytes) = (CoalescedRanges::default(), [0; 8]);
         let mut join = |index| {
-            crowds
+            coalesced_ranges
                 .join(&Piece::new(ChainId(0), ChunkId { index, ..ChunkId::default() }, 0, &mut bytes))
                 .is_some()
         };
         assert!(!join(0));
         assert!((1..20_000).all(|index| !join(index) && join(0)));
-        assert_eq!(crowds.by_range.len(), REMEMBERED_BYTES / LEAST_BYTES);
+        assert_eq!(coalesced_ranges.by_range.len(), REMEMBERED_BYTES / MIN_BYTES);
     }
 }

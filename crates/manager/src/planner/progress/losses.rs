@@ -22,9 +22,9 @@ use crate::planner::record::ServerId;
 /// A healthy link that is full has lost 18% for two seconds, while the median link lost 6%.
 const HARMLESS_PERCENT: u64 = 20;
 /// A share of fewer segments than this is mostly chance.
-const LEAST_SENT: u32 = 8;
+const MIN_SENT: u32 = 8;
 /// A path has no second neighbour to confirm its share, and so needs more evidence than a link.
-const LEAST_RESENT_ON_A_PATH: u32 = 8;
+const MIN_RESENT_ON_A_PATH: u32 = 8;
 const LINK_OVER_USUAL: u64 = 3;
 const PATH_OVER_USUAL: u64 = 8;
 
@@ -59,7 +59,7 @@ type Directions = [Vec<(ServerId, Segments)>; 2];
 
 /// The parts that lose far more packets than their peers.
 pub(super) fn lossy_parts(mut flows: Vec<Flow>) -> BTreeMap<Part, Loss> {
-    flows.retain(|flow| flow.segments.sent >= LEAST_SENT && flow.from != flow.to);
+    flows.retain(|flow| flow.segments.sent >= MIN_SENT && flow.from != flow.to);
     if flows.iter().all(|flow| percent(flow.segments) < HARMLESS_PERCENT) || Bug::LossIgnored.is_on() {
         return BTreeMap::new();
     }
@@ -91,7 +91,7 @@ fn lossy_path(flow: &Flow, servers: &BTreeMap<ServerId, Directions>) -> Option<(
     };
     let usual_percent = [flow.from, flow.to].iter().flat_map(|end| &servers[end]).map(elsewhere).max()?;
     let loss = Loss { percent: percent(flow.segments), usual_percent };
-    let is_lossy = flow.segments.resent >= LEAST_RESENT_ON_A_PATH && loss.is_over_usual(PATH_OVER_USUAL);
+    let is_lossy = flow.segments.resent >= MIN_RESENT_ON_A_PATH && loss.is_over_usual(PATH_OVER_USUAL);
     is_lossy.then_some((Part::path(flow.from, flow.to), loss))
 }
 

@@ -13,8 +13,8 @@
 //! A verdict only says who *should* leave. `membership` still waits for the lease, keeps at least one member, and
 //! leaves the copy on the drive until the chain is whole again. So a wrong verdict costs time, and never data.
 
-mod complaints;
 mod losses;
+mod partitions;
 mod symptoms;
 mod trials;
 
@@ -26,29 +26,29 @@ use catena_types::sabotage::Bug;
 use catena_types::{Moment, TargetId};
 use catena_wire::manager::FaultyPart;
 
-use self::complaints::Complaint;
 use self::losses::Loss;
-pub(super) use self::symptoms::{LinkReport, Pace};
+use self::partitions::Complaint;
+pub(super) use self::symptoms::{LinkReport, WriteLag};
 use self::trials::{Outcome, Trial};
 use super::Planner;
 use super::fleet::Target;
-use super::record::{Seat, ServerId};
+use super::record::{Membership, ServerId};
 
 /// How long a part must be under suspicion before a failed trial takes it out.
 const VERDICT_AFTER: Duration = Duration::from_secs(2);
-const SHORTEST_EXCLUSION: Duration = Duration::from_secs(4);
+const MIN_EXCLUSION: Duration = Duration::from_secs(4);
 /// A dead server usually restarts with its data, so its chains wait minutes for it. A faulty part seldom recovers.
 const REPLACE_AFTER: Duration = Duration::from_secs(5);
 
 /// The good trials in a row that end an exclusion.
 const PROOFS: u32 = 3;
-const MOST_PROOFS: u32 = 96;
+const MAX_PROOFS: u32 = 96;
 const RELAPSE_WITHIN: Duration = Duration::from_secs(900);
 const PAUSE_AFTER_GOOD_TRIAL: Duration = Duration::from_millis(500);
 /// Failed trials thin out as a suspicion ages, to a tenth of its age apart, so that they do not wear a drive out.
-const LONGEST_TRIAL_PAUSE: Duration = Duration::from_secs(60);
+const MAX_TRIAL_PAUSE: Duration = Duration::from_secs(60);
 /// A part that has been cleared is not tried again for at least this long, unless its symptoms are strong.
-const SHORTEST_RESPITE: Duration = Duration::from_secs(1);
+const MIN_RESPITE: Duration = Duration::from_secs(1);
 
 /// Something that can hold calls up while every server still sends its heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,7 +157,7 @@ impl Suspects {
         let readmission = self.cleared.get(&part).and_then(|cleared| cleared.readmission);
         match readmission {
             _ if suspect.verdict.is_none() => 1,
-            Some((proofs, _)) => MOST_PROOFS.min(2 * proofs),
+            Some((proofs, _)) => MAX_PROOFS.min(2 * proofs),
             None => PROOFS,
         }
     }
@@ -171,8 +171,7 @@ impl Planner {
         for part in Vec::from_iter(self.suspects.open.keys().copied()) {
             let mut suspect = self.suspects.open.remove(&part).expect("it was just listed");
             self.try_suspect(part, &mut suspect);
-            let has_served =
-                suspect.verdict.is_none() || self.now - suspect.excluded_at >= SHORTEST_EXCLUSION;
+            let has_served = suspect.verdict.is_none() || self.now - suspect.excluded_at >= MIN_EXCLUSION;
             let is_proven = suspect.good_trials >= self.suspects.proofs_needed(part, &suspect)
                 || suspect.verdict.is_some() && Bug::ReadmittedWithoutTrial.is_on();
             if has_served && is_proven {
@@ -219,7 +218,7 @@ impl Planner {
             Outcome::Undecided if !self.is_in_service(part) => pause = Duration::ZERO,
             Outcome::Undecided => pause = pause.max((self.now - suspect.since) / 10),
             Outcome::Good => suspect.good_trials += 1,
-            Outcome::Excused => suspect.good_trials += u32::from(suspect.verdict.is_none()),
+            Outcome::Exempt => suspect.good_trials += u32::from(suspect.verdict.is_none()),
             Outcome::Bad(failure) => {
                 self.take_failure(part, suspect, failure);
                 if is_over {
@@ -229,7 +228,7 @@ impl Planner {
             }
         }
         if is_over {
-            suspect.next_trial = self.now + pause.min(LONGEST_TRIAL_PAUSE);
+            suspect.next_trial = self.now + pause.min(MAX_TRIAL_PAUSE);
             self.end_trial(suspect.trial.take());
         }
     }
@@ -311,18 +310,19 @@ impl Planner {
             cleared.readmission = Some((suspect.good_trials, self.now));
         }
         // Trials on full links are long, and take bandwidth from clients.
-        cleared.respite_until = self.now + (self.now - suspect.since).clamp(SHORTEST_RESPITE, VERDICT_AFTER);
+        cleared.respite_until = self.now + (self.now - suspect.since).clamp(MIN_RESPITE, VERDICT_AFTER);
         self.end_trial(suspect.trial);
         if let Part::Drive(id) = part {
-            self.fleet.target_mut(id).pace = Pace::default();
+            self.fleet.target_mut(id).write_lag = WriteLag::default();
         }
     }
 
     /// Whether a chain should stop counting on this target, as it or its path to a member has been faulty for too long.
-    pub(super) fn is_due_for_replacement(&self, target: &Target, members: &[Seat]) -> bool {
-        let path =
-            |seat: &Seat| Part::path(target.record.server, self.fleet.targets[&seat.target].record.server);
-        let paths = members.iter().filter_map(|seat| self.suspects.open.get(&path(seat)));
+    pub(super) fn is_due_for_replacement(&self, target: &Target, members: &[Membership]) -> bool {
+        let path = |membership: &Membership| {
+            Part::path(target.record.server, self.fleet.targets[&membership.target].record.server)
+        };
+        let paths = members.iter().filter_map(|membership| self.suspects.open.get(&path(membership)));
         let is_due =
             |suspect: &Suspect| suspect.verdict.is_some() && self.now - suspect.excluded_at >= REPLACE_AFTER;
         self.suspects.about(target).chain(paths).any(is_due) && !Bug::FaultyPartAwaited.is_on()
@@ -351,7 +351,7 @@ impl Planner {
         match part {
             Part::Drive(id) => {
                 let record = &self.fleet.targets[&id].record;
-                format!("drive {} of {}", record.slot, server(record.server))
+                format!("drive {} of {}", record.drive_number, server(record.server))
             }
             Part::Link(id) => format!("the network link of {}", server(id)),
             Part::Path(low, high) => format!("the network between {} and {}", server(low), server(high)),

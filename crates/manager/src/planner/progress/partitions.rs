@@ -11,17 +11,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catena_types::heartbeat::{Heartbeat, Note, PROBE_PATIENCE, QUICK_HEARTBEAT};
+use catena_types::heartbeat::{Heartbeat, Note, PROBE_TIMEOUT, QUICK_HEARTBEAT};
 use catena_types::{Moment, TargetId};
 
 use super::{Part, Verdict};
 use crate::planner::Planner;
-use crate::planner::record::{Seat, ServerId};
+use crate::planner::record::{Membership, ServerId};
 
 /// A complaint must last this many times as long as the slower end's heartbeats are late.
 const EXCESSES_FORGIVEN: u32 = 100;
 /// For so long after a path is readmitted, its connections may still be waiting to retransmit.
-const RECENTLY_CUT: Duration = Duration::from_secs(64);
+const RECENTLY_PARTITIONED: Duration = Duration::from_secs(64);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Complaint {
@@ -32,7 +32,7 @@ pub(super) struct Complaint {
 }
 
 impl Planner {
-    pub(in crate::planner) fn hear_complaints(&mut self, accuser: ServerId, heartbeat: &Heartbeat) {
+    pub(in crate::planner) fn hear_complaints(&mut self, reporter: ServerId, heartbeat: &Heartbeat) {
         let mut standing = BTreeMap::new();
         for (report, note) in
             heartbeat.targets.iter().flat_map(|report| report.notes.iter().map(move |note| (report, note)))
@@ -42,20 +42,22 @@ impl Planner {
             };
             let chain = &entry.record;
             let is_serving = |target: TargetId| {
-                chain.members_and_joiner().any(|seat| seat.target == target && self.fleet.is_serving(seat))
+                chain
+                    .members_and_joiner()
+                    .any(|membership| membership.target == target && self.fleet.is_serving(membership))
             };
             if chain.version == note.version && is_serving(report.id) && is_serving(neighbour) {
-                let accused = self.fleet.host(neighbour).record.id;
+                let reported = self.fleet.host(neighbour).record.id;
                 // A joiner is no copy to rely on, so it is the cheaper end to lose.
-                standing.insert(accused, if chain.has_member(report.id) { accused } else { accuser });
+                standing.insert(reported, if chain.has_member(report.id) { reported } else { reporter });
             }
         }
         let complaints = &mut self.suspects.complaints;
-        let own = (accuser, ServerId(0))..=(accuser, ServerId(u32::MAX));
-        complaints.extract_if(own, |(_, accused), _| !standing.contains_key(accused)).for_each(drop);
-        for (accused, suspect) in standing.into_iter().filter(|&(accused, _)| accused != accuser) {
+        let own = (reporter, ServerId(0))..=(reporter, ServerId(u32::MAX));
+        complaints.extract_if(own, |(_, reported), _| !standing.contains_key(reported)).for_each(drop);
+        for (reported, suspect) in standing.into_iter().filter(|&(reported, _)| reported != reporter) {
             let complaint = Complaint { first_at: self.now, last_at: self.now, suspect };
-            complaints.entry((accuser, accused)).or_insert(complaint).last_at = self.now;
+            complaints.entry((reporter, reported)).or_insert(complaint).last_at = self.now;
         }
     }
 
@@ -63,16 +65,16 @@ impl Planner {
         let (now, lease) = (self.now, self.settings.lease);
         self.suspects.complaints.retain(|_, complaint| now - complaint.last_at < lease);
         let mut disputed = BTreeSet::new();
-        for ((accuser, accused), complaint) in self.suspects.complaints.clone() {
-            let Some(lasted) = self.time_both_up(accuser, accused, &complaint) else { continue };
-            let path = Part::path(accuser, accused);
+        for ((reporter, reported), complaint) in self.suspects.complaints.clone() {
+            let Some(lasted) = self.time_both_up(reporter, reported, &complaint) else { continue };
+            let path = Part::path(reporter, reported);
             disputed.insert(path);
             // One who is already at odds with another gets no benefit of the doubt.
-            let is_at_odds = self.suspects.blames(accuser) || self.suspects.blames(accused);
+            let is_at_odds = self.suspects.blames(reporter) || self.suspects.blames(reported);
             let benefit = if is_at_odds { Duration::ZERO } else { lease / 7 };
-            let is_proven = lasted >= benefit + self.allowance(accuser).max(self.allowance(accused))
-                && !self.is_congested(accuser)
-                && !self.is_congested(accused);
+            let is_proven = lasted >= benefit + self.tolerance(reporter).max(self.tolerance(reported))
+                && !self.is_congested(reporter)
+                && !self.is_congested(reported);
             let mut suspect = std::mem::take(self.suspects.suspect(path, now));
             suspect.culprit.get_or_insert(complaint.suspect);
             if is_proven && suspect.verdict.is_none() {
@@ -84,21 +86,26 @@ impl Planner {
         self.assign_blame(disputed);
     }
 
-    fn allowance(&self, server: ServerId) -> Duration {
+    fn tolerance(&self, server: ServerId) -> Duration {
         let excess = self.fleet.servers[&server].delay.saturating_sub(QUICK_HEARTBEAT);
         excess * EXCESSES_FORGIVEN
     }
 
     /// Its heartbeats are so late that silence proves nothing.
     pub(super) fn is_congested(&self, server: ServerId) -> bool {
-        self.allowance(server) > PROBE_PATIENCE
+        self.tolerance(server) > PROBE_TIMEOUT
     }
 
     /// For how long the complaint was repeated while both ends sent heartbeats without a gap.
-    fn time_both_up(&self, accuser: ServerId, accused: ServerId, complaint: &Complaint) -> Option<Duration> {
-        let (accuser, accused) = (self.fleet.servers.get(&accuser)?, self.fleet.servers.get(&accused)?);
-        let from = complaint.first_at.max(accuser.steady_since).max(accused.steady_since);
-        let until = complaint.last_at.min(accused.heard_at);
+    fn time_both_up(
+        &self,
+        reporter: ServerId,
+        reported: ServerId,
+        complaint: &Complaint,
+    ) -> Option<Duration> {
+        let (reporter, reported) = (self.fleet.servers.get(&reporter)?, self.fleet.servers.get(&reported)?);
+        let from = complaint.first_at.max(reporter.steady_since).max(reported.steady_since);
+        let until = complaint.last_at.min(reported.heard_at);
         (until > from).then(|| until - from)
     }
 
@@ -125,12 +132,12 @@ impl Planner {
     }
 
     /// One of these members that must leave because of a faulty path between it and another.
-    pub(in crate::planner) fn cut_off_among(&self, members: &[Seat]) -> Option<Seat> {
-        let server = |seat: &Seat| self.fleet.targets[&seat.target].record.server;
-        let is_culprit = |seat: &&Seat| {
-            members
-                .iter()
-                .any(|other| self.suspects.culprit(server(seat), server(other)) == Some(server(seat)))
+    pub(in crate::planner) fn partitioned_among(&self, members: &[Membership]) -> Option<Membership> {
+        let server = |membership: &Membership| self.fleet.targets[&membership.target].record.server;
+        let is_culprit = |membership: &&Membership| {
+            members.iter().any(|other| {
+                self.suspects.culprit(server(membership), server(other)) == Some(server(membership))
+            })
         };
         members.iter().find(is_culprit).copied()
     }
@@ -141,9 +148,9 @@ impl Planner {
     }
 
     /// Whether the server is at either end of a faulty path, or was in the last minute.
-    pub(in crate::planner) fn was_cut_off(&self, server: ServerId) -> bool {
+    pub(in crate::planner) fn was_partitioned(&self, server: ServerId) -> bool {
         let is_end = |part: &Part| matches!(*part, Part::Path(low, high) if low == server || high == server);
-        let is_recent = |(_, at): (u32, Moment)| self.now - at < RECENTLY_CUT;
+        let is_recent = |(_, at): (u32, Moment)| self.now - at < RECENTLY_PARTITIONED;
         self.suspects.open.iter().any(|(part, path)| is_end(part) && path.verdict.is_some())
             || self
                 .suspects

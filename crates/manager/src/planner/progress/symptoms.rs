@@ -46,7 +46,7 @@ const TRIED_ONE_IN: usize = 32;
 
 /// How a drive has kept up with its writes.
 #[derive(Clone, Debug, Default)]
-pub(in crate::planner) struct Pace {
+pub(in crate::planner) struct WriteLag {
     counted: Option<Counters>,
     recent: Work,
     /// How far it has fallen behind a drive that is just fast enough to raise no suspicion.
@@ -70,9 +70,9 @@ impl LinkReport {
     }
 }
 
-impl Pace {
+impl WriteLag {
     /// Takes in what the drive has done since the last call. Returns whether it has been writing.
-    fn count(&mut self, counters: Counters, usual_pace: Option<u64>) -> bool {
+    fn count(&mut self, counters: Counters, usual_service_time: Option<u64>) -> bool {
         let before = self.counted.replace(counters).unwrap_or(counters);
         let grown = |of: fn(&Counters) -> u64| of(&counters).saturating_sub(of(&before));
         let (us, bytes) = (grown(|it| it.busy_us), grown(|it| it.busy_bytes));
@@ -82,7 +82,9 @@ impl Pace {
         self.recent.us = self.recent.us.saturating_add(us);
         self.recent.bytes = self.recent.bytes.saturating_add(bytes);
         let overhead_us = grown(|it| it.writes).saturating_mul(WRITE_OVERHEAD_US);
-        let allowed_us = usual_pace.map_or(0, |pace| allowance_us(pace, bytes)).saturating_add(overhead_us);
+        let allowed_us = usual_service_time
+            .map_or(0, |service_time| tolerance_us(service_time, bytes))
+            .saturating_add(overhead_us);
         self.lag_us = self.lag_us.saturating_add(us).saturating_sub(allowed_us);
         let faded_us = self.worst_lag_us.saturating_mul(us) / WORST_LAG_MEMORY_US;
         self.worst_lag_us = self.worst_lag_us.saturating_sub(faded_us).max(self.lag_us);
@@ -90,8 +92,8 @@ impl Pace {
     }
 }
 
-fn allowance_us(usual_pace: u64, bytes: u64) -> u64 {
-    usual_pace.saturating_mul(bytes).saturating_mul(AVOIDED_SLOWNESS) >> 20
+fn tolerance_us(usual_service_time: u64, bytes: u64) -> u64 {
+    usual_service_time.saturating_mul(bytes).saturating_mul(AVOIDED_SLOWNESS) >> 20
 }
 
 /// The lower of the two middle values, so that one faulty part among few does not raise it.
@@ -111,7 +113,7 @@ fn outliers(mut waits_us: Vec<(u64, Part)>, harmless_us: u64) -> Vec<(u64, Part)
 impl Planner {
     pub(super) fn notice_symptoms(&mut self) {
         self.notice_lagging_drives();
-        let wait = |target: &Target| (target.report.stuck_us, Part::Drive(target.record.id));
+        let wait = |target: &Target| (target.report.stalled_us, Part::Drive(target.record.id));
         let stuck_drives = outliers(self.trusted_drives().map(wait).collect(), HARMLESS_DRIVE_WAIT_US);
         self.put_on_trial(stuck_drives, self.fleet.targets.len());
 
@@ -156,18 +158,20 @@ impl Planner {
     /// Lag is strong evidence, so clients avoid the drive without waiting for a trial. Peers count by their last work,
     /// however long ago: a stalled drive soon holds up every writer, and would have nobody to be compared with.
     fn notice_lagging_drives(&mut self) {
-        let peers = self.trusted_drives().map(|target| target.pace.recent).filter(|work| work.bytes > 0);
-        let usual_pace = median(peers.map(Work::pace));
+        let peers = self.trusted_drives().map(|target| target.write_lag.recent).filter(|work| work.bytes > 0);
+        let usual_service_time = median(peers.map(Work::service_time));
         let mut writing = Vec::new();
         for target in self.fleet.targets.values_mut() {
-            if target.pace.count(target.report.counters, usual_pace) && !self.suspects.avoids(target) {
-                writing.push((target.pace.lag_us, Part::Drive(target.record.id)));
+            if target.write_lag.count(target.report.counters, usual_service_time)
+                && !self.suspects.avoids(target)
+            {
+                writing.push((target.write_lag.lag_us, Part::Drive(target.record.id)));
             }
         }
-        let usual_lag_us = median(self.trusted_drives().map(|target| target.pace.worst_lag_us));
-        let Some((usual_pace, usual_lag_us)) = usual_pace.zip(usual_lag_us) else { return };
+        let usual_lag_us = median(self.trusted_drives().map(|target| target.write_lag.worst_lag_us));
+        let Some((usual_service_time, usual_lag_us)) = usual_service_time.zip(usual_lag_us) else { return };
         // A write shows only when it is complete, so the largest must have had time to end.
-        let bearable_us = allowance_us(usual_pace, PROBE_BYTES.into()).max(HARMLESS_LAG_US);
+        let bearable_us = tolerance_us(usual_service_time, PROBE_BYTES.into()).max(HARMLESS_LAG_US);
         writing.retain(|&(lag_us, _)| lag_us > bearable_us.max(usual_lag_us.saturating_mul(LAG_OVER_USUAL)));
         writing.sort_unstable();
         let most = (self.fleet.targets.len() / AVOIDED_ONE_IN).max(1);

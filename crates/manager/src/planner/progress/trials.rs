@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use catena_types::heartbeat::{PROBE_BYTES, PROBE_PATIENCE, Probe, ProbeSubject};
+use catena_types::heartbeat::{PROBE_BYTES, PROBE_TIMEOUT, Probe, ProbeSubject};
 use catena_types::sabotage::Bug;
 use catena_types::{Moment, TargetId};
 
@@ -34,15 +34,15 @@ const EXCLUDED_SLOWNESS: u64 = 4;
 const HARMLESS_DRIVE_PROBE_US: u64 = 10_000;
 const HARMLESS_NETWORK_PROBE_US: u64 = 300_000;
 /// A probe is excused this many times its wait for a processor: the threads ahead of it at the drive wait too.
-const STARVATION_EXCUSE: u64 = 2;
+const STARVATION_EXEMPTION: u64 = 2;
 /// On full links, loss must last longer than the two seconds for which servers report a single burst of it.
-const LONGEST_LOSS_BURST: Duration = Duration::from_millis(2500);
+const MAX_LOSS_BURST: Duration = Duration::from_millis(2500);
 
 const CONTROL_DRIVES: usize = 3;
 /// A trial that has decided nothing by then begins again with other peers.
-const LONGEST_TRIAL: Duration = Duration::from_secs(6);
+const MAX_TRIAL: Duration = Duration::from_secs(6);
 /// No network trial begins that would give a server more probes than this to make at once.
-const MOST_PROBES_FOR_A_SERVER: usize = 8;
+const MAX_PROBES_FOR_A_SERVER: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Trial {
@@ -61,7 +61,7 @@ pub(super) enum Outcome {
     Undecided,
     Good,
     /// It has not shown the part to be faulty, nor to be sound.
-    Excused,
+    Exempt,
     Bad(Failure),
 }
 
@@ -76,9 +76,9 @@ pub(super) struct Failure {
 }
 
 impl Failure {
-    fn of(probe: Probe, usual_pace: u64, may_exclude: bool) -> Self {
-        let is_overdue = Duration::from_micros(probe.took_us) >= PROBE_PATIENCE;
-        let finding = (probe.is_finished || is_overdue).then(|| describe(probe, usual_pace));
+    fn of(probe: Probe, usual_service_time: u64, may_exclude: bool) -> Self {
+        let is_overdue = Duration::from_micros(probe.elapsed_us) >= PROBE_TIMEOUT;
+        let finding = (probe.is_finished || is_overdue).then(|| describe(probe, usual_service_time));
         Self {
             finding,
             is_stalled: is_overdue && probe.moved_bytes < PROBE_BYTES.into(),
@@ -96,17 +96,17 @@ pub(super) struct Work {
 
 impl Work {
     /// Microseconds for each MiB.
-    pub fn pace(self) -> u64 {
+    pub fn service_time(self) -> u64 {
         (self.us.saturating_mul(1 << 20) / self.bytes.max(1)).max(1)
     }
 
     fn done_by(probe: Probe) -> Self {
-        Self { us: probe.took_us, bytes: probe.moved_bytes }
+        Self { us: probe.elapsed_us, bytes: probe.moved_bytes }
     }
 
     fn at_best(probe: Probe) -> Self {
         let pending = if probe.is_finished { 0 } else { PROBE_BYTES };
-        Self { us: probe.took_us, bytes: probe.moved_bytes.saturating_add(pending.into()) }
+        Self { us: probe.elapsed_us, bytes: probe.moved_bytes.saturating_add(pending.into()) }
     }
 }
 
@@ -200,7 +200,7 @@ impl Planner {
     }
 
     fn can_probe(&self, server: &Server) -> bool {
-        self.fleet.answers(server) && server.probes.len() + 2 <= MOST_PROBES_FOR_A_SERVER
+        self.fleet.answers(server) && server.probes.len() + 2 <= MAX_PROBES_FOR_A_SERVER
     }
 
     /// Servers with nothing known against them, or against their paths to `ends`.
@@ -253,12 +253,12 @@ impl Planner {
             Outcome::Undecided
         };
         let is_over = match outcome {
-            Outcome::Good | Outcome::Excused => true,
+            Outcome::Good | Outcome::Exempt => true,
             Outcome::Bad(_) => is_finished(&own),
             Outcome::Undecided => {
                 is_finished(&own) && is_finished(&controls)
                     || !self.is_in_service(part)
-                    || self.now - trial.began >= LONGEST_TRIAL
+                    || self.now - trial.began >= MAX_TRIAL
             }
         };
         (outcome, is_over)
@@ -282,14 +282,14 @@ impl Planner {
     /// The probes still matter: a full queue can starve one connection, and their eight new ones even that out.
     fn judge_loss(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Option<Failure> {
         let (loss, since) = self.suspects.lossy.get(&part).filter(|_| trial.moves_data)?;
-        let is_quick = |probe: &Probe| probe.took_us < HARMLESS_NETWORK_PROBE_US;
+        let is_quick = |probe: &Probe| probe.elapsed_us < HARMLESS_NETWORK_PROBE_US;
         let may_be_full = matches!(part, Part::Link(id) if self.carries_as_much_as_a_partner(id, trial));
         // A quick probe shows that the loss is over, though it is still being reported.
         if own.iter().any(is_quick) || may_be_full && !Bug::FullLinkBlamed.is_on() {
             return None;
         }
         let are_links_free = !controls.is_empty() && controls.iter().all(|it| it.is_finished && is_quick(it));
-        let is_proven = are_links_free || self.now - *since >= LONGEST_LOSS_BURST;
+        let is_proven = are_links_free || self.now - *since >= MAX_LOSS_BURST;
         let finding = is_proven.then(|| loss.describe());
         Some(Failure { finding, is_stalled: true, is_unreachable: false, may_exclude: is_proven })
     }
@@ -308,30 +308,38 @@ impl Planner {
     }
 
     fn compare_speeds(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Outcome {
-        let best =
-            own.iter().map(|&probe| excuse_starvation(probe)).min_by_key(|&it| Work::at_best(it).pace());
-        let Some(best) = best else { return Outcome::Excused };
+        let best = own
+            .iter()
+            .map(|&probe| discount_starvation(probe))
+            .min_by_key(|&it| Work::at_best(it).service_time());
+        let Some(best) = best else { return Outcome::Exempt };
         let is_drive = matches!(part, Part::Drive(_));
         let harmless_us = if is_drive { HARMLESS_DRIVE_PROBE_US } else { HARMLESS_NETWORK_PROBE_US };
-        if best.took_us < harmless_us || controls.is_empty() {
+        if best.elapsed_us < harmless_us || controls.is_empty() {
             return if best.is_finished && best.moved_bytes > 0 { Outcome::Good } else { Outcome::Undecided };
         }
-        let usual_pace = usual_pace(controls, least_control_bytes(part));
-        let slowness = |usual_pace| Work::at_best(best).pace() / usual_pace;
-        let Some(usual_pace) = usual_pace.filter(|&usual| slowness(usual) >= AVOIDED_SLOWNESS) else {
-            let has_had_time = |control: &Probe| control.is_finished || control.took_us >= best.took_us;
+        let usual_service_time = usual_service_time(controls, min_control_bytes(part));
+        let slowness = |usual_service_time| Work::at_best(best).service_time() / usual_service_time;
+        let Some(usual_service_time) =
+            usual_service_time.filter(|&usual| slowness(usual) >= AVOIDED_SLOWNESS)
+        else {
+            let has_had_time = |control: &Probe| control.is_finished || control.elapsed_us >= best.elapsed_us;
             return match best.is_finished && controls.iter().all(has_had_time) {
                 false => Outcome::Undecided,
                 // Controls on full links can be as slow as a bad link that is idle, so matching them proves nothing.
                 true if best.moved_bytes >= PROBE_BYTES.into() => Outcome::Good,
-                true => Outcome::Excused,
+                true => Outcome::Exempt,
             };
         };
-        let is_busy = self.is_busy(part, trial, usual_pace);
+        let is_busy = self.is_busy(part, trial, usual_service_time);
         if is_busy && !is_drive && best.is_finished {
-            return Outcome::Excused;
+            return Outcome::Exempt;
         }
-        Outcome::Bad(Failure::of(best, usual_pace, slowness(usual_pace) >= EXCLUDED_SLOWNESS && !is_busy))
+        Outcome::Bad(Failure::of(
+            best,
+            usual_service_time,
+            slowness(usual_service_time) >= EXCLUDED_SLOWNESS && !is_busy,
+        ))
     }
 
     /// Nothing, if a probe will never be reported, because its server has restarted or fallen silent.
@@ -359,32 +367,36 @@ impl Planner {
 
     /// Whether other traffic explains a slow probe. Such a part is not at fault, and its load would only follow its
     /// chains elsewhere.
-    fn is_busy(&self, part: Part, trial: &Trial, usual_pace: u64) -> bool {
+    fn is_busy(&self, part: Part, trial: &Trial, usual_service_time: u64) -> bool {
         let ends = match part {
-            Part::Drive(id) => return self.is_swamped_by_reads(&self.fleet.targets[&id], usual_pace),
+            Part::Drive(id) => return self.is_swamped_by_reads(&self.fleet.targets[&id], usual_service_time),
             Part::Link(id) => [id, id],
             Part::Path(low, high) => [low, high],
         };
-        let link_pace = |&(_, bytes): &(ServerId, u64)| {
-            Work { us: (self.now - trial.began).as_micros() as u64, bytes }.pace()
+        let link_service_time = |&(_, bytes): &(ServerId, u64)| {
+            Work { us: (self.now - trial.began).as_micros() as u64, bytes }.service_time()
         };
         let (own, partners): (Vec<_>, Vec<_>) =
             self.carried_during(trial).partition(|(id, _)| ends.contains(id));
-        let full_pace = partners.iter().map(link_pace).max().map_or(usual_pace, |pace| pace.min(usual_pace));
-        own.iter().any(|end| link_pace(end) / full_pace < EXCLUDED_SLOWNESS)
+        let full_service_time = partners
+            .iter()
+            .map(link_service_time)
+            .max()
+            .map_or(usual_service_time, |service_time| service_time.min(usual_service_time));
+        own.iter().any(|end| link_service_time(end) / full_service_time < EXCLUDED_SLOWNESS)
     }
 
     /// A drive's probe counts all that the drive moves meanwhile, except the reads that may have come from memory.
-    fn is_swamped_by_reads(&self, target: &Target, usual_pace: u64) -> bool {
+    fn is_swamped_by_reads(&self, target: &Target, usual_service_time: u64) -> bool {
         let reads = target.report.rates.read_bytes;
         let usual_reads = median(self.trusted_drives().map(|peer| peer.report.rates.read_bytes)).unwrap_or(0);
-        reads / 2 > usual_reads && usual_pace.saturating_mul(reads) >> 20 > 500_000
+        reads / 2 > usual_reads && usual_service_time.saturating_mul(reads) >> 20 > 500_000
     }
 }
 
-fn excuse_starvation(probe: Probe) -> Probe {
+fn discount_starvation(probe: Probe) -> Probe {
     Probe {
-        took_us: probe.took_us.saturating_sub(probe.starved_us.saturating_mul(STARVATION_EXCUSE)),
+        elapsed_us: probe.elapsed_us.saturating_sub(probe.run_queue_us.saturating_mul(STARVATION_EXEMPTION)),
         ..probe
     }
 }
@@ -392,18 +404,18 @@ fn excuse_starvation(probe: Probe) -> Probe {
 /// No attempt to connect has succeeded. That counts if those of the controls have.
 fn judge_unreachable(own: &[Probe], controls: &[Probe]) -> Outcome {
     if own.is_empty() {
-        return Outcome::Excused;
+        return Outcome::Exempt;
     }
     if !controls.iter().all(|probe| probe.has_connected) {
         return Outcome::Undecided;
     }
-    let finding = Some(format!("no connection could be made for {PROBE_PATIENCE:?}"));
+    let finding = Some(format!("no connection could be made for {PROBE_TIMEOUT:?}"));
     Outcome::Bad(Failure { finding, is_stalled: true, is_unreachable: true, may_exclude: true })
 }
 
 /// On full links a probe moves little, and how little is luck, so controls like that are no measure of anything. A path
 /// has only one probe of its own, and needs the better evidence.
-fn least_control_bytes(part: Part) -> u64 {
+fn min_control_bytes(part: Part) -> u64 {
     match part {
         Part::Drive(_) => 1,
         Part::Link(_) => u64::from(PROBE_BYTES) / 8,
@@ -412,22 +424,22 @@ fn least_control_bytes(part: Part) -> u64 {
 }
 
 /// The pace that two of the controls have reached, or the only one. Nothing, if they have moved too little.
-fn usual_pace(controls: &[Probe], least_bytes: u64) -> Option<u64> {
+fn usual_service_time(controls: &[Probe], least_bytes: u64) -> Option<u64> {
     if Bug::TrialWithoutControls.is_on() {
-        return Some(Work { us: HARMLESS_DRIVE_PROBE_US, bytes: PROBE_BYTES.into() }.pace());
+        return Some(Work { us: HARMLESS_DRIVE_PROBE_US, bytes: PROBE_BYTES.into() }.service_time());
     }
     let moving = controls.iter().filter(|probe| probe.moved_bytes >= least_bytes);
-    let mut paces: Vec<u64> = moving.map(|&probe| Work::done_by(probe).pace()).collect();
-    paces.sort_unstable();
-    paces.get(usize::from(controls.len() > 1)).copied()
+    let mut service_times: Vec<u64> = moving.map(|&probe| Work::done_by(probe).service_time()).collect();
+    service_times.sort_unstable();
+    service_times.get(usize::from(controls.len() > 1)).copied()
 }
 
-fn describe(probe: Probe, usual_pace: u64) -> String {
-    let mibps = |pace: u64| 1e6 / pace as f64;
-    let usual = format!("where its peers move {:.1} MiB/s", mibps(usual_pace));
+fn describe(probe: Probe, usual_service_time: u64) -> String {
+    let mibps = |service_time: u64| 1e6 / service_time as f64;
+    let usual = format!("where its peers move {:.1} MiB/s", mibps(usual_service_time));
     if probe.moved_bytes == 0 {
-        format!("it has moved nothing for {:.1} s, {usual}", probe.took_us as f64 / 1e6)
+        format!("it has moved nothing for {:.1} s, {usual}", probe.elapsed_us as f64 / 1e6)
     } else {
-        format!("it moves {:.1} MiB/s, {usual}", mibps(Work::done_by(probe).pace()))
+        format!("it moves {:.1} MiB/s, {usual}", mibps(Work::done_by(probe).service_time()))
     }
 }

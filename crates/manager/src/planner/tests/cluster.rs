@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use catena_types::heartbeat::{
-    Grant, HEARTBEAT_INTERVAL, Heartbeat, Holding, Lineage, Note, PROBE_BYTES, PROBE_PATIENCE, Probe,
+    ChainInventory, Grant, HEARTBEAT_INTERVAL, Heartbeat, Lineage, Note, PROBE_BYTES, PROBE_TIMEOUT, Probe,
     ProbeSubject, ReplicaNote, TargetReport,
 };
 use catena_types::{Chain, ChainId, JoinStage, Moment, TargetId, Version};
 use catena_wire::manager::{Admin, Drives, Response, Status, TargetStatus};
 
 use super::{ms, seconds};
-use crate::planner::{Change, Key, Planner, Record, Recount, Settings};
+use crate::planner::{Change, Key, Planner, Record, Settings, TableRebuild};
 
 const TICK: Duration = ms(10);
 const BEAT_US: u64 = HEARTBEAT_INTERVAL.as_micros() as u64;
@@ -39,7 +39,7 @@ pub struct Node {
     pub discarded: BTreeSet<(TargetId, ChainId)>,
     /// The newest version on its drives, for every chain.
     pub highest: Version,
-    /// As a witness it finds that it has more than the chain.
+    /// As an unreconciled replica it finds that it has more than the chain.
     pub is_ahead: bool,
     /// The speed of each of its drives, which zero stalls.
     pub mibps: [u64; 4],
@@ -59,7 +59,7 @@ pub struct Node {
     lease_until: Moment,
     withheld: Vec<(TargetId, ChainId)>,
     next_heartbeat: Moment,
-    next_holdings: Moment,
+    next_inventory: Moment,
 }
 
 pub struct Cluster {
@@ -96,7 +96,7 @@ impl Cluster {
         for index in 0..servers {
             cluster.add(&format!("rack-{index}"), drives);
         }
-        cluster.until_whole(seconds(30));
+        cluster.until_replicated(seconds(30));
         cluster.run(ms(300));
         cluster
     }
@@ -137,7 +137,7 @@ impl Cluster {
             unusable: Vec::new(),
             network: Default::default(),
             probes: Vec::new(),
-            targets: (0..drives).map(|slot| self.new_drive(index, slot)).collect(),
+            targets: (0..drives).map(|drive_number| self.new_drive(index, drive_number)).collect(),
         };
         self.nodes.push(Node {
             heartbeat,
@@ -157,7 +157,7 @@ impl Cluster {
             lease_until: Moment::ZERO,
             withheld: Vec::new(),
             next_heartbeat: self.now + TICK * (index as u32 % 10),
-            next_holdings: Moment::ZERO,
+            next_inventory: Moment::ZERO,
         });
         index
     }
@@ -167,10 +167,16 @@ impl Cluster {
         self.last_number
     }
 
-    fn new_drive(&mut self, node: usize, slot: u16) -> TargetReport {
+    fn new_drive(&mut self, node: usize, drive_number: u16) -> TargetReport {
         let id = TargetId(self.number());
         self.owners.insert(id, node);
-        TargetReport { id, slot, capacity_bytes: 1 << 40, free_bytes: 1 << 39, ..TargetReport::default() }
+        TargetReport {
+            id,
+            drive_number,
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 39,
+            ..TargetReport::default()
+        }
     }
 
     pub fn set(&mut self, nodes: impl IntoIterator<Item = usize>, state: State) {
@@ -182,26 +188,31 @@ impl Cluster {
         let node = &mut self.nodes[index];
         node.heartbeat = Heartbeat { incarnation, replaces: None, applied: None, ..node.heartbeat.clone() };
         for drive in &mut node.heartbeat.targets {
-            *drive = TargetReport { mark_at_open: drive.mark, failure: None, ..drive.clone() };
+            *drive = TargetReport {
+                commit_sequence_at_open: drive.commit_sequence,
+                failure: None,
+                ..drive.clone()
+            };
         }
         (node.state, node.lease_until) = (State::Running, Moment::ZERO);
         node.chains.clear();
     }
 
     pub fn restart_with_old_drives(&mut self, index: usize) {
-        self.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.mark /= 2);
+        self.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.commit_sequence /= 2);
         self.restart(index);
     }
 
     pub fn restart_with_empty_drives(&mut self, index: usize) {
         let slots = 0..self.nodes[index].heartbeat.targets.len() as u16;
-        self.nodes[index].heartbeat.targets = slots.map(|slot| self.new_drive(index, slot)).collect();
+        self.nodes[index].heartbeat.targets =
+            slots.map(|drive_number| self.new_drive(index, drive_number)).collect();
         self.nodes[index].held.clear();
         self.restart(index);
     }
 
-    pub fn start_drive_over(&mut self, index: usize, slot: u16) {
-        self.nodes[index].heartbeat.targets[usize::from(slot)] = self.new_drive(index, slot);
+    pub fn start_drive_over(&mut self, index: usize, drive_number: u16) {
+        self.nodes[index].heartbeat.targets[usize::from(drive_number)] = self.new_drive(index, drive_number);
     }
 
     /// The leader dies. A commit that it had begun lands or not.
@@ -224,25 +235,26 @@ impl Cluster {
     }
 
     /// What the running servers would say to a restore.
-    pub fn recount(&mut self, backup: Vec<Record>) -> Recount {
-        let mut recount = Recount::new(backup);
+    pub fn rebuild(&mut self, backup: Vec<Record>) -> TableRebuild {
+        let mut rebuild = TableRebuild::new(backup);
         for index in 0..self.nodes.len() {
-            self.nodes[index].next_holdings = Moment::ZERO;
+            self.nodes[index].next_inventory = Moment::ZERO;
             let (mut heartbeat, node) = (self.compose(index), &self.nodes[index]);
             for drive in &mut heartbeat.targets {
-                drive.lineage = heartbeat.applied.map(|grant| Lineage { founding: 0, revision: grant.table });
+                drive.lineage =
+                    heartbeat.applied.map(|grant| Lineage { lineage_id: 0, revision: grant.table });
                 drive.chains = Some(node.chains.values().map(|(chain, _)| chain.clone()).collect());
             }
             if node.state == State::Running {
-                recount.hear(&heartbeat);
+                rebuild.hear(&heartbeat);
             }
         }
-        recount
+        rebuild
     }
 
     /// The checks go on across it: no version falls, and no member leaves under a lease.
-    pub fn restore(&mut self, recount: Recount) {
-        let (era, records) = recount.into_records().unwrap();
+    pub fn restore(&mut self, rebuild: TableRebuild) {
+        let (era, records) = rebuild.into_records().unwrap();
         self.store.clear();
         self.apply(
             records.into_iter().map(|record| Change { key: record.key(), record: Some(record) }).collect(),
@@ -259,13 +271,14 @@ impl Cluster {
     pub fn note(&mut self, index: usize, id: ChainId, note: Note) {
         let note = ReplicaNote { chain: id, version: self.committed[&id].version, note };
         let chain = &self.committed[&id];
-        let mut seats = chain.members.iter().copied().chain(chain.joiner.map(|joiner| joiner.member));
-        let target = seats.find(|member| self.owners[&member.target] == index).expect("it has a seat").target;
+        let mut memberships = chain.members.iter().copied().chain(chain.joiner.map(|joiner| joiner.member));
+        let target =
+            memberships.find(|member| self.owners[&member.target] == index).expect("it has a seat").target;
         self.nodes[index].notes.push((target, note));
     }
 
-    pub fn order(&mut self, order: fn(Drives) -> Admin, index: usize, slot: Option<u16>) -> Response {
-        let order = order(Drives { server: format!("storage-{index}"), slot });
+    pub fn order(&mut self, order: fn(Drives) -> Admin, index: usize, drive_number: Option<u16>) -> Response {
+        let order = order(Drives { server: format!("storage-{index}"), drive_number });
         loop {
             match self.planner.admin(&order, self.now) {
                 Response::NotYet => self.run(TICK),
@@ -355,11 +368,11 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn until_whole(&mut self, limit: Duration) -> Duration {
+    pub fn until_replicated(&mut self, limit: Duration) -> Duration {
         self.until(limit, |cluster| {
             cluster.committed.values().all(|chain| chain.joiner.is_none())
                 && cluster.all_take_writes()
-                && cluster.status().is_whole()
+                && cluster.status().is_fully_replicated()
         })
     }
 
@@ -434,13 +447,13 @@ impl Cluster {
         match &answer {
             Response::Incumbent(incumbent) => node.heartbeat.replaces = Some(*incumbent),
             Response::Grant(grant) => {
-                let has_lapsed = self.now >= node.lease_until || !node.withheld.is_empty();
+                let has_expired = self.now >= node.lease_until || !node.withheld.is_empty();
                 node.apply(grant, self.now);
                 assert!(
                     grant.chains.iter().all(|chain| *chain == self.committed[&chain.id]),
                     "not committed"
                 );
-                if has_lapsed {
+                if has_expired {
                     self.committed.values().for_each(|chain| self.check_lease(index, chain));
                 }
             }
@@ -451,14 +464,14 @@ impl Cluster {
 
     pub fn compose(&mut self, index: usize) -> Heartbeat {
         let node = &mut self.nodes[index];
-        let has_witnesses = node.chains.values().any(|(chain, _)| !chain.witnesses.is_empty());
-        let with_holdings =
-            node.heartbeat.applied.is_none() || self.now >= node.next_holdings || has_witnesses;
-        if with_holdings {
-            node.next_holdings = self.now + seconds(1);
+        let is_reconciling = node.chains.values().any(|(chain, _)| !chain.unreconciled.is_empty());
+        let with_inventory =
+            node.heartbeat.applied.is_none() || self.now >= node.next_inventory || is_reconciling;
+        if with_inventory {
+            node.next_inventory = self.now + seconds(1);
         }
         for drive in &mut node.heartbeat.targets {
-            drive.mark += u64::from(node.heartbeat.applied.is_some());
+            drive.commit_sequence += u64::from(node.heartbeat.applied.is_some());
         }
         self.work(index);
         let node = &self.nodes[index];
@@ -468,13 +481,13 @@ impl Cluster {
             drive.notes =
                 notes.iter().filter(|(target, _)| *target == drive.id).map(|&(_, note)| note).collect();
             let held = node.held.range((drive.id, ChainId(0))..=(drive.id, ChainId(u32::MAX)));
-            let holding = |&(_, chain): &_| Holding {
+            let chain_inventory = |&(_, chain): &_| ChainInventory {
                 chain,
                 chunks: 1,
                 bytes: self.chain_bytes,
                 highest: node.highest,
             };
-            drive.holdings = with_holdings.then(|| held.map(holding).collect());
+            drive.inventory = with_inventory.then(|| held.map(chain_inventory).collect());
         }
         heartbeat
     }
@@ -492,13 +505,13 @@ impl Cluster {
         node.heartbeat.probes = probes;
         node.heartbeat.network.moved_bytes += beat_bytes(node.traffic_mibps);
         for drive in &mut node.heartbeat.targets {
-            let mibps = node.mibps[usize::from(drive.slot) % 4];
+            let mibps = node.mibps[usize::from(drive.drive_number) % 4];
             if node.is_writing {
                 drive.counters.busy_us += BEAT_US;
                 drive.counters.busy_bytes += beat_bytes(mibps);
             }
             let is_stuck = mibps == 0 && node.chains.values().any(|(chain, _)| is_joiner(chain, drive.id));
-            drive.stuck_us = if is_stuck { drive.stuck_us + BEAT_US } else { 0 };
+            drive.stalled_us = if is_stuck { drive.stalled_us + BEAT_US } else { 0 };
         }
     }
 
@@ -509,11 +522,11 @@ impl Cluster {
         if probe.is_finished {
             return probe;
         }
-        probe.took_us += BEAT_US;
+        probe.elapsed_us += BEAT_US;
         match subject {
             ProbeSubject::Drive(id) => {
                 probe.moved_bytes += beat_bytes(node.speed_of(id));
-                probe.starved_us = if node.is_starved { probe.took_us * 3 / 5 } else { 0 };
+                probe.run_queue_us = if node.is_starved { probe.elapsed_us * 3 / 5 } else { 0 };
             }
             ProbeSubject::Neighbour(address) | ProbeSubject::Connection(address) => {
                 let other = usize::from(address.port() - 7000);
@@ -521,7 +534,7 @@ impl Cluster {
                     probe.has_connected = true;
                     probe.moved_bytes += beat_bytes(node.link_mibps.min(self.nodes[other].link_mibps));
                 }
-                probe.is_finished = Duration::from_micros(probe.took_us) >= PROBE_PATIENCE
+                probe.is_finished = Duration::from_micros(probe.elapsed_us) >= PROBE_TIMEOUT
                     || probe.has_connected && matches!(subject, ProbeSubject::Connection(_));
             }
         }
@@ -541,12 +554,12 @@ impl Cluster {
                 && !self.is_cut(index, self.owner(tail.target))
                 && (joiner.stage == JoinStage::Live || self.now - *since >= self.copy_time)
             {
-                let is_ahead = node.is_ahead && chain.witnesses.contains(&joiner.member.target);
+                let is_ahead = node.is_ahead && chain.unreconciled.contains(&joiner.member.target);
                 notes.push((joiner.member.target, note(if is_ahead { Note::Ahead } else { Note::CaughtUp })));
             }
-            let seats =
+            let memberships =
                 chain.members.iter().filter(|member| chain.is_paused() && node.has_drive(member.target));
-            notes.extend(seats.map(|member| (member.target, note(Note::Drained))));
+            notes.extend(memberships.map(|member| (member.target, note(Note::Quiesced))));
             if self.cuts.is_empty() || self.now - *since < ms(500) {
                 continue;
             }
@@ -562,8 +575,9 @@ impl Cluster {
 
 impl Node {
     /// How many chains have data on one of its drives.
-    pub fn copies_on(&self, slot: usize) -> u64 {
-        self.held.iter().filter(|(target, _)| *target == self.heartbeat.targets[slot].id).count() as u64
+    pub fn copies_on(&self, drive_number: usize) -> u64 {
+        self.held.iter().filter(|(target, _)| *target == self.heartbeat.targets[drive_number].id).count()
+            as u64
     }
 
     fn has_drive(&self, target: TargetId) -> bool {
@@ -572,7 +586,7 @@ impl Node {
 
     fn speed_of(&self, target: TargetId) -> u64 {
         let drive = self.heartbeat.targets.iter().find(|drive| drive.id == target);
-        drive.map_or(100, |drive| self.mibps[usize::from(drive.slot) % 4])
+        drive.map_or(100, |drive| self.mibps[usize::from(drive.drive_number) % 4])
     }
 
     fn covers(&self, target: TargetId, chain: ChainId, now: Moment) -> bool {

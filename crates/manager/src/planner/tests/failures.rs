@@ -23,7 +23,7 @@ fn a_server_that_dies_freezes_or_hears_nothing_stalls_writes_for_under_three_sec
         assert_eq!(cluster.memberships(2), 0);
 
         cluster.set([2], State::Running);
-        cluster.until_whole(seconds(2));
+        cluster.until_replicated(seconds(2));
     }
 }
 
@@ -46,7 +46,7 @@ fn a_live_member_leaves_within_two_heartbeats_by_handing_its_lease_back() {
     let members = cluster.members(CHAIN);
     cluster.note(members[1], CHAIN, Note::Broken);
     cluster.until(ms(350), |cluster| cluster.members(CHAIN) == [members[0], members[2]]);
-    cluster.until_whole(seconds(1));
+    cluster.until_replicated(seconds(1));
     assert_eq!(cluster.members(CHAIN), [members[0], members[2], members[1]]);
 }
 
@@ -61,7 +61,7 @@ fn a_broken_member_never_outlives_a_dead_one() {
 }
 
 #[test]
-fn a_failover_changes_no_chain_and_lets_no_lease_lapse() {
+fn a_failover_changes_no_chain_and_lets_no_lease_expire() {
     let mut cluster = Cluster::of(6);
     let before = versions(&cluster);
     cluster.manager_paused = true;
@@ -152,7 +152,7 @@ fn a_failed_drive_takes_out_only_its_own_target_and_is_rebuilt_at_once() {
     let other_chains = cluster.drives(2)[1].chains;
     cluster.nodes[2].heartbeat.targets[0].failure = Some("fsync failed".into());
     cluster.until(ms(400), |cluster| cluster.drives(2)[0].chains == 0);
-    cluster.until_whole(seconds(2));
+    cluster.until_replicated(seconds(2));
     let drives = cluster.drives(2);
     assert_eq!((drives[0].state, drives[0].reason.as_deref()), (TargetState::Failed, Some("fsync failed")));
     assert!(drives[1].chains >= other_chains);
@@ -166,7 +166,7 @@ fn a_cut_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
     cluster.until(ms(1500), |cluster| cluster.all_take_writes());
     let losers: Vec<usize> = (0..6).filter(|&index| cluster.memberships(index) < before[index]).collect();
     assert!(losers == [1] || losers == [2], "{losers:?}");
-    assert_eq!(cluster.drives(losers[0])[0].state, TargetState::CutOff);
+    assert_eq!(cluster.drives(losers[0])[0].state, TargetState::Partitioned);
 
     let mut stalls = 0;
     for _ in 0..600 {
@@ -175,7 +175,7 @@ fn a_cut_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
     }
     assert!(stalls <= 3, "it came back {stalls} times in a minute");
     cluster.cuts.clear();
-    cluster.until_whole(seconds(70));
+    cluster.until_replicated(seconds(70));
 }
 
 #[test]
@@ -266,6 +266,6 @@ fn any_mixture_of_faults_keeps_the_lease_invariant_and_ends_whole() {
         }
         (cluster.cuts, cluster.commit_time) = (Vec::new(), ms(10));
         (0..5).for_each(|index| cluster.restart(index));
-        cluster.until_whole(seconds(120));
+        cluster.until_replicated(seconds(120));
     }
 }

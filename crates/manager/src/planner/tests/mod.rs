@@ -3,11 +3,11 @@
 
 mod cluster;
 mod failures;
-mod laggards;
 mod placement;
 mod repair;
 mod restarts;
 mod restores;
+mod stragglers;
 
 use std::time::Duration;
 

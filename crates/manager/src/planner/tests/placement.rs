@@ -78,7 +78,7 @@ fn a_cluster_forms_once_it_has_enough_domains_and_arrivals_have_settled() {
         cluster.run(seconds(1));
         assert!(cluster.chains().is_empty());
     }
-    cluster.until_whole(seconds(2));
+    cluster.until_replicated(seconds(2));
     assert_eq!(cluster.chains().len(), 64);
 }
 
@@ -86,7 +86,7 @@ fn a_cluster_forms_once_it_has_enough_domains_and_arrivals_have_settled() {
 fn a_single_copy_needs_no_heirs() {
     let mut cluster = Cluster::with(1, 2, Settings { copies: 1, min_copies: 1, ..Settings::default() });
     cluster.restart(0);
-    cluster.until_whole(seconds(1));
+    cluster.until_replicated(seconds(1));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_client_follows_the_table_by_its_changes_across_a_failover() {
     assert!(cluster.planner.table(delta.revision).chains.is_empty());
 }
 
-/// `cargo test --release -p catena-manager full_size -- --ignored --nocapture`
+/// `batch_data test --release -p catena-manager full_size -- --ignored --nocapture`
 #[test]
 #[ignore = "a measurement"]
 fn full_size() {

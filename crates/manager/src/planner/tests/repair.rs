@@ -39,7 +39,7 @@ fn a_dead_server_is_waited_for_and_then_rebuilt_across_the_fleet() {
     let joiners = cluster.chains().into_iter().filter_map(|chain| chain.joiner);
     let spares: BTreeSet<usize> = joiners.map(|joiner| cluster.owner(joiner.member.target)).collect();
     assert_eq!(spares.len(), 11);
-    cluster.until_whole(seconds(5));
+    cluster.until_replicated(seconds(5));
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn empty_drives_are_filled_at_once_a_few_chains_at_a_time() {
                 u32::from(joiner.stage == JoinStage::Copying);
         }
         assert!(copying.values().all(|&count| count <= 4));
-        cluster.status().is_whole()
+        cluster.status().is_fully_replicated()
             && cluster.drives(2).iter().map(|drive| drive.id).eq(cluster.nodes[2]
                 .heartbeat
                 .targets
@@ -81,9 +81,9 @@ fn a_joiner_is_promoted_only_by_a_live_pass_at_the_current_version() {
     cluster.set([joiner], State::Running);
     cluster.until(seconds(1), |cluster| stage(cluster) == Some(JoinStage::Copying));
 
-    let Chain { version, joiner: Some(seat), .. } = *cluster.chain(CHAIN) else { unreachable!() };
+    let Chain { version, joiner: Some(membership), .. } = *cluster.chain(CHAIN) else { unreachable!() };
     let late = ReplicaNote { chain: CHAIN, version: ChainVersion(version.0 - 1), note: Note::CaughtUp };
-    cluster.nodes[joiner].notes.push((seat.member.target, late));
+    cluster.nodes[joiner].notes.push((membership.member.target, late));
     cluster.note(cluster.members(CHAIN)[0], CHAIN, Note::CaughtUp);
     cluster.run(seconds(2));
     assert_eq!(cluster.chain(CHAIN).version, version);
@@ -108,7 +108,7 @@ fn a_spare_makes_way_for_the_member_that_returns() {
         |chain: &&Chain| chain.joiner.is_some_and(|joiner| cluster.owner(joiner.member.target) == 2);
     assert_eq!(cluster.chains().iter().filter(to_returner).count(), 8);
     cluster.copy_time = ms(200);
-    cluster.until_whole(seconds(10));
+    cluster.until_replicated(seconds(10));
     assert!(cluster.memberships(2) >= before - 6);
 }
 
@@ -117,7 +117,8 @@ fn a_copy_is_discarded_only_while_its_chain_has_all_the_others() {
     let mut cluster = Cluster::of(4);
     let copies = cluster.memberships(3);
     cluster.set([3], State::Killed);
-    cluster.until(seconds(30), |cluster| cluster.memberships(3) == 0 && cluster.status().is_whole());
+    cluster
+        .until(seconds(30), |cluster| cluster.memberships(3) == 0 && cluster.status().is_fully_replicated());
     assert_eq!(cluster.order(Admin::Drain, 3, None), Response::Done);
     cluster.set([0], State::Paused);
     cluster.run(seconds(3));
@@ -192,7 +193,7 @@ fn a_former_member_whose_failure_domain_is_taken_is_not_waited_for() {
     cluster.until(seconds(10), |cluster| cluster.all_take_writes());
     assert_eq!(cluster.order(Admin::Forget, 2, None), Response::Done);
     cluster.add("rack-3", 1);
-    cluster.until_whole(seconds(15));
+    cluster.until_replicated(seconds(15));
 }
 
 #[test]
@@ -206,7 +207,7 @@ fn a_drive_that_starts_over_in_a_running_server_leaves_no_ghost() {
     cluster.run(seconds(15));
     let shown: Vec<_> = cluster.drives(0).iter().map(|drive| drive.id).collect();
     assert!(shown.iter().eq(cluster.nodes[0].heartbeat.targets.iter().map(|drive| &drive.id)));
-    cluster.until_whole(seconds(1));
+    cluster.until_replicated(seconds(1));
 }
 
 #[test]
@@ -214,14 +215,14 @@ fn drives_that_find_damage_together_give_up_their_copies_one_at_a_time() {
     let mut cluster = Cluster::with(3, 1, Settings::default());
     let allowed = |cluster: &mut Cluster, index: usize| {
         let id = cluster.nodes[index].heartbeat.targets[0].id;
-        cluster.planner.allow_condemning(id, cluster.now) == Response::Done
+        cluster.planner.allow_reformat(id, cluster.now) == Response::Done
     };
     assert_eq!([0, 1, 2].map(|index| allowed(&mut cluster, index)), [true, false, false]);
     cluster.nodes[0].heartbeat.targets[0].failure = Some("condemned".into());
     cluster.run(seconds(30));
     assert!(!allowed(&mut cluster, 1));
     cluster.start_drive_over(0, 0);
-    cluster.until_whole(seconds(60));
+    cluster.until_replicated(seconds(60));
     assert!(allowed(&mut cluster, 1));
 }
 
@@ -231,7 +232,7 @@ fn heads_even_out_after_a_rolling_restart_and_no_chain_is_ever_short_for_it() {
     for index in 0..6 {
         cluster.restart(index);
         cluster.run(ms(300));
-        cluster.until_whole(seconds(5));
+        cluster.until_replicated(seconds(5));
     }
     let spread = |cluster: &mut Cluster| {
         let heads =

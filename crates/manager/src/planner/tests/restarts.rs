@@ -31,7 +31,7 @@ fn a_server_that_restarts_unnoticed_leaves_its_chains_before_it_gets_a_lease() {
     cluster.restart(2);
     cluster.until(ms(600), |cluster| cluster.holds_lease(2));
     assert_eq!(cluster.memberships(2), 0);
-    cluster.until_whole(seconds(1));
+    cluster.until_replicated(seconds(1));
     assert_eq!(cluster.memberships(2), before);
 }
 
@@ -45,7 +45,7 @@ fn after_a_power_cut_the_holder_that_saw_most_takes_over() {
     cluster.until(ms(600), |cluster| cluster.members(CHAIN).len() == 1);
     assert_eq!(cluster.members(CHAIN), [members[1]]);
     assert_eq!(cluster.heirs(CHAIN), BTreeSet::from([members[0], members[2]]));
-    cluster.until_whole(seconds(1));
+    cluster.until_replicated(seconds(1));
     assert!(cluster.heirs(CHAIN).is_empty());
 }
 
@@ -93,7 +93,7 @@ fn head_returns_first(is_copy: bool) -> (Cluster, [usize; 3]) {
         .heartbeat
         .targets
         .iter_mut()
-        .for_each(|drive| drive.stamp += u64::from(is_copy));
+        .for_each(|drive| drive.continuity_token += u64::from(is_copy));
     (0..6).filter(|index| !members[1..].contains(index)).for_each(|index| cluster.restart(index));
     cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [members[0]]);
     cluster.run(seconds(15));
@@ -181,7 +181,7 @@ fn an_old_copy_is_neither_member_nor_heir_even_to_the_next_leader() {
     assert_eq!((cluster.members(CHAIN), cluster.heirs(CHAIN)), (vec![], BTreeSet::from([middle])));
 
     cluster.restart(middle);
-    cluster.until_whole(seconds(5));
+    cluster.until_replicated(seconds(5));
     assert_eq!(cluster.members(CHAIN)[0], middle);
 }
 
@@ -221,7 +221,7 @@ fn a_second_process_gets_a_name_only_once_the_first_has_lost_its_lease() {
     cluster.until(seconds(3), |cluster| cluster.holds_lease(impostor));
     cluster.set([2], State::Running);
     cluster.run(seconds(5));
-    assert!(!cluster.holds_lease(2) && cluster.status().is_whole());
+    assert!(!cluster.holds_lease(2) && cluster.status().is_fully_replicated());
 }
 
 #[test]
@@ -258,14 +258,14 @@ fn one_straggling_heartbeat_does_not_make_a_wiped_server_an_impostor() {
         cluster.run(ms(150));
         assert_eq!(cluster.nodes[2].last_answer, Some(Response::NotYet));
     }
-    cluster.until_whole(seconds(10));
+    cluster.until_replicated(seconds(10));
 }
 
 #[test]
 fn a_drive_from_under_another_chain_table_is_refused_and_stops_nobody_else() {
     let mut cluster = Cluster::of(6);
     let (before, stray) = (cluster.chains(), cluster.add("rack-6", 1));
-    let lineage = catena_types::heartbeat::Lineage { founding: 7, revision: u64::MAX };
+    let lineage = catena_types::heartbeat::Lineage { lineage_id: 7, revision: u64::MAX };
     cluster.nodes[stray].heartbeat.targets[0].lineage = Some(lineage);
     cluster.run(seconds(5));
     assert!(matches!(cluster.nodes[stray].last_answer, Some(Response::Refused(_))));
@@ -280,12 +280,12 @@ fn a_witness_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     let [first, second] = cluster.members(CHAIN).try_into().unwrap();
     let third = head + middle + tail - first - second;
     cluster.set([first, second, third], State::Killed);
-    cluster.nodes[second].heartbeat.targets.iter_mut().for_each(|drive| drive.stamp += 1);
+    cluster.nodes[second].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
     [second, third].into_iter().for_each(|index| cluster.restart(index));
     cluster.run(seconds(15));
     assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN) == [second]);
     cluster.restart(first);
-    cluster.until_whole(seconds(5));
+    cluster.until_replicated(seconds(5));
 }
 
 #[test]
@@ -293,7 +293,7 @@ fn a_copy_with_lost_writes_is_kept_though_its_chain_was_rebuilt_until_the_operat
     for resolution in [Resolution::Merge, Resolution::Discard] {
         let (mut cluster, [_, middle, tail]) = head_returns_first(false);
         let kept =
-            cluster.chain(CHAIN).witnesses.iter().copied().find(|&it| cluster.owner(it) == tail).unwrap();
+            cluster.chain(CHAIN).unreconciled.iter().copied().find(|&it| cluster.owner(it) == tail).unwrap();
         cluster.restart(middle);
         cluster.until(seconds(60), |cluster| cluster.members(CHAIN).len() == 3);
         let lost = Version { chain: ChainVersion(1), sequence: 9 };
@@ -305,7 +305,7 @@ fn a_copy_with_lost_writes_is_kept_though_its_chain_was_rebuilt_until_the_operat
         drive.newest_committed = vec![(CHAIN, lost)];
         cluster.restart(tail);
         cluster.run(seconds(30));
-        assert_eq!(cluster.status().rolled_back[0].kept_on.len(), 1);
+        assert_eq!(cluster.status().rolled_back[0].preserved_on.len(), 1);
         assert!(cluster.takes_writes(CHAIN) && !cluster.chain(CHAIN).has_member(kept));
         assert!(!cluster.nodes[tail].discarded.contains(&(kept, CHAIN)));
 
@@ -317,7 +317,7 @@ fn a_copy_with_lost_writes_is_kept_though_its_chain_was_rebuilt_until_the_operat
             Resolution::Merge => cluster.members(CHAIN) == [tail],
             _ => cluster.nodes[tail].discarded.contains(&(kept, CHAIN)),
         });
-        cluster.until_whole(seconds(30));
+        cluster.until_replicated(seconds(30));
         assert!(cluster.takes_writes(CHAIN) && cluster.status().rolled_back.is_empty());
     }
 }
@@ -329,7 +329,7 @@ fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     cluster.until(seconds(2), |cluster| cluster.takes_writes(CHAIN));
     cluster.set([head, middle], State::Killed);
     // The head has lost all that was written since the first outage, so the chain looks as if it had been idle.
-    cluster.nodes[head].heartbeat.targets.iter_mut().for_each(|drive| drive.stamp += 1);
+    cluster.nodes[head].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
     cluster.restart(head);
     cluster.until(seconds(8), |cluster| cluster.members(CHAIN) == [head]);
     cluster.nodes[tail].highest = Version { chain: ChainVersion(1), sequence: 9 };
@@ -337,7 +337,7 @@ fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     cluster.run(seconds(60));
     assert!(cluster.chain(CHAIN).withholds_reads && cluster.members(CHAIN) == [head]);
     cluster.restart(middle);
-    cluster.until_whole(seconds(30));
+    cluster.until_replicated(seconds(30));
 }
 
 #[test]
@@ -348,7 +348,7 @@ fn a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected
         cluster.set([head, middle, tail], State::Killed);
         for index in [head, middle] {
             cluster.nodes[index].heartbeat.domain = "shared".into();
-            cluster.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.stamp += 1);
+            cluster.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
             cluster.restart(index);
         }
         cluster.run(seconds(15));
@@ -371,7 +371,7 @@ fn dropping_what_only_an_absentee_had_staged_leaves_a_warning_until_it_is_acknow
     assert_eq!(cluster.status().possibly_rolled_back, []);
     cluster.nodes[tail].highest = staged;
     cluster.restart(tail);
-    cluster.until_whole(seconds(30));
+    cluster.until_replicated(seconds(30));
     cluster.fail_over(true);
     cluster.run(seconds(5));
     let status = cluster.status();
@@ -390,5 +390,5 @@ fn servers_that_all_return_on_new_addresses_are_admitted() {
         cluster.restart(index);
     }
     cluster.until(seconds(15), |cluster| (0..3).all(|index| cluster.holds_lease(index)));
-    cluster.until_whole(seconds(10));
+    cluster.until_replicated(seconds(10));
 }

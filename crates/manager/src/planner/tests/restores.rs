@@ -24,11 +24,11 @@ fn the_drives_have_the_last_word_on_members_and_on_chains_that_the_backup_lacks(
     let latest = members(&cluster);
     assert!(latest.len() > first.len());
 
-    let recount = cluster.recount(backup);
-    assert_eq!(recount.missing(), BTreeSet::new());
-    cluster.restore(recount);
+    let rebuild = cluster.rebuild(backup);
+    assert_eq!(rebuild.missing(), BTreeSet::new());
+    cluster.restore(rebuild);
     assert_eq!(members(&cluster), latest);
-    cluster.until_whole(seconds(1));
+    cluster.until_replicated(seconds(1));
 }
 
 #[test]
@@ -43,14 +43,14 @@ fn a_joiner_is_not_seated_and_a_silent_server_is_named_though_the_backup_never_k
     assert!(cluster.chains().iter().any(|chain| chain.joiner.is_some()));
 
     cluster.set([1, new], State::Paused);
-    let missing = cluster.recount(backup.clone()).missing();
+    let missing = cluster.rebuild(backup.clone()).missing();
     assert_eq!(missing, ["10.0.0.1:7003", "storage-1"].map(String::from).into());
     cluster.set([1, new], State::Running);
-    let (latest, recount) = (members(&cluster), cluster.recount(backup));
-    cluster.restore(recount);
+    let (latest, rebuild) = (members(&cluster), cluster.rebuild(backup));
+    cluster.restore(rebuild);
     assert_eq!(members(&cluster), latest);
     cluster.copy_time = seconds(1);
-    cluster.until_whole(seconds(120));
+    cluster.until_replicated(seconds(120));
 }
 
 #[test]
@@ -59,11 +59,12 @@ fn restoring_one_backup_twice_or_after_a_volume_never_repeats_an_era() {
     let (backup, mut last) = (cluster.back_up(), Era::default());
     for _ in 0..2 {
         let wanted = last.next().unwrap();
-        cluster.until(seconds(1), |it| it.planner.admin(&Admin::Reach(wanted), it.now) == Response::Done);
+        cluster
+            .until(seconds(1), |it| it.planner.admin(&Admin::AdvanceEra(wanted), it.now) == Response::Done);
         cluster.run(seconds(1));
-        let recount = cluster.recount(backup.clone());
-        cluster.restore(recount);
-        cluster.until_whole(seconds(1));
+        let rebuild = cluster.rebuild(backup.clone());
+        cluster.restore(rebuild);
+        cluster.until_replicated(seconds(1));
         last = cluster.planner.era();
         assert!(last > wanted && cluster.chain(ChainId(1)).version.0 >= last.first_revision());
     }

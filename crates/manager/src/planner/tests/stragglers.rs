@@ -20,16 +20,16 @@ fn avoided(cluster: &Cluster) -> usize {
 }
 
 #[test]
-fn laggards_are_avoided_at_once_and_demoted_within_the_budget() {
+fn stragglers_are_avoided_at_once_and_demoted_within_the_budget() {
     let mut cluster = writing(Cluster::with(12, 1, Default::default()));
     let before = cluster.chains();
     cluster.nodes[3].mibps[0] = 10;
     cluster.until(ms(600), |cluster| avoided(cluster) == 1);
     assert_eq!(cluster.chains(), before);
     cluster.until(seconds(4), |cluster| cluster.memberships(3) == 0);
-    let laggard = cluster.drives(3).remove(0);
-    assert_eq!(laggard.state, TargetState::Slow);
-    assert!(laggard.reason.unwrap().starts_with("it moves 10.0 MiB/s, where its peers move 100.0 MiB/s"));
+    let straggler = cluster.drives(3).remove(0);
+    assert_eq!(straggler.state, TargetState::Slow);
+    assert!(straggler.reason.unwrap().starts_with("it moves 10.0 MiB/s, where its peers move 100.0 MiB/s"));
 
     cluster.nodes[4].mibps[0] = 10;
     cluster.run(seconds(10));
@@ -83,7 +83,7 @@ fn a_drive_that_stalls_every_writer_is_compared_with_how_its_peers_last_did() {
 }
 
 #[test]
-fn a_laggard_stays_where_it_is_the_second_copy() {
+fn a_straggler_stays_where_it_is_the_second_copy() {
     let mut cluster = writing(Cluster::with(6, 1, Default::default()));
     cluster.set([0], State::Killed);
     cluster.nodes[3].mibps[0] = 10;
@@ -122,7 +122,7 @@ fn a_demoted_drive_is_replaced_without_the_wait_for_a_dead_one() {
     let mut cluster = writing(Cluster::with(6, 1, Default::default()));
     cluster.nodes[3].mibps[0] = 10;
     cluster.until(seconds(4), |cluster| cluster.memberships(3) == 0);
-    cluster.until_whole(seconds(10));
+    cluster.until_replicated(seconds(10));
     assert_eq!(cluster.memberships(3), 0);
 }
 
@@ -147,7 +147,7 @@ fn a_hung_replacement_drive_makes_way_for_spares() {
     cluster.nodes[0].mibps[0] = 0;
     cluster.restart_with_empty_drives(0);
     cluster.run(seconds(1));
-    cluster.until_whole(seconds(10));
+    cluster.until_replicated(seconds(10));
     assert_eq!(cluster.memberships(0), 0);
 }
 
@@ -160,7 +160,7 @@ fn a_server_on_a_bad_link_leaves_once_is_replaced_and_returns_only_when_the_link
     assert!(cluster.status().warnings[0].contains("link of storage-3"));
     // With no traffic on the link, its heartbeats are quick again.
     cluster.nodes[3].heartbeat.delay = ms(1);
-    cluster.until_whole(seconds(15));
+    cluster.until_replicated(seconds(15));
     cluster.run(seconds(60));
     assert!(cluster.memberships(3) == 0 && cluster.chains().iter().all(|chain| chain.joiner.is_none()));
     // Nor does it return when the other links are so full that probes over them are just as slow.

@@ -3,8 +3,8 @@
 use catena_wire::{Scope, Volumes};
 
 use super::*;
-use crate::volume::LAPSE_AFTER;
-use crate::volume::access::GUEST_PATIENCE;
+use crate::volume::LEASE_EXPIRES_AFTER;
+use crate::volume::access::GUEST_TIMEOUT;
 
 const READER: Scope = Scope { read: Volumes::All, write: Volumes::NONE };
 const SECOND: Duration = Duration::from_secs(1);
@@ -38,15 +38,15 @@ impl Rig {
 }
 
 fn assert_is_one_lease_or_two(waited: Duration) {
-    assert!(waited >= LAPSE_AFTER && waited <= 2 * LAPSE_AFTER + SECOND, "{waited:?}");
+    assert!(waited >= LEASE_EXPIRES_AFTER && waited <= 2 * LEASE_EXPIRES_AFTER + SECOND, "{waited:?}");
 }
 
 #[test]
-fn a_guest_that_renews_its_session_and_ignores_recalls_lapses() {
+fn a_guest_that_renews_its_session_and_ignores_recalls_expires() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 1);
     let Ok(Reply::Joined(Joined { joined, .. })) = rig.join_as_guest(None, true) else { panic!() };
-    assert_eq!(mode(&node(rig.call_as_guest(joined, acquire(inode, Want::Read)))), Mode::Cached);
+    assert_eq!(mode(&info(rig.call_as_guest(joined, acquire(inode, Want::Read)))), LeaseMode::Cached);
     let ticket = rig.send(B, acquire(inode, Want::Own));
     assert_is_one_lease_or_two(rig.wait_beside(ticket, |rig| {
         rig.post_as_guest(Request::Poll(Poll { client: A, joined, received: Serial(u64::MAX) }));
@@ -78,7 +78,7 @@ fn one_that_answers_is_renewed_for_ever() {
     let call = Call { client: A, joined, sequence: 2, settled: 0, releases, operation: Operation::Release };
     rig.post_as_guest(Request::Call(call));
     rig.answer(ticket).unwrap().unwrap();
-    rig.pass(GUEST_PATIENCE + SECOND);
+    rig.pass(GUEST_TIMEOUT + SECOND);
     rig.join_as_guest(Some(joined), true).unwrap();
 }
 
@@ -86,6 +86,6 @@ fn one_that_answers_is_renewed_for_ever() {
 fn a_guest_that_knows_a_writers_identity_cannot_use_its_session() {
     let mut rig = Rig::new();
     let (owned, joined) = (rig.make_owned(A, "file"), rig.peer(A).joined);
-    assert_eq!(rig.call_as_guest(joined, Operation::Leave), Err(Error::Expired));
-    rig.call(A, commit(&owned, 1, Tenure::Release)).unwrap();
+    assert_eq!(rig.call_as_guest(joined, Operation::Leave), Err(Error::SessionEnded));
+    rig.call(A, commit(&owned, 1, AfterCommit::Release)).unwrap();
 }

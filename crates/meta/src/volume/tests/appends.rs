@@ -1,13 +1,13 @@
 use super::*;
 use crate::volume::Work;
-use crate::volume::calls::WAITING_BYTES_MAX;
-use crate::volume::sessions::LAPSE_AFTER;
+use crate::volume::calls::MAX_WAITING_BYTES;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// Appends one byte, and returns what its client must keep.
-fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> Unwritten {
+fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAppend {
     let response = rig.call(client, Operation::Order { inode, bytes: vec![byte].into(), oldest: None });
     let Ok(Reply::Ordered(Ordered { serial, .. })) = response else { panic!("{response:?}") };
-    Unwritten {
+    PendingAppend {
         inode,
         sequence: rig.peer(client).sequence,
         serial,
@@ -16,7 +16,7 @@ fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> Unwritten
     }
 }
 
-fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<Unwritten>) {
+fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingAppend>) {
     let Err(Error::Rejoin { floor }) = rig.call(client, Operation::Release) else { panic!("still joined") };
     rig.ask(Request::Join(Join { client, floor: Some(floor), claims: vec![], appends, last: false }))
         .unwrap();
@@ -36,7 +36,7 @@ fn write_all(rig: &mut Rig) -> Vec<u8> {
     bytes
 }
 
-fn await_appends(kept: &Unwritten) -> Operation {
+fn await_appends(kept: &PendingAppend) -> Operation {
     Operation::AwaitAppends { inode: kept.inode, oldest: kept.serial }
 }
 
@@ -51,7 +51,7 @@ fn an_append_waits_for_no_disk_but_whoever_looks_at_the_file_does() {
     assert_eq!(write_all(&mut rig), [1, 2]);
     assert_eq!(looks.map(|look| rig.answer(look)), [None, None]);
     rig.store_is_up = true;
-    assert_eq!(looks.map(|look| node(rig.answer(look).unwrap()).attributes.size), [12, 12]);
+    assert_eq!(looks.map(|look| info(rig.answer(look).unwrap()).attributes.size), [12, 12]);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn a_new_leader_writes_what_the_last_had_ordered_once_and_in_that_order() {
     assert_eq!((write_all(&mut rig), rig.answer(look)), (vec![], None));
     rejoin_with(&mut rig, B, vec![second, fourth]);
     assert_eq!(write_all(&mut rig), [2, 3, 4]);
-    assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 14);
+    assert_eq!(info(rig.answer(look).unwrap()).attributes.size, 14);
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_silent_writer_loses_its_appends_only_if_the_file_was_wanted_and_then_for_go
     let kept = [(quiet, 1), (wanted, 2)].map(|(inode, byte)| order(&mut rig, A, inode, byte));
     rig.fail_over();
     [B, C].into_iter().for_each(|client| rejoin_with(&mut rig, client, vec![]));
-    rig.pass(LAPSE_AFTER + TICK);
+    rig.pass(LEASE_EXPIRES_AFTER + TICK);
     assert_eq!(rig.stat(wanted).size, 10);
     rig.fail_over();
     rejoin_with(&mut rig, A, kept.to_vec());
@@ -100,7 +100,7 @@ fn a_writer_that_has_lost_one_append_loses_its_later_ones_too() {
     rejoin_with(&mut rig, B, vec![between.clone()]);
     rejoin_with(&mut rig, C, vec![]);
     rig.send(B, await_appends(&between));
-    rig.pass(LAPSE_AFTER + TICK);
+    rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.fail_over();
     rejoin_with(&mut rig, A, vec![first, last]);
     rejoin_with(&mut rig, B, vec![between]);
@@ -131,18 +131,18 @@ fn an_append_that_fails_does_not_fail_the_calls_that_waited_behind_it() {
     let waiting = rig.send(B, acquire(inode, Want::Own));
     rig.finish(Err(JobError::Damaged));
     assert_eq!(write_all(&mut rig), []);
-    assert!(matches!(mode(&node(rig.answer(waiting).unwrap())), Mode::Owned(_)));
+    assert!(matches!(mode(&info(rig.answer(waiting).unwrap())), LeaseMode::Owned(_)));
 }
 
 #[test]
 fn large_appends_to_a_stuck_file_leave_room_for_other_large_calls() {
     let mut rig = Rig::new();
     let [stuck, healthy] = ["stuck", "healthy"].map(|name| rig.make_written(name, 10));
-    let bytes = bytes::Bytes::from(vec![1; APPEND_BYTES_MAX]);
+    let bytes = bytes::Bytes::from(vec![1; MAX_APPEND_BYTES]);
     let append = |inode| Operation::Order { inode, bytes: bytes.clone(), oldest: None };
     let tickets = Vec::from_iter((0..300).map(|_| rig.send(A, append(stuck))));
     let waiting = tickets.into_iter().filter(|&ticket| rig.answer(ticket).is_none()).count();
-    assert_eq!(waiting, WAITING_BYTES_MAX / APPEND_BYTES_MAX);
+    assert_eq!(waiting, MAX_WAITING_BYTES / MAX_APPEND_BYTES);
     assert!(matches!(rig.call(B, append(healthy)), Ok(Reply::Ordered(_))));
 }
 
@@ -152,7 +152,7 @@ fn a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair() {
     let inode = rig.make_written("log", 10);
     let appending = rig.send(A, Operation::Append { inode, bytes: vec![1].into() });
     rig.peer(C).manner = Manner::Manual;
-    rig.node(C, acquire(inode, Want::Read));
+    rig.info(C, acquire(inode, Want::Read));
     rig.finish(Err(JobError::Stalled));
     let [recall] = rig.notices(C)[..] else { panic!("the repair needs the reader's lease") };
     let reading = rig.send(C, acquire(inode, Want::Read));
@@ -168,7 +168,7 @@ fn an_overwrite_of_the_last_chunk_waits_for_the_appends_that_have_returned() {
     let inode = rig.make_written("log", 10);
     order(&mut rig, B, inode, 1);
     order(&mut rig, C, inode, 2);
-    let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
+    let epoch = mode(&rig.info(A, acquire(inode, Want::Write))).epoch().unwrap();
     let overwriting = rig.send(A, Operation::Reserve { inode, epoch, bytes: 2..5 });
     assert_eq!(rig.wait(overwriting, TICK), None);
     assert_eq!(write_all(&mut rig), [1, 2]);
@@ -180,7 +180,7 @@ fn an_overwrite_of_the_last_chunk_waits_for_the_appends_that_have_returned() {
 fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_any_leader() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", CHUNK - 2);
-    let [.., mode] = [A, B, A, B].map(|client| mode(&rig.node(client, acquire(inode, Want::Write))));
+    let [.., mode] = [A, B, A, B].map(|client| mode(&rig.info(client, acquire(inode, Want::Write))));
     rig.call(A, Operation::Reserve { inode, epoch: mode.epoch().unwrap(), bytes: 2..5 }).unwrap();
     rig.fail_over();
     for writer in [A, B] {
@@ -200,7 +200,7 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
 fn no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
-    let [.., mode] = [A, B, A, B].map(|client| mode(&rig.node(client, acquire(inode, Want::Write))));
+    let [.., mode] = [A, B, A, B].map(|client| mode(&rig.info(client, acquire(inode, Want::Write))));
     let reserve = |bytes| Operation::Reserve { inode, epoch: mode.epoch().unwrap(), bytes };
     rig.call(A, reserve(2..5)).unwrap();
 
@@ -208,13 +208,13 @@ fn no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more() {
     let look = rig.send(C, acquire(inode, Want::Status));
     assert_eq!(rig.wait(look, TICK), None);
     write_all(&mut rig);
-    assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 11);
+    assert_eq!(info(rig.answer(look).unwrap()).attributes.size, 11);
 
     rig.call(B, reserve(20..30)).unwrap();
     let (look, later) = (rig.send(C, acquire(inode, Want::Status)), rig.send(A, reserve(40..50)));
     assert_eq!([look, later].map(|ticket| rig.wait(ticket, TICK)), [None, None]);
     rig.call(B, Operation::Wrote { inode, reserved: Some(20..30) }).unwrap();
-    assert_eq!(node(rig.answer(look).unwrap()).attributes.size, 30);
+    assert_eq!(info(rig.answer(look).unwrap()).attributes.size, 30);
 }
 
 #[test]
@@ -224,8 +224,8 @@ fn a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_
     order(&mut rig, A, inode, 1);
     rig.pass(2 * crate::volume::grants::CONTENTION);
     let ask = rig.send(B, acquire(inode, Want::Write));
-    let granted = node(rig.answer(ask).expect("the batch is still being written")).grant;
-    assert!(matches!(granted, Some((Mode::SharedWrite(_), _))));
+    let granted = info(rig.answer(ask).expect("the batch is still being written")).grant;
+    assert!(matches!(granted, Some((LeaseMode::SharedWrite(_), _))));
     order(&mut rig, B, inode, 2);
     assert_eq!(write_all(&mut rig), [1, 2]);
 }

@@ -1,8 +1,8 @@
 //! Crowds of sessions that join and are never heard of again.
 
 use super::*;
-use crate::volume::LAPSE_AFTER;
-use crate::volume::capacity::{LAPSED_WITHOUT_STAKE_MAX, SESSIONS_MAX};
+use crate::volume::LEASE_EXPIRES_AFTER;
+use crate::volume::capacity::{MAX_EXPIRED_WITHOUT_STAKE, MAX_SESSIONS};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -33,16 +33,16 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
     let owned = rig.make_owned(A, "checkpoint");
     rig.peer(A).manner = Manner::Silent;
     rig.pass(2 * SECOND);
-    (0..SESSIONS_MAX[0] as u64).for_each(|number| _ = rig.post_join(100 + number));
+    (0..MAX_SESSIONS[0] as u64).for_each(|number| _ = rig.post_join(100 + number));
     assert!(!rig.may_join(99));
     assert!(rig.may_join(MOUNT_BIT));
 
-    rig.pass_quickly(LAPSE_AFTER + 2 * SECOND);
+    rig.pass_quickly(LEASE_EXPIRES_AFTER + 2 * SECOND);
     assert!(rig.may_join(99));
     rig.pass_quickly(25 * SECOND);
-    assert_eq!(rig.volume.load().lapsed_sessions as usize, LAPSED_WITHOUT_STAKE_MAX + 2);
+    assert_eq!(rig.volume.load().expired_sessions as usize, MAX_EXPIRED_WITHOUT_STAKE + 2);
     // The writer was silent for longest, and still has its file.
-    let Node { inode, serial, .. } = owned;
+    let InodeInfo { inode, serial, .. } = owned;
     let claim = Claim { inode, serial, names: false, mode: mode(&owned), locked: false };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
 }

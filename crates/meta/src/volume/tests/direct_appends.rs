@@ -1,9 +1,9 @@
 use super::*;
 use crate::tree::{Loss, Outcome};
 use crate::volume::Work;
-use crate::volume::sessions::LAPSE_AFTER;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
-const WRITTEN: Filled = Filled::Written { has_poor_chain: false };
+const WRITTEN: PlacementOutcome = PlacementOutcome::Written { has_unhealthy_chain: false };
 
 /// A record that has been ordered.
 #[derive(Clone, Copy)]
@@ -23,7 +23,7 @@ impl Direct {
         Self { client, inode, ordered_by, serial: ordered.serial }
     }
 
-    fn send(self, rig: &mut Rig, report: Option<(Serial, Filled)>) -> Ticket {
+    fn send(self, rig: &mut Rig, report: Option<(Serial, PlacementOutcome)>) -> Ticket {
         let Self { client, inode, ordered_by, .. } = self;
         let stripe = Vec::from_iter((10..20).map(ChainId)).into();
         rig.send(client, Operation::PlaceDirect { inode, ordered_by, stripe, report })
@@ -77,7 +77,7 @@ fn a_silent_writer_loses_its_records_only_to_another_which_moves_up_after_a_fenc
     silent.place(&mut rig);
     order_small(&mut rig, A, inode, 5);
     rig.peer(A).manner = Manner::Silent;
-    rig.pass(LAPSE_AFTER + 2 * POLL_WAIT);
+    rig.pass(LEASE_EXPIRES_AFTER + 2 * POLL_WAIT);
     assert!(rig.volume.has_backlog(inode));
 
     let waiting = Direct::order(&mut rig, B, inode, CHUNK).send(&mut rig, None);
@@ -94,7 +94,7 @@ fn a_record_that_the_chains_refuse_takes_its_writers_later_ones_with_it() {
     let inode = rig.make_written("log", 10);
     let [refused, later] = [(); 2].map(|()| Direct::order(&mut rig, A, inode, CHUNK));
     let id = refused.place(&mut rig).id;
-    let ticket = refused.send(&mut rig, Some((id, Filled::Refused { is_full: true })));
+    let ticket = refused.send(&mut rig, Some((id, PlacementOutcome::Refused { is_full: true })));
     assert_eq!(rig.answer(ticket), Some(Err(Error::NoSpace)));
     assert_eq!(later.await_durable(&mut rig), Err(Error::NoSpace));
     let next = Operation::OrderDirect { inode, length: CHUNK, oldest: Some(refused.serial) };
@@ -105,7 +105,7 @@ fn a_record_that_the_chains_refuse_takes_its_writers_later_ones_with_it() {
 fn records_that_are_still_being_written_count_against_the_quota() {
     let mut rig = Rig::new();
     let inode = rig.make(ROOT, "log", Kind::File);
-    rig.ask(Request::SetQuota(vec![Limit::Bytes(Some(3 * CHUNK))])).unwrap();
+    rig.ask(Request::SetQuota(vec![QuotaLimit::Bytes(Some(3 * CHUNK))])).unwrap();
     Direct::order(&mut rig, A, inode, 2 * CHUNK);
     let second = Operation::OrderDirect { inode, length: 2 * CHUNK, oldest: None };
     assert_eq!(rig.call(B, second), Err(Error::ByteQuota));

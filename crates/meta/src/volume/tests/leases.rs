@@ -1,7 +1,7 @@
 use super::*;
-use crate::volume::calls::WAITING_CALLS_MAX;
+use crate::volume::calls::MAX_WAITING_CALLS;
 use crate::volume::grants::CONTENTION;
-use crate::volume::sessions::{EXPIRE_AFTER, LAPSE_AFTER};
+use crate::volume::sessions::{LEASE_EXPIRES_AFTER, SESSION_ENDS_AFTER};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -17,10 +17,10 @@ fn lock(inode: InodeId, kind: LockKind, bytes: (u64, u64), wait: bool) -> Operat
 fn opening_a_quiet_file_takes_one_lookup_and_no_commit() {
     let mut rig = Rig::new();
     rig.make_written("shard", 5 * CHUNK);
-    let node = rig.node(B, Operation::Lookup { parent: ROOT, name: "shard".into(), want: Want::Name });
+    let info = rig.info(B, Operation::Lookup { parent: ROOT, name: "shard".into(), want: Want::Name });
     rig.store_is_up = false;
-    let again = rig.node(C, Operation::Lookup { parent: ROOT, name: "shard".into(), want: Want::Name });
-    assert!(again.names && again.grant == node.grant && mode(&again) == Mode::Cached);
+    let again = rig.info(C, Operation::Lookup { parent: ROOT, name: "shard".into(), want: Want::Name });
+    assert!(again.names && again.grant == info.grant && mode(&again) == LeaseMode::Cached);
     assert!(!rig.volume.wants_commit());
 }
 
@@ -28,7 +28,7 @@ fn opening_a_quiet_file_takes_one_lookup_and_no_commit() {
 fn a_change_waits_for_the_holder_and_later_readers_wait_behind_it() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    rig.node(B, acquire(inode, Want::Read));
+    rig.info(B, acquire(inode, Want::Read));
     rig.peer(B).manner = Manner::Manual;
     let cut = rig.send(A, truncate(inode, 0));
     let read = rig.send(C, acquire(inode, Want::Read));
@@ -36,15 +36,15 @@ fn a_change_waits_for_the_holder_and_later_readers_wait_behind_it() {
     let [recall] = rig.notices(B)[..] else { panic!("one recall is enough") };
     rig.oblige(B, recall);
     assert!(rig.answer(cut).is_some());
-    assert_eq!(node(rig.answer(read).unwrap()).attributes.size, 0);
+    assert_eq!(info(rig.answer(read).unwrap()).attributes.size, 0);
 }
 
 #[test]
 fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    let serial = rig.node(B, acquire(inode, Want::Read)).serial;
-    rig.node(B, acquire(inode, Want::Read));
+    let serial = rig.info(B, acquire(inode, Want::Read)).serial;
+    rig.info(B, acquire(inode, Want::Read));
     rig.release(B, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
     rig.call(A, truncate(inode, 0)).unwrap();
     assert_eq!(rig.notices(B).len(), 1);
@@ -54,7 +54,7 @@ fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
 fn creates_in_one_directory_recall_each_watcher_once() {
     let mut rig = Rig::new();
     for number in 0..50 {
-        assert!(rig.node(B, acquire(ROOT, Want::Status)).names);
+        assert!(rig.info(B, acquire(ROOT, Want::Status)).names);
         rig.make(ROOT, &number.to_string(), Kind::File);
     }
     assert_eq!(rig.notices(B).len(), 1);
@@ -63,7 +63,7 @@ fn creates_in_one_directory_recall_each_watcher_once() {
 #[test]
 fn a_dead_client_holds_up_a_create_for_a_second_at_most() {
     let mut rig = Rig::new();
-    assert_eq!(mode(&rig.node(B, acquire(ROOT, Want::Status))), Mode::Cached);
+    assert_eq!(mode(&rig.info(B, acquire(ROOT, Want::Status))), LeaseMode::Cached);
     rig.peer(B).manner = Manner::Silent;
     let ticket = rig.send(A, create(ROOT, "file", new_inode(Kind::File)));
     assert_eq!(rig.wait(ticket, DIRECTORY_LEASE), None);
@@ -83,7 +83,7 @@ fn stat_asks_the_owner_afresh_and_recalls_nothing() {
         assert_eq!(rig.answer(ticket), None);
         rig.call(A, Operation::Report { inode, query: serial, status: Some((size, Timestamp::default())) })
             .unwrap();
-        assert_eq!(node(rig.answer(ticket).unwrap()).attributes.size, size);
+        assert_eq!(info(rig.answer(ticket).unwrap()).attributes.size, size);
     }
 }
 
@@ -97,8 +97,8 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
         A,
         vec![Claim { inode: owned.inode, serial: Serial(0), names: true, mode: mode(&owned), locked: false }],
     );
-    assert!(joined.lapsed && joined.lost.is_empty());
-    rig.call(A, commit(&owned, 10, Tenure::Cache)).unwrap();
+    assert!(joined.expired && joined.lost.is_empty());
+    rig.call(A, commit(&owned, 10, AfterCommit::Cache)).unwrap();
 }
 
 #[test]
@@ -107,15 +107,15 @@ fn after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_livin
     let [of_living, of_dead] = [(A, "living"), (C, "dead")].map(|(owner, name)| rig.make_owned(owner, name));
     [A, B, C].into_iter().for_each(|client| rig.peer(client).manner = Manner::Silent);
     rig.pass(60 * SECOND);
-    assert_eq!(rig.volume.load().lapsed_sessions, 0);
+    assert_eq!(rig.volume.load().expired_sessions, 0);
 
     rig.peer(B).manner = Manner::Obliging;
     [of_living, of_dead].iter().for_each(|owned| _ = rig.send(B, acquire(owned.inode, Want::Own)));
     rig.pass(2 * SECOND);
-    assert_eq!(rig.volume.load().lapsed_sessions, 0);
+    assert_eq!(rig.volume.load().expired_sessions, 0);
     rig.peer(A).manner = Manner::Manual;
     rig.pass(2 * SECOND);
-    assert_eq!([A, C].map(|client| rig.volume.is_lapsed(client)), [false, true]);
+    assert_eq!([A, C].map(|client| rig.volume.is_expired(client)), [false, true]);
 }
 
 #[test]
@@ -129,10 +129,10 @@ fn a_session_that_never_returns_ends() {
     );
     rig.call(B, unlink("file")).unwrap();
     rig.peer(A).manner = Manner::Silent;
-    rig.pass(EXPIRE_AFTER - SECOND);
+    rig.pass(SESSION_ENDS_AFTER - SECOND);
     assert!(rig.garbage().is_empty(), "it still has the file open");
     rig.pass(3 * SECOND);
-    assert_eq!((rig.garbage(), rig.call(A, Operation::Release)), (vec![0], Err(Error::Expired)));
+    assert_eq!((rig.garbage(), rig.call(A, Operation::Release)), (vec![0], Err(Error::SessionEnded)));
 }
 
 #[test]
@@ -147,28 +147,28 @@ fn a_leader_that_stood_still_blames_no_client() {
 fn a_contended_file_becomes_shared_and_drifts_back() {
     let mut rig = Rig::new();
     let inode = rig.make_owned(A, "file").inode;
-    assert!(matches!(mode(&rig.node(B, acquire(inode, Want::Write))), Mode::Owned(_)));
-    let shared = rig.node(A, acquire(inode, Want::Write));
-    assert!(matches!(mode(&shared), Mode::SharedWrite(_)));
-    assert_eq!(mode(&rig.node(C, acquire(inode, Want::Read))), Mode::SharedRead);
+    assert!(matches!(mode(&rig.info(B, acquire(inode, Want::Write))), LeaseMode::Owned(_)));
+    let shared = rig.info(A, acquire(inode, Want::Write));
+    assert!(matches!(mode(&shared), LeaseMode::SharedWrite(_)));
+    assert_eq!(mode(&rig.info(C, acquire(inode, Want::Read))), LeaseMode::SharedRead);
 
     rig.release(
         A,
         Release { inode, serial: shared.serial, names: false, mode: true, forget: false, abandon: false },
     );
     rig.pass(CONTENTION + SECOND);
-    assert_eq!(mode(&rig.node(C, acquire(inode, Want::Read))), Mode::Cached);
-    assert!(rig.volume.shared.is_empty() && rig.volume.tree.periods.is_empty());
+    assert_eq!(mode(&rig.info(C, acquire(inode, Want::Read))), LeaseMode::Cached);
+    assert!(rig.volume.shared.is_empty() && rig.volume.tree.write_epochs.is_empty());
 }
 
 #[test]
 fn the_last_writer_of_a_shared_file_comes_to_own_it() {
     let mut rig = Rig::new();
     let inode = rig.make_owned(A, "file").inode;
-    rig.node(B, acquire(inode, Want::Write));
-    rig.node(A, acquire(inode, Want::Write));
+    rig.info(B, acquire(inode, Want::Write));
+    rig.info(A, acquire(inode, Want::Write));
     rig.pass(CONTENTION + SECOND);
-    assert!(matches!(mode(&rig.node(A, acquire(inode, Want::Write))), Mode::Owned(_)));
+    assert!(matches!(mode(&rig.info(A, acquire(inode, Want::Write))), LeaseMode::Owned(_)));
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
     let inode = rig.make_written("file", 2 * CHUNK);
     rig.call(A, unlink("file")).unwrap();
     rig.pass(SECOND / 2);
-    let opened = rig.node(B, acquire(inode, Want::Read));
+    let opened = rig.info(B, acquire(inode, Want::Read));
     rig.peer(B).manner = Manner::Manual;
     rig.pass(30 * SECOND);
     assert!(opened.attributes.links == 0 && rig.garbage().is_empty());
@@ -217,11 +217,14 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
     rig.rejoin(B, vec![]);
     rig.pass(SESSION_LEASE);
     assert_eq!(rig.call(B, lock(inode, LockKind::Write, (0, 9), false)), Err(Error::WouldBlock));
-    rig.pass(LAPSE_AFTER - SESSION_LEASE);
+    rig.pass(LEASE_EXPIRES_AFTER - SESSION_LEASE);
     rig.call(B, lock(inode, LockKind::Write, (0, 9), false)).unwrap();
     assert_eq!(
-        rig.rejoin(A, vec![Claim { inode, serial: Serial(0), names: false, mode: Mode::None, locked: true }])
-            .lost,
+        rig.rejoin(
+            A,
+            vec![Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::None, locked: true }]
+        )
+        .lost,
         [inode]
     );
 }
@@ -233,11 +236,11 @@ fn waiting_calls_never_keep_out_the_commit_that_would_end_their_wait() {
     rig.peer(B).manner = Manner::Manual;
     let calls: Vec<_> = (0..5000).map(|_| rig.send(A, truncate(theirs.inode, 0))).collect();
     rig.settle();
-    let (waiting, turned_away) = calls.split_at(WAITING_CALLS_MAX);
+    let (waiting, turned_away) = calls.split_at(MAX_WAITING_CALLS);
     assert!(turned_away.iter().all(|call| rig.replies[call] == Err(Error::Busy)));
 
-    assert_eq!(rig.call(A, commit(&ours, 10, Tenure::Release)), Ok(Reply::Done));
-    rig.call(B, commit(&theirs, 10, Tenure::Release)).unwrap();
+    assert_eq!(rig.call(A, commit(&ours, 10, AfterCommit::Release)), Ok(Reply::Done));
+    rig.call(B, commit(&theirs, 10, AfterCommit::Release)).unwrap();
     assert!(waiting.iter().all(|&call| rig.answer(call).is_some_and(|response| response.is_ok())));
     let sequence = rig.peer(A).sequence - 1;
     let retry = rig.post_call(A, sequence, vec![], truncate(theirs.inode, 0));
@@ -247,7 +250,7 @@ fn waiting_calls_never_keep_out_the_commit_that_would_end_their_wait() {
 #[test]
 fn a_directorys_lease_is_withheld_for_as_long_again_as_it_was_busy() {
     let mut rig = Rig::new();
-    let is_leased = |rig: &mut Rig| mode(&rig.node(B, acquire(ROOT, Want::Status))) == Mode::Cached;
+    let is_leased = |rig: &mut Rig| mode(&rig.info(B, acquire(ROOT, Want::Status))) == LeaseMode::Cached;
     for busy_ticks in [2, 20] {
         for tick in 0..=busy_ticks {
             assert_eq!(is_leased(&mut rig), tick == 0);
@@ -268,7 +271,7 @@ fn a_directory_that_changes_now_and_then_is_leased_in_between() {
     for number in 0..10 {
         rig.make(ROOT, &number.to_string(), Kind::File);
         rig.pass(3 * TICK);
-        assert_eq!(mode(&rig.node(B, acquire(ROOT, Want::Status))), Mode::Cached);
+        assert_eq!(mode(&rig.info(B, acquire(ROOT, Want::Status))), LeaseMode::Cached);
         rig.pass(10 * TICK);
     }
 }
@@ -277,15 +280,21 @@ fn a_directory_that_changes_now_and_then_is_leased_in_between() {
 fn a_sweep_brings_every_entry_once_and_gives_way_to_a_walk_in_order() {
     let mut rig = Rig::new();
     let files = Vec::from_iter((0..5).map(|number| rig.make(ROOT, &number.to_string(), Kind::File)));
-    let mut walk = |name: &str, expected, sweep| {
-        let operation = Operation::Walk { parent: ROOT, name: name.into(), expected, ahead: 2, sweep };
+    let mut walk = |name: &str, expected, scan_cursor| {
+        let operation = Operation::LookupWithPrefetch {
+            parent: ROOT,
+            name: name.into(),
+            expected,
+            ahead: 2,
+            scan_cursor,
+        };
         let Ok(Reply::Found(found)) = rig.call(B, operation) else { panic!("{name} is found") };
-        (Vec::from_iter(found.following.iter().map(|(_, node)| node.inode)), found.next, found.sweep)
+        (Vec::from_iter(found.following.iter().map(|(_, info)| info.inode)), found.next, found.scan_cursor)
     };
-    let (mut swept, mut sweep, mut next) = (Vec::new(), Some(0), 0);
+    let (mut swept, mut scan_cursor, mut next) = (Vec::new(), Some(0), 0);
     for _ in 0..4 {
         let inodes;
-        (inodes, next, sweep) = walk("1", 0, sweep);
+        (inodes, next, scan_cursor) = walk("1", 0, scan_cursor);
         swept.extend(inodes);
     }
     assert_eq!(swept, files);

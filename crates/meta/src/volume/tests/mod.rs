@@ -7,8 +7,8 @@ mod direct_appends;
 mod leases;
 mod namespace;
 mod proposals;
+mod quota;
 mod recovery;
-mod room;
 mod scale;
 mod simulation;
 mod writing;
@@ -108,12 +108,12 @@ fn striped(indexes: std::ops::Range<u64>, generation: u64) -> Layout {
     [Run { indexes, generation, stripe: [0, 1, 2].map(ChainId).into() }].into_iter().collect()
 }
 
-/// Commits every chunk below `size`, as the owner that `node` made.
-fn commit(node: &Node, size: u64, then: Tenure) -> Operation {
-    let epoch = mode(node).epoch().unwrap();
+/// Commits every chunk below `size`, as the owner that `info` made.
+fn commit(info: &InodeInfo, size: u64, then: AfterCommit) -> Operation {
+    let epoch = mode(info).epoch().unwrap();
     let bound = striped(0..size.div_ceil(CHUNK), epoch.0);
     Operation::Commit(Commit {
-        inode: node.inode,
+        inode: info.inode,
         epoch,
         size,
         gaps_end: 0,
@@ -124,13 +124,13 @@ fn commit(node: &Node, size: u64, then: Tenure) -> Operation {
     })
 }
 
-fn mode(node: &Node) -> Mode {
-    node.grant.as_ref().map_or(Mode::None, |(mode, _)| *mode)
+fn mode(info: &InodeInfo) -> LeaseMode {
+    info.grant.as_ref().map_or(LeaseMode::None, |(mode, _)| *mode)
 }
 
-fn node(response: Response) -> Node {
+fn info(response: Response) -> InodeInfo {
     match response {
-        Ok(Reply::Node(node)) => *node,
+        Ok(Reply::InodeInfo(info)) => *info,
         other => panic!("expected a node, got {other:?}"),
     }
 }
@@ -246,32 +246,32 @@ impl Rig {
         self.answer(ticket).or_else(|| self.wait(ticket, 2 * TICK)).expect("the call does not wait")
     }
 
-    fn node(&mut self, client: ClientId, operation: Operation) -> Node {
-        node(self.call(client, operation))
+    fn info(&mut self, client: ClientId, operation: Operation) -> InodeInfo {
+        info(self.call(client, operation))
     }
 
     fn lookup(&mut self, parent: InodeId, name: &str) -> Result<InodeId, Error> {
         let response = self.call(A, Operation::Lookup { parent, name: name.into(), want: Want::Name });
-        response.map(|reply| node(Ok(reply)).inode)
+        response.map(|reply| info(Ok(reply)).inode)
     }
 
     fn make(&mut self, parent: InodeId, name: &str, kind: Kind) -> InodeId {
-        self.node(A, create(parent, name, new_inode(kind))).inode
+        self.info(A, create(parent, name, new_inode(kind))).inode
     }
 
-    fn make_owned(&mut self, client: ClientId, name: &str) -> Node {
-        self.node(client, create(ROOT, name, NewInode { own: true, ..new_inode(Kind::File) }))
+    fn make_owned(&mut self, client: ClientId, name: &str) -> InodeInfo {
+        self.info(client, create(ROOT, name, NewInode { own: true, ..new_inode(Kind::File) }))
     }
 
     /// A file of this size, that nobody has a mode on.
     fn make_written(&mut self, name: &str, size: u64) -> InodeId {
-        let node = self.make_owned(A, name);
-        self.call(A, commit(&node, size, Tenure::Release)).unwrap();
-        node.inode
+        let info = self.make_owned(A, name);
+        self.call(A, commit(&info, size, AfterCommit::Release)).unwrap();
+        info.inode
     }
 
     fn stat(&mut self, inode: InodeId) -> Attributes {
-        self.node(C, acquire(inode, Want::Status)).attributes
+        self.info(C, acquire(inode, Want::Status)).attributes
     }
 
     fn release(&mut self, client: ClientId, release: Release) {

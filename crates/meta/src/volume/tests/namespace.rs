@@ -104,7 +104,7 @@ fn exchanging_a_directory_with_a_file_moves_its_link_and_its_parent() {
 fn renaming_one_link_onto_another_of_the_same_file_does_nothing() {
     let mut rig = Rig::new();
     let inode = rig.make(ROOT, "one", Kind::File);
-    rig.node(A, Operation::Link { inode, parent: ROOT, name: "two".into() });
+    rig.info(A, Operation::Link { inode, parent: ROOT, name: "two".into() });
     rig.call(A, rename((ROOT, "one"), (ROOT, "two"), RenameMode::Replace)).unwrap();
     assert_eq!((rig.lookup(ROOT, "one"), rig.stat(inode).links), (Ok(inode), 2));
 }
@@ -134,9 +134,9 @@ fn a_listing_meets_each_lasting_name_once_whatever_changes_around_it() {
 fn a_set_group_id_directory_passes_on_its_group_and_its_bit() {
     let mut rig = Rig::new();
     let shared = NewInode { permissions: 0o2775, gid: 77, ..new_inode(Kind::Directory) };
-    let shared = rig.node(A, create(ROOT, "shared", shared)).inode;
+    let shared = rig.info(A, create(ROOT, "shared", shared)).inode;
     for (kind, permissions) in [(Kind::File, 0o644), (Kind::Directory, 0o2644)] {
-        let attributes = rig.node(A, create(shared, &format!("{kind:?}"), new_inode(kind))).attributes;
+        let attributes = rig.info(A, create(shared, &format!("{kind:?}"), new_inode(kind))).attributes;
         assert_eq!((attributes.uid, attributes.gid, attributes.permissions), (5, 77, permissions));
     }
 }
@@ -198,7 +198,7 @@ fn a_graft_leads_to_its_volume_and_stays_put() {
 
 #[test]
 fn a_full_volume_refuses_creates_until_something_is_deleted() {
-    let mut rig = Rig::with(Settings { inodes_max: 2, ..Settings::default() });
+    let mut rig = Rig::with(Settings { max_inodes: 2, ..Settings::default() });
     rig.make(ROOT, "one", Kind::File);
     assert_eq!(rig.call(A, create(ROOT, "two", new_inode(Kind::File))), Err(Error::VolumeFull));
     rig.call(A, unlink("one")).unwrap();
@@ -212,11 +212,11 @@ fn a_survey_names_the_files_on_a_chain() {
     let inode = rig.make_written("long", 3 * CHUNK);
     rig.make_written("short", 2 * CHUNK);
     let directory = rig.make(ROOT, "directory", Kind::Directory);
-    rig.node(A, Operation::Link { inode, parent: directory, name: "link".into() });
+    rig.info(A, Operation::Link { inode, parent: directory, name: "link".into() });
     let paths = vec!["/long".into(), "/directory/link".into()];
     assert_eq!(
-        rig.ask(Request::Survey { chains: vec![ChainId(2)], after: None }),
-        Ok(Reply::Survey { paths, next: None })
+        rig.ask(Request::FilesOnChains { chains: vec![ChainId(2)], after: None }),
+        Ok(Reply::FilesOnChains { paths, next: None })
     );
 }
 
@@ -225,7 +225,7 @@ fn emptying_a_directory_recalls_names_ahead_and_gives_its_lease_back() {
     let mut rig = Rig::new();
     let names = ["a", "b", "c", "d"];
     for name in names {
-        rig.node(B, create(ROOT, name, new_inode(Kind::File)));
+        rig.info(B, create(ROOT, name, new_inode(Kind::File)));
     }
     rig.call(A, unlink("c")).unwrap();
     let names_recalled = |rig: &mut Rig| {
@@ -238,9 +238,9 @@ fn emptying_a_directory_recalls_names_ahead_and_gives_its_lease_back() {
     rig.peer(B).manner = Manner::Manual;
     let (name, by) = ("b".into(), Requester::ROOT);
     let parent =
-        rig.node(A, Operation::Remove { parent: ROOT, name, directory: false, renew_parent: true, by });
+        rig.info(A, Operation::Remove { parent: ROOT, name, directory: false, renew_parent: true, by });
     assert_eq!(
         (parent.inode, mode(&parent), parent.attributes.modified),
-        (ROOT, Mode::Cached, rig.stat(ROOT).modified)
+        (ROOT, LeaseMode::Cached, rig.stat(ROOT).modified)
     );
 }

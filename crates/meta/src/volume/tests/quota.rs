@@ -6,14 +6,19 @@ use crate::volume::sessions::ration;
 const MIB: u64 = 1 << 20;
 
 impl Rig {
-    fn limit(&mut self, limit: Limit) {
+    fn limit(&mut self, limit: QuotaLimit) {
         self.ask(Request::SetQuota(vec![limit])).unwrap();
     }
 
-    fn allow(&mut self, client: ClientId, node: &Node, allocated_bytes: u64) -> Result<u64, Error> {
-        let (inode, epoch) = (node.inode, mode(node).epoch().unwrap());
-        match self.call(client, Operation::Allow { inode, epoch, allocated_bytes })? {
-            Reply::Allowance(allowance) => Ok(allowance),
+    fn request_quota(
+        &mut self,
+        client: ClientId,
+        info: &InodeInfo,
+        allocated_bytes: u64,
+    ) -> Result<u64, Error> {
+        let (inode, epoch) = (info.inode, mode(info).epoch().unwrap());
+        match self.call(client, Operation::RequestQuota { inode, epoch, allocated_bytes })? {
+            Reply::QuotaGrant(quota_grant) => Ok(quota_grant),
             other => panic!("{other:?}"),
         }
     }
@@ -26,19 +31,19 @@ fn set_xattr(inode: InodeId, name: String, bytes: usize) -> Operation {
 #[test]
 fn owners_are_never_promised_more_than_the_quota_together() {
     let mut rig = Rig::new();
-    rig.limit(Limit::Bytes(Some(100 * MIB)));
+    rig.limit(QuotaLimit::Bytes(Some(100 * MIB)));
     let (one, other) = (rig.make_owned(A, "one"), rig.make_owned(B, "other"));
-    let first = rig.allow(A, &one, 60 * MIB).unwrap();
-    assert_eq!(rig.allow(B, &other, 41 * MIB), Err(Error::ByteQuota));
-    let second = rig.allow(B, &other, 30 * MIB).unwrap();
+    let first = rig.request_quota(A, &one, 60 * MIB).unwrap();
+    assert_eq!(rig.request_quota(B, &other, 41 * MIB), Err(Error::ByteQuota));
+    let second = rig.request_quota(B, &other, 30 * MIB).unwrap();
     assert!(first >= 60 * MIB && second >= 30 * MIB && first + second <= 100 * MIB);
 
     // What was promised and not used comes back with the file.
-    rig.call(A, commit(&one, 10 * MIB, Tenure::Cache)).unwrap();
-    assert_eq!(rig.allow(B, &other, 90 * MIB), Ok(90 * MIB));
-    assert_eq!(rig.allow(B, &other, 90 * MIB + 1), Err(Error::ByteQuota));
-    rig.call(B, commit(&other, 50 * MIB, Tenure::Keep)).unwrap();
-    assert_eq!(rig.allow(B, &other, 90 * MIB + 1), Err(Error::ByteQuota));
+    rig.call(A, commit(&one, 10 * MIB, AfterCommit::Cache)).unwrap();
+    assert_eq!(rig.request_quota(B, &other, 90 * MIB), Ok(90 * MIB));
+    assert_eq!(rig.request_quota(B, &other, 90 * MIB + 1), Err(Error::ByteQuota));
+    rig.call(B, commit(&other, 50 * MIB, AfterCommit::Keep)).unwrap();
+    assert_eq!(rig.request_quota(B, &other, 90 * MIB + 1), Err(Error::ByteQuota));
     assert_eq!(rig.volume.usage().bytes, 60 * MIB);
 }
 
@@ -46,19 +51,19 @@ fn owners_are_never_promised_more_than_the_quota_together() {
 fn writes_from_before_a_quota_are_kept_and_their_owner_then_learns_of_it() {
     let mut rig = Rig::new();
     let file = rig.make_owned(A, "file");
-    assert_eq!(file.allowance, UNLIMITED);
-    rig.limit(Limit::Bytes(Some(MIB)));
-    assert_eq!(rig.call(A, commit(&file, 9 * MIB, Tenure::Keep)), Ok(Reply::Allowance(9 * MIB)));
-    assert_eq!(rig.allow(A, &file, 9 * MIB + 1), Err(Error::ByteQuota));
-    rig.limit(Limit::Bytes(None));
-    assert_eq!(rig.allow(A, &file, 9 * MIB + 1), Ok(UNLIMITED));
+    assert_eq!(file.quota_grant, UNLIMITED);
+    rig.limit(QuotaLimit::Bytes(Some(MIB)));
+    assert_eq!(rig.call(A, commit(&file, 9 * MIB, AfterCommit::Keep)), Ok(Reply::QuotaGrant(9 * MIB)));
+    assert_eq!(rig.request_quota(A, &file, 9 * MIB + 1), Err(Error::ByteQuota));
+    rig.limit(QuotaLimit::Bytes(None));
+    assert_eq!(rig.request_quota(A, &file, 9 * MIB + 1), Ok(UNLIMITED));
 }
 
 #[test]
 fn appends_and_growth_obey_the_quota_but_holes_and_shrinking_are_free() {
     let mut rig = Rig::new();
     let (partial, whole) = (rig.make_written("partial", 100), rig.make_written("whole", CHUNK));
-    rig.limit(Limit::Bytes(Some(CHUNK + 105)));
+    rig.limit(QuotaLimit::Bytes(Some(CHUNK + 105)));
     let append = |bytes: usize| Operation::Append { inode: partial, bytes: vec![1; bytes].into() };
     assert_eq!(rig.call(B, append(6)), Err(Error::ByteQuota));
     assert_eq!(rig.call(B, truncate(partial, 106)), Err(Error::ByteQuota));
@@ -72,7 +77,7 @@ fn appends_and_growth_obey_the_quota_but_holes_and_shrinking_are_free() {
 #[test]
 fn a_create_just_after_an_unlink_waits_for_its_room_and_a_quota_outlives_leaders() {
     let mut rig = Rig::new();
-    rig.limit(Limit::Files(Some(2)));
+    rig.limit(QuotaLimit::Files(Some(2)));
     rig.make(ROOT, "one", Kind::File);
     assert_eq!(rig.call(A, create(ROOT, "two", new_inode(Kind::Directory))), Err(Error::FileQuota));
     rig.call(A, unlink("one")).unwrap();
@@ -109,7 +114,7 @@ fn a_volume_that_fills_with_attributes_warns_then_refuses_and_its_log_stays_with
 fn a_store_that_is_full_holds_creates_back_for_a_compaction_then_refuses_them_and_still_deletes() {
     let mut rig = Rig::new();
     rig.make(ROOT, "old", Kind::File);
-    let full = rig.volume.usage().store_bytes_max;
+    let full = rig.volume.usage().max_store_bytes;
     for (name, after, outcome) in [("kept", 0, Ok(())), ("refused", full, Err(Error::VolumeFull))] {
         rig.volume.note_store_bytes(full);
         let ticket = rig.send(A, create(ROOT, name, new_inode(Kind::File)));

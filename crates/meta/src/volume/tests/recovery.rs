@@ -1,5 +1,5 @@
 use super::*;
-use crate::volume::sessions::LAPSE_AFTER;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 #[test]
 fn nothing_is_said_of_a_change_until_it_is_durable() {
@@ -27,7 +27,7 @@ fn nothing_is_said_of_a_change_until_it_is_durable() {
 fn a_retry_takes_effect_once_through_a_new_leader() {
     let mut rig = Rig::new();
     let make = create(ROOT, "file", new_inode(Kind::File));
-    let inode = rig.node(A, make.clone()).inode;
+    let inode = rig.info(A, make.clone()).inode;
     let sequence = rig.peer(A).sequence;
     let away = Operation::Rename {
         parent: ROOT,
@@ -41,7 +41,7 @@ fn a_retry_takes_effect_once_through_a_new_leader() {
     rig.fail_over();
     rig.rejoin(A, vec![]);
     let retry = rig.post_call(A, sequence, vec![], make);
-    let retried = node(rig.answer(retry).unwrap());
+    let retried = info(rig.answer(retry).unwrap());
     assert_eq!(
         (retried.inode, retried.names, rig.lookup(ROOT, "file")),
         (inode, false, Err(Error::NotFound))
@@ -62,12 +62,12 @@ fn a_delayed_copy_of_a_failed_call_fails_too() {
 fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    rig.node(B, acquire(inode, Want::Read));
+    rig.info(B, acquire(inode, Want::Read));
     rig.fail_over();
     [A, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     assert_eq!(
-        mode(&rig.node(C, acquire(inode, Want::Read))),
-        Mode::Cached,
+        mode(&rig.info(C, acquire(inode, Want::Read))),
+        LeaseMode::Cached,
         "reading conflicts with nothing unknown"
     );
     let cut = rig.send(A, truncate(inode, 0));
@@ -75,30 +75,30 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
     assert!(
         !rig.rejoin(
             B,
-            vec![Claim { inode, serial: Serial(0), names: true, mode: Mode::Cached, locked: false }]
+            vec![Claim { inode, serial: Serial(0), names: true, mode: LeaseMode::Cached, locked: false }]
         )
-        .lapsed
+        .expired
     );
     assert!(rig.answer(cut).is_some());
     assert_eq!(rig.notices(B).len(), 1);
 }
 
 #[test]
-fn a_new_leader_does_not_wait_for_a_session_that_had_lapsed() {
+fn a_new_leader_does_not_wait_for_a_session_that_had_expired() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
     rig.peer(C).manner = Manner::Silent;
-    rig.pass(LAPSE_AFTER + TICK);
+    rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.fail_over();
     [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     rig.call(A, truncate(inode, 0)).unwrap();
 }
 
 #[test]
-fn a_lapse_is_repeated_until_the_client_has_heard_of_it() {
+fn an_expiry_is_repeated_until_the_client_has_heard_of_it() {
     let mut rig = Rig::new();
     rig.peer(C).manner = Manner::Silent;
-    rig.pass(LAPSE_AFTER + TICK);
+    rig.pass(LEASE_EXPIRES_AFTER + TICK);
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
     rig.ask(Request::Join(Join {
         client: C,
@@ -109,7 +109,7 @@ fn a_lapse_is_repeated_until_the_client_has_heard_of_it() {
     }))
     .unwrap();
     rig.fail_over();
-    assert!(rig.rejoin(C, vec![]).lapsed);
+    assert!(rig.rejoin(C, vec![]).expired);
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
     assert!(
         rig.rejoin(
             B,
-            vec![Claim { inode, serial: Serial(0), names: false, mode: Mode::Cached, locked: false }]
+            vec![Claim { inode, serial: Serial(0), names: false, mode: LeaseMode::Cached, locked: false }]
         )
         .lost
         .is_empty()
@@ -175,7 +175,7 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
             modified: None,
             bound: bound.clone(),
             discarded: vec![],
-            then: Tenure::Keep,
+            then: AfterCommit::Keep,
         }),
     );
     let batches = rig.volume.seal();
@@ -196,15 +196,15 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
 fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    let old = rig.node(A, acquire(inode, Want::Read)).serial;
-    let owned = rig.node(A, acquire(inode, Want::Write));
+    let old = rig.info(A, acquire(inode, Want::Read)).serial;
+    let owned = rig.info(A, acquire(inode, Want::Write));
     rig.fail_over();
     rig.rejoin(
         A,
         vec![Claim { inode, serial: owned.serial, names: true, mode: mode(&owned), locked: false }],
     );
     rig.release(A, Release { inode, serial: old, names: true, mode: true, forget: true, abandon: false });
-    rig.call(A, commit(&owned, 20, Tenure::Keep)).unwrap();
+    rig.call(A, commit(&owned, 20, AfterCommit::Keep)).unwrap();
 }
 
 #[test]
@@ -222,15 +222,15 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
     rig.peer(C).manner = Manner::Silent;
-    rig.pass(LAPSE_AFTER + TICK);
+    rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.rejoin(C, vec![]);
     rig.store_is_up = false;
-    let serial = rig.node(C, acquire(inode, Want::Read)).serial;
+    let serial = rig.info(C, acquire(inode, Want::Read)).serial;
     rig.fail_over();
 
     [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
-    let claims = vec![Claim { inode, serial, names: true, mode: Mode::Cached, locked: false }];
+    let claims = vec![Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false }];
     rig.post(Request::Join(Join { client: C, floor: Some(floor), claims, appends: Vec::new(), last: true }));
     let cut = rig.send(A, truncate(inode, 0));
     assert_eq!(rig.wait(cut, Duration::from_secs(1)), None);
@@ -243,9 +243,9 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
 fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
-    let serial = rig.node(A, acquire(inode, Want::Read)).serial;
-    rig.node(A, acquire(inode, Want::Write));
+    let serial = rig.info(A, acquire(inode, Want::Read)).serial;
+    rig.info(A, acquire(inode, Want::Write));
     rig.fail_over();
-    rig.rejoin(A, vec![Claim { inode, serial, names: true, mode: Mode::Cached, locked: false }]);
+    rig.rejoin(A, vec![Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false }]);
     assert!(matches!(rig.notices(A)[..], [Notice::Recall(Recall { mode: true, .. })]));
 }

@@ -1,6 +1,6 @@
 //! Measures a large volume, without a network or a store. To run it:
 //!
-//! `FILES=10000000 cargo test --release -p catena-meta scale -- --ignored --nocapture`
+//! `FILES=10000000 batch_data test --release -p catena-meta scale -- --ignored --nocapture`
 
 use std::time::Instant;
 
@@ -24,13 +24,14 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
         rig.post(call(2 * number, create(ROOT, &format!("shard-{number:010}.tar"), new.clone())))
     });
     for (number, ticket) in numbers.zip(creates.collect::<Vec<_>>()) {
-        let Node { inode, serial, .. } = *match rig.replies.remove(&ticket).or_else(|| rig.answer(ticket)) {
-            Some(Ok(Reply::Node(node))) => {
-                rig.post(call(2 * number + 1, commit(&node, 100_000, Tenure::Cache)));
-                node
-            }
-            other => panic!("{other:?}"),
-        };
+        let InodeInfo { inode, serial, .. } =
+            *match rig.replies.remove(&ticket).or_else(|| rig.answer(ticket)) {
+                Some(Ok(Reply::InodeInfo(info))) => {
+                    rig.post(call(2 * number + 1, commit(&info, 100_000, AfterCommit::Cache)));
+                    info
+                }
+                other => panic!("{other:?}"),
+            };
         rig.release(A, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });
     }
     rig.settle();
@@ -41,7 +42,7 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
 #[ignore = "a measurement"]
 fn a_large_volume() {
     let files: u64 = std::env::var("FILES").map_or(1_000_000, |text| text.parse().unwrap());
-    let mut rig = Rig::with(Settings { inodes_max: u64::MAX, ..Settings::default() });
+    let mut rig = Rig::with(Settings { max_inodes: u64::MAX, ..Settings::default() });
     let began = Instant::now();
     (0..files)
         .step_by(FILES_PER_GROUP as usize)
@@ -64,7 +65,7 @@ fn a_large_volume() {
         let name = format!("shard-{:010}.tar", number * 7_919_113 % files).into();
         let ticket = rig.send(B, Operation::Lookup { parent: ROOT, name, want: Want::Read });
         let Some(Output::Reply(answered, response)) = rig.volume.take_outputs().pop() else { panic!() };
-        assert!(answered == ticket && mode(&node(response)) == Mode::Cached);
+        assert!(answered == ticket && mode(&info(response)) == LeaseMode::Cached);
     }
     println!("{:.0} shuffled opens a second", 1e6 / began.elapsed().as_secs_f64());
 }

@@ -2,7 +2,7 @@ use catena_types::{ChunkId, Epoch, Place};
 
 use super::*;
 use crate::volume::Work;
-use crate::volume::sessions::LAPSE_AFTER;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 fn append(inode: InodeId, length: usize) -> Operation {
     Operation::Append { inode, bytes: vec![1; length].into() }
@@ -11,8 +11,8 @@ fn append(inode: InodeId, length: usize) -> Operation {
 /// A file of one whole chunk, which A and B both write.
 fn shared_file(rig: &mut Rig) -> (InodeId, Epoch) {
     let inode = rig.make_written("file", CHUNK);
-    let modes = [A, B, A, B].map(|client| mode(&rig.node(client, acquire(inode, Want::Write))));
-    let [.., Mode::SharedWrite(epoch), Mode::SharedWrite(_)] = modes else { panic!("{modes:?}") };
+    let modes = [A, B, A, B].map(|client| mode(&rig.info(client, acquire(inode, Want::Write))));
+    let [.., LeaseMode::SharedWrite(epoch), LeaseMode::SharedWrite(_)] = modes else { panic!("{modes:?}") };
     (inode, epoch)
 }
 
@@ -27,20 +27,20 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_litter_is_garbage() {
     let mut rig = Rig::new();
     let owned = rig.make_owned(A, "file");
     let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
-    rig.call(A, commit(&owned, CHUNK + 5, Tenure::Keep)).unwrap();
+    rig.call(A, commit(&owned, CHUNK + 5, AfterCommit::Keep)).unwrap();
     let chunk = |index| ChunkId { inode, generation: epoch.0, index };
     assert!(!rig.volume.is_garbage(ChainId(2), chunk(2)), "it may yet be committed");
 
     rig.peer(A).manner = Manner::Silent;
     let read = rig.send(B, acquire(inode, Want::Read));
     assert!(rig.wait(read, SESSION_LEASE).is_none() && rig.jobs.is_empty());
-    assert_eq!(rig.wait(read, LAPSE_AFTER - SESSION_LEASE), None);
+    assert_eq!(rig.wait(read, LEASE_EXPIRES_AFTER - SESSION_LEASE), None);
     assert_eq!(repair(&mut rig), (vec![ChainId(0), ChainId(1)], Some((1, 5))));
     assert!(rig.jobs[0].epoch > epoch);
     rig.finish(Ok(Layout::default()));
-    assert_eq!(mode(&node(rig.answer(read).unwrap())), Mode::Cached);
+    assert_eq!(mode(&info(rig.answer(read).unwrap())), LeaseMode::Cached);
 
-    assert_eq!(rig.volume.take_littered(), [inode].into());
+    assert_eq!(rig.volume.take_files_to_sweep(), [inode].into());
     assert!(rig.volume.is_garbage(ChainId(2), chunk(2)) && !rig.volume.is_garbage(ChainId(1), chunk(1)));
     assert!(!rig.volume.is_garbage(ChainId(1), ChunkId::fence_of(inode)));
     assert_eq!(
@@ -51,7 +51,7 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_litter_is_garbage() {
         .lost,
         [inode]
     );
-    assert_eq!(rig.call(A, commit(&owned, 3 * CHUNK, Tenure::Keep)), Err(Error::Revoked));
+    assert_eq!(rig.call(A, commit(&owned, 3 * CHUNK, AfterCommit::Keep)), Err(Error::Revoked));
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn truncation_is_one_commit_and_the_tail_is_cleared_before_the_file_grows() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 3 * CHUNK);
     rig.call(A, truncate(inode, CHUNK + 7)).unwrap();
-    assert_eq!(mode(&rig.node(B, acquire(inode, Want::Read))), Mode::Cached);
+    assert_eq!(mode(&rig.info(B, acquire(inode, Want::Read))), LeaseMode::Cached);
     assert!(rig.jobs.is_empty() && rig.garbage() == [2]);
 
     rig.fail_over();
@@ -69,18 +69,26 @@ fn truncation_is_one_commit_and_the_tail_is_cleared_before_the_file_grows() {
     rig.finish(Err(JobError::Stalled));
     assert_eq!(rig.answer(grow), None);
     rig.finish(Ok(Layout::default()));
-    assert_eq!(node(rig.answer(grow).unwrap()).attributes.size, 2 * CHUNK);
+    assert_eq!(info(rig.answer(grow).unwrap()).attributes.size, 2 * CHUNK);
 }
 
 #[test]
 fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 3 * CHUNK);
-    let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
+    let epoch = mode(&rig.info(A, acquire(inode, Want::Write))).epoch().unwrap();
     let bound = [Run::single(1, Place { generation: epoch.0, chain: ChainId(8) })].into_iter().collect();
     let discarded = vec![(1, ChainId(7)), (1, ChainId(8))];
-    let commit =
-        Commit { inode, epoch, size: 0, gaps_end: 0, modified: None, bound, discarded, then: Tenure::Cache };
+    let commit = Commit {
+        inode,
+        epoch,
+        size: 0,
+        gaps_end: 0,
+        modified: None,
+        bound,
+        discarded,
+        then: AfterCommit::Cache,
+    };
     rig.call(A, Operation::Commit(commit)).unwrap();
 
     let first = rig.volume.garbage(Default::default(), 1);
@@ -135,7 +143,7 @@ fn an_append_that_finds_no_space_leaves_no_debris() {
     rig.settle();
     rig.finish(Err(JobError::NoSpace));
     assert_eq!(rig.answer(ticket), Some(Err(Error::NoSpace)));
-    assert_eq!(rig.node(B, acquire(inode, Want::Read)).attributes.size, 10);
+    assert_eq!(rig.info(B, acquire(inode, Want::Read)).attributes.size, 10);
     rig.send(A, truncate(inode, 20));
     assert_eq!(repair(&mut rig).1, Some((0, 10)));
 }
@@ -171,7 +179,7 @@ fn a_writer_that_dies_between_patch_and_size_is_fenced_and_cleared() {
     rig.finish(Ok(striped(1..2, epoch.0)));
     rig.peer(A).manner = Manner::Silent;
     let appending = rig.send(C, append(inode, 1));
-    assert_eq!(rig.wait(appending, LAPSE_AFTER), None);
+    assert_eq!(rig.wait(appending, LEASE_EXPIRES_AFTER), None);
     assert_eq!(repair(&mut rig), (vec![ChainId(0)], None));
     rig.finish(Ok(Layout::default()));
     assert_eq!(rig.garbage(), [1]);
@@ -182,8 +190,8 @@ fn a_writer_that_dies_between_patch_and_size_is_fenced_and_cleared() {
 fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
-    let epoch = mode(&rig.node(A, acquire(inode, Want::Write))).epoch().unwrap();
-    let (bound, then) = (striped(1..2, epoch.0), Tenure::Release);
+    let epoch = mode(&rig.info(A, acquire(inode, Want::Write))).epoch().unwrap();
+    let (bound, then) = (striped(1..2, epoch.0), AfterCommit::Release);
     rig.call(
         A,
         Operation::Commit(Commit {
@@ -215,7 +223,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
         operation,
     }));
     repair(&mut rig);
-    let (_, layout) = rig.node(B, acquire(inode, Want::Read)).grant.unwrap();
+    let (_, layout) = rig.info(B, acquire(inode, Want::Read)).grant.unwrap();
     rig.finish(Ok(Layout::default()));
     assert_eq!(layout, rig.volume.tree.inodes[&inode].layout);
 }
@@ -231,7 +239,7 @@ fn a_fenced_writer_that_retries_its_reservation_learns_of_no_new_chunks() {
     rig.finish(Ok(striped(1..2, epoch.0)));
     rig.peer(A).manner = Manner::Silent;
     rig.send(B, truncate(inode, 0));
-    rig.pass(LAPSE_AFTER + TICK);
+    rig.pass(LEASE_EXPIRES_AFTER + TICK);
     rig.rejoin(A, vec![]);
     let retry = rig.post_call(A, sequence, vec![], reserve);
     assert_eq!(rig.answer(retry), Some(Err(Error::Recalled)));
@@ -242,7 +250,7 @@ fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
     let mut rig = Rig::new();
     let (inode, epoch) = shared_file(&mut rig);
     rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 9 });
-    // The writers leave while a chunk is being made for them, so only that job keeps the period going.
+    // The writers leave while a chunk is being made for them, so only that job keeps the write epoch going.
     for client in [A, B, C] {
         let serial = Serial(u64::MAX);
         rig.release(client, Release { inode, serial, names: true, mode: true, forget: true, abandon: false });

@@ -89,7 +89,7 @@ impl Chains {
         for (inode, proposal) in &tree.proposals {
             let file = &tree.inodes[inode];
             assert!(
-                file.layout.is_empty() && tree.periods[inode].epoch == proposal.epoch,
+                file.layout.is_empty() && tree.write_epochs[inode].epoch == proposal.epoch,
                 "{inode} went on undecided"
             );
         }
@@ -98,13 +98,13 @@ impl Chains {
                 let chunk =
                     self.chunks.get(&(place.chain, place.chunk(inode, index))).expect("a bound chunk exists");
                 let debris = chunk.range(file.record.size..).next().is_some();
-                assert!(!debris || tree.periods.contains_key(&inode), "{inode} has bytes past its end");
+                assert!(!debris || tree.write_epochs.contains_key(&inode), "{inode} has bytes past its end");
             }
         }
     }
 
     /// Whether a chunk is left that no layout names, and no writer could still have named.
-    pub fn has_litter(&self, tree: &Tree) -> bool {
+    pub fn has_unreferenced_chunks(&self, tree: &Tree) -> bool {
         self.chunks.keys().any(|&(chain, ChunkId { inode, generation, index })| {
             let place = tree.inodes.get(&inode).and_then(|file| file.layout.place(index));
             let proposed = tree.proposals.get(&inode).map(Proposal::place);

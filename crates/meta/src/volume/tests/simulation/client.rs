@@ -25,12 +25,12 @@ struct Known {
     seen: Serial,
     held: bool,
     names: Option<(Attributes, BTreeSet<Name>)>,
-    mode: Mode,
+    mode: LeaseMode,
     size: u64,
     layout: Layout,
     /// What the first look under a `Cached` lease found.
     cached: Option<Contents>,
-    given_up: Mode,
+    given_up: LeaseMode,
     recalled: bool,
 }
 
@@ -39,7 +39,7 @@ struct Known {
 struct Writing {
     inode: InodeId,
     bytes: Range<u64>,
-    mode: Mode,
+    mode: LeaseMode,
     created: Option<Place>,
     extends: bool,
     /// While a proposal and its chunk are both on their way: whether the first to be answered succeeded.
@@ -55,7 +55,7 @@ struct Appended {
     during: Range<u64>,
     offset: Option<u64>,
     /// Its client has reported that it may be lost.
-    is_doubted: bool,
+    is_suspected: bool,
 }
 
 #[derive(Debug)]
@@ -85,14 +85,14 @@ pub struct Client {
     /// Every append to the log that was acknowledged.
     appended: Vec<Appended>,
     /// Appends that have their places, by file and serial. A direct one has its label for its bytes.
-    kept: BTreeMap<(InodeId, Serial), Unwritten>,
+    kept: BTreeMap<(InodeId, Serial), PendingAppend>,
     /// When each call in flight was first sent.
     began: BTreeMap<u64, u64>,
     /// When each question about the log's size was asked, and its answer.
     looks: Vec<(u64, u64)>,
     /// The number of the world's current step.
     pub step: u64,
-    was_lapsed: bool,
+    was_expired: bool,
     pub outbox: Vec<Event>,
 }
 
@@ -124,7 +124,7 @@ impl Client {
             began: BTreeMap::new(),
             looks: Vec::new(),
             step: 0,
-            was_lapsed: false,
+            was_expired: false,
             outbox: Vec::new(),
         }
     }
@@ -284,18 +284,18 @@ impl Client {
             proposing: None,
         };
         let bound = known.layout.place(bytes.start / CHUNK).is_some();
-        if let Mode::SharedWrite(epoch) = writing.mode
+        if let LeaseMode::SharedWrite(epoch) = writing.mode
             && self.write_leased(&writing, epoch, !bound)
         {
             return;
         }
         let known = &self.known[&inode];
         match known.mode {
-            Mode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
+            LeaseMode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
                 self.writing = Some(writing);
                 self.call(vec![], Operation::Reserve { inode, epoch, bytes });
             }
-            Mode::SharedWrite(_) | Mode::Owned(_) => {
+            LeaseMode::SharedWrite(_) | LeaseMode::Owned(_) => {
                 self.patch(writing, known.layout.place(bytes.start / CHUNK))
             }
             _ if bytes.start >= 2 * CHUNK => self.call(vec![], acquire(inode, Want::WriteSlice)),
@@ -310,7 +310,7 @@ impl Client {
         writing.created = bound.is_none().then_some(place);
         let is_small = self.known[&writing.inode].layout.is_empty() && writing.bytes.end < CHUNK;
         let size = self.known[&writing.inode].size.max(writing.bytes.end);
-        if matches!(writing.mode, Mode::Owned(_)) && is_small && size < CHUNK && self.random.random() {
+        if matches!(writing.mode, LeaseMode::Owned(_)) && is_small && size < CHUNK && self.random.random() {
             writing.proposing = Some(None);
             let proposal = Proposal { epoch, chain: place.chain, size, modified: Timestamp::default() };
             self.call(vec![], Operation::Propose { inode: writing.inode, proposal });
@@ -344,8 +344,8 @@ impl Client {
             _ if !landed => self.end_write(true),
             // As if a later write had failed.
             _ if is_closed && self.random.random() => self.end_write(true),
-            Mode::Owned(epoch) => {
-                let then = [Tenure::Keep, Tenure::Keep, Tenure::Cache, Tenure::Release]
+            LeaseMode::Owned(epoch) => {
+                let then = [AfterCommit::Keep, AfterCommit::Keep, AfterCommit::Cache, AfterCommit::Release]
                     [self.random.random_range(0..4)];
                 let bound: Layout =
                     created.map(|place| Run::single(bytes.start / CHUNK, place)).into_iter().collect();
@@ -354,9 +354,9 @@ impl Client {
                     known.layout.overlay(&bound);
                     known.size = known.size.max(bytes.end);
                 }
-                if then != Tenure::Keep {
+                if then != AfterCommit::Keep {
                     known.given_up = mode;
-                    known.mode = if known.mode == mode { Mode::None } else { known.mode };
+                    known.mode = if known.mode == mode { LeaseMode::None } else { known.mode };
                 }
                 let commit = Commit {
                     inode,
@@ -390,9 +390,9 @@ impl Client {
             return self.publish(inode, 0..u64::MAX);
         }
         let known = self.known.get_mut(&inode).unwrap();
-        if let Mode::Owned(epoch) = known.mode {
+        if let LeaseMode::Owned(epoch) = known.mode {
             known.given_up = std::mem::take(&mut known.mode);
-            let (bound, then) = (Layout::default(), Tenure::Release);
+            let (bound, then) = (Layout::default(), AfterCommit::Release);
             return self.call(
                 vec![],
                 Operation::Commit(Commit {
@@ -415,7 +415,7 @@ impl Client {
         known.names.take_if(|_| names);
         known.held &= !forget;
         if mode {
-            (known.mode, known.cached, known.recalled) = (Mode::None, None, false);
+            (known.mode, known.cached, known.recalled) = (LeaseMode::None, None, false);
             self.ranges.lose(inode);
         }
         let release = Release { inode, serial: known.seen, names, mode, forget, abandon };
@@ -459,9 +459,9 @@ impl Client {
                 locked: false,
             })
         };
-        let listed = |kept: &Unwritten| {
+        let listed = |kept: &PendingAppend| {
             let bytes = if kept.direct_length.is_some() { Bytes::new() } else { kept.bytes.clone() };
-            Unwritten { bytes, ..kept.clone() }
+            PendingAppend { bytes, ..kept.clone() }
         };
         let request = match self.joined {
             Some(joined) => Request::Poll(Poll { client: self.id, joined, received: self.received }),
@@ -519,14 +519,14 @@ impl Client {
         self.valid_until = sent + SESSION_LEASE;
         match reply {
             Reply::Notices { notices, .. } => notices.into_iter().for_each(|notice| self.notice(notice)),
-            Reply::Joined(Joined { joined, lapsed, lost, .. }) => {
+            Reply::Joined(Joined { joined, expired, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
-                self.was_lapsed |= lapsed;
+                self.was_expired |= expired;
                 self.root.offer();
                 for (inode, known) in &mut self.known {
-                    known.names.take_if(|_| lapsed || lost.contains(inode));
-                    if lost.contains(inode) || lapsed && known.mode.epoch().is_none() {
-                        (known.mode, known.cached) = (Mode::None, None);
+                    known.names.take_if(|_| expired || lost.contains(inode));
+                    if lost.contains(inode) || expired && known.mode.epoch().is_none() {
+                        (known.mode, known.cached) = (LeaseMode::None, None);
                         self.ranges.lose(*inode);
                     }
                 }
@@ -575,7 +575,7 @@ impl Client {
                 oldest.map(|oldest| forget(inode, oldest..ordered.durable_below));
                 let ((_, bytes, length), serial) = (record.clone().unwrap(), ordered.serial);
                 let direct_length = call.operation.record().is_none().then_some(length);
-                let kept = Unwritten { inode, sequence: call.sequence, serial, bytes, direct_length };
+                let kept = PendingAppend { inode, sequence: call.sequence, serial, bytes, direct_length };
                 self.kept.insert((inode, serial), kept);
             }
             // Later ones may have come since.
@@ -583,18 +583,18 @@ impl Client {
                 _ = forget(inode, oldest..Serial(oldest.0 + 1))
             }
             (&Operation::AwaitAppends { inode, .. }, Err(_)) => {
-                assert!(self.was_lapsed, "only a silent host loses its appends");
-                for (_, Unwritten { bytes, .. }) in forget(inode, Serial(0)..Serial(u64::MAX)) {
+                assert!(self.was_expired, "only a silent host loses its appends");
+                for (_, PendingAppend { bytes, .. }) in forget(inode, Serial(0)..Serial(u64::MAX)) {
                     self.appended
                         .iter_mut()
                         .filter(|it| it.bytes == bytes)
-                        .for_each(|it| it.is_doubted = true);
+                        .for_each(|it| it.is_suspected = true);
                 }
             }
-            (&Operation::Acquire { inode, want: Want::Status | Want::Read }, Ok(Reply::Node(node)))
+            (&Operation::Acquire { inode, want: Want::Status | Want::Read }, Ok(Reply::InodeInfo(info)))
                 if Some(inode) == self.log =>
             {
-                self.looks.push((during.start, node.attributes.size));
+                self.looks.push((during.start, info.attributes.size));
             }
             _ => {}
         }
@@ -602,7 +602,7 @@ impl Client {
             && Some(inode) == self.log
         {
             let offset = if let Reply::Appended { offset } = reply { Some(*offset) } else { None };
-            self.appended.push(Appended { bytes, length, during, offset, is_doubted: false });
+            self.appended.push(Appended { bytes, length, during, offset, is_suspected: false });
         }
     }
 
@@ -654,44 +654,44 @@ impl Client {
                 Operation::Lookup { name, .. }
                 | Operation::Create { name, .. }
                 | Operation::Link { name, .. },
-                Ok(Reply::Node(node)),
+                Ok(Reply::InodeInfo(info)),
             ) => {
-                self.log = self.log.or((name == LOG.as_bytes()).then_some(node.inode));
-                self.adopt(*node, Some(name));
+                self.log = self.log.or((name == LOG.as_bytes()).then_some(info.inode));
+                self.adopt(*info, Some(name));
             }
             (Operation::Create { name, .. }, Ok(Reply::Created(created))) => {
-                self.adopt(created.node, Some(name))
+                self.adopt(created.info, Some(name))
             }
-            (Operation::Walk { name, .. }, Ok(Reply::Found(found))) => {
-                let entries = found.following.into_iter().chain([(name, found.node)]);
-                for (name, node) in entries
+            (Operation::LookupWithPrefetch { name, .. }, Ok(Reply::Found(found))) => {
+                let entries = found.following.into_iter().chain([(name, found.info)]);
+                for (name, info) in entries
                     .filter(|(name, _)| name != LOG.as_bytes() || self.log.is_some())
                     .collect::<Vec<_>>()
                 {
-                    self.adopt(node, Some(name));
+                    self.adopt(info, Some(name));
                 }
             }
-            (_, Ok(Reply::Node(node))) if node.inode != ROOT => self.adopt(*node, None),
+            (_, Ok(Reply::InodeInfo(info))) if info.inode != ROOT => self.adopt(*info, None),
             (_, Ok(_) | Err(Error::NotFound | Error::Exists | Error::Stale | Error::Revoked)) => {}
             (operation, Err(error)) => panic!("{operation:?}: {error}"),
         }
     }
 
-    fn adopt(&mut self, node: Node, name: Option<Name>) {
-        let known = self.known.entry(node.inode).or_default();
-        if node.serial <= known.seen || Some(node.serial) < self.floor {
+    fn adopt(&mut self, info: InodeInfo, name: Option<Name>) {
+        let known = self.known.entry(info.inode).or_default();
+        if info.serial <= known.seen || Some(info.serial) < self.floor {
             return;
         }
-        (known.seen, known.held) = (node.serial, true);
-        if node.names {
+        (known.seen, known.held) = (info.serial, true);
+        if info.names {
             let entries = known.names.take().map(|(_, entries)| entries).unwrap_or_default();
-            known.names = Some((node.attributes, entries.into_iter().chain(name).collect()));
+            known.names = Some((info.attributes, entries.into_iter().chain(name).collect()));
         }
         let ours_is_newer =
-            |mode| matches!(mode, Mode::Owned(_)) && [known.mode, known.given_up].contains(&mode);
-        if let Some((mode, layout)) = node.grant.filter(|(mode, _)| !ours_is_newer(*mode)) {
-            known.cached.take_if(|_| mode != Mode::Cached);
-            (known.mode, known.size, known.layout) = (mode, node.attributes.size, layout);
+            |mode| matches!(mode, LeaseMode::Owned(_)) && [known.mode, known.given_up].contains(&mode);
+        if let Some((mode, layout)) = info.grant.filter(|(mode, _)| !ours_is_newer(*mode)) {
+            known.cached.take_if(|_| mode != LeaseMode::Cached);
+            (known.mode, known.size, known.layout) = (mode, info.attributes.size, layout);
         }
     }
 
@@ -700,8 +700,9 @@ impl Client {
             self.root.check(tree, now);
             self.ranges.check(self.id, tree);
         }
-        let trusted =
-            |known: &Known| now < self.valid_until && (known.names.is_some() || known.mode != Mode::None);
+        let trusted = |known: &Known| {
+            now < self.valid_until && (known.names.is_some() || known.mode != LeaseMode::None)
+        };
         for (&inode, known) in self.known.iter_mut().filter(|(_, known)| trusted(known)) {
             let file = tree.inodes.get(&inode).expect("a leased inode exists");
             if let Some((attributes, entries)) = &known.names {
@@ -717,8 +718,8 @@ impl Client {
             }
             let writers: Vec<_> = tree.writers_of(inode).collect();
             match known.mode {
-                Mode::None => {}
-                Mode::Cached => {
+                LeaseMode::None => {}
+                LeaseMode::Cached => {
                     assert!(known.size == file.record.size && known.layout.places().eq(file.layout.places()));
                     let mut contents = chains.contents(inode, &known.layout);
                     contents.retain(|&offset, _| offset < known.size);
@@ -728,22 +729,25 @@ impl Client {
                         "cached bytes changed"
                     );
                     // Its own step up to ownership recalls nothing, and the grant may be on its way.
-                    let own_step_up = writers == [self.id] && tree.periods[&inode].owned;
+                    let own_step_up = writers == [self.id] && tree.write_epochs[&inode].owned;
                     assert!(
                         writers.is_empty() || own_step_up,
                         "{inode} is cached by {}, and written",
                         self.id
                     );
                 }
-                Mode::Owned(epoch) => assert!(writers == [self.id] && tree.periods[&inode].epoch == epoch),
-                Mode::SharedRead | Mode::SharedWrite(_) => {
+                LeaseMode::Owned(epoch) => {
+                    assert!(writers == [self.id] && tree.write_epochs[&inode].epoch == epoch)
+                }
+                LeaseMode::SharedRead | LeaseMode::SharedWrite(_) => {
                     assert!(
-                        known.size <= file.record.size && (writers.is_empty() || !tree.periods[&inode].owned)
+                        known.size <= file.record.size
+                            && (writers.is_empty() || !tree.write_epochs[&inode].owned)
                     );
                     assert!(
                         known.layout.places().all(|(index, place)| file.layout.place(index) == Some(place))
                     );
-                    assert!(known.mode == Mode::SharedRead || writers.contains(&self.id));
+                    assert!(known.mode == LeaseMode::SharedRead || writers.contains(&self.id));
                 }
             }
         }
@@ -776,5 +780,5 @@ pub fn check_appends(clients: &[Client], tree: &Tree, chains: &Chains) {
         offset += append.length;
     }
     assert!(offset == file.record.size && contents.is_empty(), "the log has debris or part of a record");
-    assert!(missing.values().all(|append| append.is_doubted), "lost in silence: {missing:?}");
+    assert!(missing.values().all(|append| append.is_suspected), "lost in silence: {missing:?}");
 }

@@ -21,9 +21,12 @@ impl Closes {
 
     pub fn answered(&mut self, operation: &Operation, response: &Response, asked: u64) {
         match (operation, response) {
-            (Operation::Acquire { want, .. } | Operation::Lookup { want, .. }, Ok(Reply::Node(node))) => {
+            (
+                Operation::Acquire { want, .. } | Operation::Lookup { want, .. },
+                Ok(Reply::InodeInfo(info)),
+            ) => {
                 let is_exact = matches!(want, Want::Status | Want::Read);
-                self.sizes.extend(is_exact.then_some((node.inode, node.attributes.size, asked)));
+                self.sizes.extend(is_exact.then_some((info.inode, info.attributes.size, asked)));
             }
             (Operation::SetAttributes { inode, changes }, _) if changes.size.is_some() => {
                 self.truncated.push(*inode);

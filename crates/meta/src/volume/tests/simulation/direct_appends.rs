@@ -25,8 +25,8 @@ impl DirectAppend {
     /// Reports on the last placement, if there was one.
     pub fn ask_for_place(&self, ordered_by: u64, random: &mut StdRng) -> Operation {
         let stripe = Vec::from_iter((0..2).map(|_| ChainId(random.random_range(0..4)))).into();
-        let written = Filled::Written { has_poor_chain: random.random() };
-        let filled = if self.has_failed { Filled::GivenUp } else { written };
+        let written = PlacementOutcome::Written { has_unhealthy_chain: random.random() };
+        let filled = if self.has_failed { PlacementOutcome::GivenUp } else { written };
         let report = (self.placement != Serial(0)).then_some((self.placement, filled));
         Operation::PlaceDirect { inode: self.inode, ordered_by, stripe, report }
     }

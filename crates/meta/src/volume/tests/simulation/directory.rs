@@ -30,8 +30,14 @@ impl Directory {
         if self.lease.is_none() && random.random() {
             return acquire(ROOT, Want::Status);
         }
-        let sweep = random.random_bool(0.5).then_some(0);
-        Operation::Walk { parent: ROOT, name: name.into(), expected: self.expected, ahead: 2, sweep }
+        let scan_cursor = random.random_bool(0.5).then_some(0);
+        Operation::LookupWithPrefetch {
+            parent: ROOT,
+            name: name.into(),
+            expected: self.expected,
+            ahead: 2,
+            scan_cursor,
+        }
     }
 
     pub fn asks(&mut self, sequence: u64, now: Moment) {
@@ -54,12 +60,15 @@ impl Directory {
     pub fn answered(&mut self, call: &Call, response: &Response, floor: Option<Serial>) {
         let Some((sent, under)) = self.asked.remove(&call.sequence) else { return };
         match (&call.operation, response) {
-            (_, Ok(Reply::Node(node))) if node.inode == ROOT => self.adopt(node, None, sent, floor),
+            (_, Ok(Reply::InodeInfo(info))) if info.inode == ROOT => self.adopt(info, None, sent, floor),
             (_, Ok(Reply::Created(created))) => {
                 self.adopt(&created.parent, Some(created.newest), sent, floor)
             }
             (_, Ok(Reply::Found(found))) => self.expected = found.next,
-            (Operation::Walk { name, .. } | Operation::Lookup { name, .. }, Err(Error::NotFound)) => {
+            (
+                Operation::LookupWithPrefetch { name, .. } | Operation::Lookup { name, .. },
+                Err(Error::NotFound),
+            ) => {
                 if let Some(lease) = self.lease.as_mut().filter(|lease| Some(lease.serial) == under) {
                     lease.absent.insert(name.clone());
                 }
@@ -68,13 +77,13 @@ impl Directory {
         }
     }
 
-    fn adopt(&mut self, node: &Node, newest: Option<u64>, sent: Moment, floor: Option<Serial>) {
-        let &Node { serial, attributes: Attributes { modified, .. }, .. } = node;
+    fn adopt(&mut self, info: &InodeInfo, newest: Option<u64>, sent: Moment, floor: Option<Serial>) {
+        let &InodeInfo { serial, attributes: Attributes { modified, .. }, .. } = info;
         if serial <= self.seen || Some(serial) < floor {
             return;
         }
         self.seen = serial;
-        if node.grant.is_some() {
+        if info.grant.is_some() {
             let (until, absent) = (sent + DIRECTORY_LEASE, BTreeSet::new());
             self.lease = Some(Lease { serial, until, modified, absent, newest });
         }

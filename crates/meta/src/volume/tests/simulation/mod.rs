@@ -3,7 +3,7 @@
 //! chunk writes that land long after their writer was given up on.
 //!
 //! After every step, all that any client may believe is compared with what is durable. For a longer run:
-//! `SEEDS=100000 cargo test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
+//! `SEEDS=100000 batch_data test --release -p catena-meta simulation`. `SEED=n` replays one, with a trace.
 
 mod chains;
 mod client;
@@ -18,10 +18,10 @@ use self::chains::{Chains, ChunkWrite};
 use self::client::Client;
 use super::*;
 use crate::tree::Tree;
-use crate::volume::sessions::LAPSE_AFTER;
+use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 const FAULTY_STEPS: usize = 4000;
-const CALM_STEPS_MAX: usize = 100_000;
+const MAX_CALM_STEPS: usize = 100_000;
 
 /// Something on its way.
 #[derive(Clone, Debug)]
@@ -97,7 +97,7 @@ impl World {
                 || self.clients[client].is_writing() && self.is_awake(client) && self.fault(100) =>
             {
                 self.frozen_until[client] =
-                    self.now.moment + LAPSE_AFTER.mul_f64(self.random.random_range(0.5..2.0));
+                    self.now.moment + LEASE_EXPIRES_AFTER.mul_f64(self.random.random_range(0.5..2.0));
             }
             0..60 => self.deliver(),
             60..72 => self.commit(),
@@ -251,7 +251,7 @@ impl World {
                 && garbage.is_empty()
                 && reservations.is_empty()
                 && range_leases.is_empty())
-            && !self.chains.has_litter(self.standby.tree())
+            && !self.chains.has_unreferenced_chunks(self.standby.tree())
             && self.standby.tree() == &self.volume.tree
     }
 }
@@ -260,7 +260,7 @@ fn run(seed: u64) {
     let mut world = World::new(seed);
     (0..FAULTY_STEPS).for_each(|_| world.step());
     world.faulty = false;
-    for _ in 0..CALM_STEPS_MAX {
+    for _ in 0..MAX_CALM_STEPS {
         if world.is_at_rest() {
             closes::check(
                 &Vec::from_iter(world.clients.iter().map(|client| &client.closes)),

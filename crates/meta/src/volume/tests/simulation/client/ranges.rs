@@ -55,11 +55,11 @@ impl Ranges {
 
     pub fn note_answer(&mut self, operation: &Operation, response: &Response, asked: u64) {
         let (inode, bytes, size, layout) = match (operation, response) {
-            (&Operation::Acquire { inode, want: Want::Status }, Ok(Reply::Node(node))) => {
-                (inode, 0..u64::MAX, node.attributes.size, None)
+            (&Operation::Acquire { inode, want: Want::Status }, Ok(Reply::InodeInfo(info))) => {
+                (inode, 0..u64::MAX, info.attributes.size, None)
             }
-            (Operation::Locate { inode, bytes }, Ok(Reply::Node(node))) => {
-                (*inode, bytes.clone(), node.attributes.size, node.grant.clone().map(|grant| grant.1))
+            (Operation::Locate { inode, bytes }, Ok(Reply::InodeInfo(info))) => {
+                (*inode, bytes.clone(), info.attributes.size, info.grant.clone().map(|grant| grant.1))
             }
             (&Operation::Append { inode, .. }, &Ok(Reply::Appended { offset })) => {
                 (inode, 0..u64::MAX, offset, None)

@@ -1,0 +1,6 @@
+//! Names and directories: lookups, listings, and the calls that create, rename and remove entries.
+
+pub(crate) mod directory;
+pub(crate) mod filter;
+mod namespace;
+pub(crate) mod prefetch;

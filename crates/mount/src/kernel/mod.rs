@@ -1,0 +1,16 @@
+//! What the kernel has cached about each file, and what it leaves out of its FUSE requests.
+//!
+//! The kernel acts on sizes, permissions, names and pages that another host may have changed. These modules track
+//! what it may believe, so that the adapter can correct or refuse a request that rests on something stale.
+
+mod access;
+pub(crate) mod approvals;
+pub(crate) mod baselines;
+pub(crate) mod files;
+pub(crate) mod nodes;
+pub(crate) mod programs;
+mod renamers;
+pub(crate) mod retries;
+pub(crate) mod sizes;
+pub(crate) mod windows;
+pub(crate) mod write_kind;
