@@ -1,13 +1,12 @@
 # Ambiguous writes and truncates
 
-**Problem.** FUSE sends `RWF_APPEND` as a plain write at the kernel's cached size, and follows a failed asynchronous write with a truncate to that
-size. We told these from ordinary calls by inspecting the caller in `/proc`, and assumed an ordinary call when we could not. A mount in a container
-cannot, and two such hosts lost 1,000 of 2,000 synced records.
-
-**Choice.** The mount tracks every size that the kernel may have used, and refuses a request at such a size if it would destroy data. Inspecting the caller
-can only lift the refusal. The error is `EINTR`, which most runtimes retry by themselves.
-
-**Figure.** The same two hosts keep 2,000 of 2,000 records, and two SQLite writers in containers see no error.
+**Summary.** FUSE delivers an `RWF_APPEND` write as a plain write at the file size that the kernel has cached, and
+follows a failed asynchronous write with a truncate to that size. We told these from ordinary calls by inspecting the
+caller in `/proc`, and assumed an ordinary call when we could not. A mount in a container cannot inspect its callers,
+and two such hosts lost 1,000 of 2,000 synced records. Now the mount tracks every size that the kernel may have used,
+and refuses a request at such a size if it would destroy data; inspecting the caller can only lift the refusal. The
+error is `EINTR`, which most runtimes retry by themselves. In one run, the same two hosts kept 2,000 of 2,000 records,
+and two SQLite writers in containers saw no error.
 
 ## Before and after
 

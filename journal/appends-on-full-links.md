@@ -1,6 +1,13 @@
 # Appends behind a checkpoint
 
-**Problem.** With every link saturated by a checkpoint, [appends to a shared log waited up to 182 s](scale.md#a-server-dies-in-a-checkpoint).
+**Summary.** While a checkpoint saturated every link,
+[appends to a shared log waited up to 182 s](scale.md#a-server-dies-in-a-checkpoint). The metadata service (meta) writes
+appends in batches, and those batches queued behind the checkpoint's data until meta timed out and started again. Now
+meta's batches and other small writes have their own share of every queue, and meta keeps waiting for a chain of
+replicas that is only slow. With 400 hosts checkpointing, on one busy machine and in single runs, the slowest append
+call takes 0.35 s, and the longest wait until appends are on disk fell from 74 and 86 s to 30 and 15 s.
+[Limiting the large writes on a full link](#the-link-itself) then cut that wait from 43 s to 13-24 s in another set of
+runs. That is still above our aim of 10 s.
 
 **Cause.** Meta writes appends in batches. A batch of over 128 KiB waited for a server's write memory behind the checkpoint's chunks. Meta gave
 it up after 5 s, fenced and trimmed the file, and sent a larger batch into the same queues. No batch finished until the checkpoint ended, and

@@ -1,5 +1,12 @@
 # Restoring old metadata over new chunks
 
+**Summary.** If etcd is lost, the file data on the drives is intact but has no names. Restoring an etcd snapshot would
+be unsafe, because the drives have changed since: inode numbers would be reused, stale replicas would serve, and newer
+data would be deleted as garbage. So `catena restore` starts a fresh range of identifiers (an *era*), rebuilds the table
+of replica chains from what the drives remember, and makes a file that was truncated since the backup return `EIO`
+instead of zeros. In one run with ten million files, on a busy machine and with no data in the chains, the backup took
+17 s and the restore 85 s. This entry allows 63 restores; [a later fix](bugs-found.md) lowered the limit to 31.
+
 **Problem.** If etcd is lost, 40 PB of intact chunks have no names. Copying the metadata is easy: a volume is [a log](meta-log.md), and reading it
 to its end gives the volume at that instant, even if it is trimmed meanwhile. `catena backup` reads it through the leaders, so it works for
 an embedded store too. The hard part is that the drives have moved on, which is why [an old store is refused](wrong-stores.md). We listed what

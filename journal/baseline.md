@@ -1,5 +1,12 @@
 # The baseline, and the peers
 
+**Summary.** This entry compares commit `511f423` with the first commit that ran the training benchmark (`70d43de`), and
+with MooseFS, GlusterFS and CephFS. Each system ran three times on one 32-core VM, and reads came from the servers'
+memory. Training throughput was 12.5 to 14.5 GiB/s, which is no better than the first commit's and 2.1 to 2.4 times
+MooseFS's. Shared appends rose from 169-335 a second to 4,437-4,708. Catena was behind CephFS at creating files, and
+behind MooseFS and GlusterFS when each sample is read through a new `mmap`. The current figures, for reads from the
+drives, are in [a later entry](from-the-drives.md).
+
 The tag `baseline` is `70d43de`, the first commit that ran the main job from start to finish. Later versions are measured against it.
 
 All figures are from a 32-core AMD EPYC VM (Linux 6.18) with one virtual disk: six servers, three copies, two mounts, default

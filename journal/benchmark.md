@@ -1,5 +1,12 @@
 # A benchmark that measures the file system and not itself
 
+**Summary.** `catena bench` must verify every byte and simulate a training job, without its own costs distorting the
+result. Its data comes from one fixed random table and a hash of each block's position, so a reader can check any range
+for about 0.04 CPU-seconds per GiB (one reader, on tmpfs). The simulated accelerators keep a clock of their own, so that
+a late thread wake-up is not counted as a wait for storage. `train` searches for the highest throughput at which those
+accelerators stay 90% busy. It now mixes four kinds of read that real data loaders use, on a corpus that comes from the
+drives. The code that gave 14 GiB/s for whole reads from memory gave about 6 GiB/s on that load.
+
 ## Verifying every byte
 
 Reads through a mount cost about 1 CPU-s for each GiB at best, so a check at the speed of a general random

@@ -1,5 +1,9 @@
 # Bugs found
 
+**Summary.** This table lists the bugs that reviews, tests and fault injection found. Each row gives the symptom, the
+cause, the fix and the regression test. Bold type marks the most serious symptoms, such as lost data or a wrong answer.
+A row describes the fix of its day, and a later row or a linked entry may have replaced that fix.
+
 Each had a test that failed before its fix. Those that the simulator found are in [simulator.md](simulator.md), and the fuzzer's in [fuzzing.md](fuzzing.md).
 
 | How it was found | Cause | Fix | Test |

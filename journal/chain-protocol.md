@@ -1,5 +1,13 @@
 # The chain protocol: where it departs from the paper, and why that is safe
 
+**Summary.** Catena replicates with CRAQ: a write passes along a chain of replicas from the head to the tail, and any
+replica may serve a read. The CRAQ paper assumes objects in memory and failures that are known at once, whereas we have
+disks, pauses, partitions and restarts. This entry lists the nine places where we depart from the paper, and argues why
+each is safe. The largest change is that all replicas write a new version to disk in parallel and a small commit message
+follows, so a write waits for one sync instead of three in a row. Also, a replica answers only while it holds a lease,
+and a restarted replica always leaves its chain and joins again. These choices rest on reasoning and on
+[the simulator](simulator.md), not on a benchmark.
+
 CRAQ (Terrace and Freedman, 2009) keeps objects in memory, assumes that a failed node stops and is known to have
 stopped, and leaves recovery to a paragraph. We have disks, pauses, partitions and restarts. The code is
 `crates/chain`; its five invariants are at the top of `lib.rs`. Each case below is a test in

@@ -1,5 +1,14 @@
 # Chaos, and what it found
 
+**Summary.** Catena makes its promises at the system call, but every earlier test was written by someone who knew the
+code beneath it. Chaos is a test harness that was written from the documents alone: it records every call on real mounts
+while it injects faults, and checks that history against each promise. Its first 2.33 million calls, with 202 faults and
+drives in memory, returned no wrong byte; together with its fixed scenarios they exposed four bugs, one of which lost
+data. Later sections add the Python package, bad links and hung drives; in about 70 episodes of such partial failures on
+a busy machine, the longest call took 5.2 s. Two other runs broke the limit of 6 s, with calls of 6.7 and 6.8 s, and
+overlapping faults of mounts and metadata servers stalled calls for up to 17 s. The last section traces the one read
+that returned a state which the file had never been in.
+
 **Problem.** The promises are made at the system call, and every other test was written with the code under it in view. The
 simulator has no kernel, no meta and no client. So the recorder and the checker were written from the documents, without
 reading the system, and their crate depends on the lab alone.

@@ -1,5 +1,13 @@
 # A checkpoint's cost: one copy and twenty wake-ups fewer
 
+**Summary.** After [earlier work](large-writes.md), writing a checkpoint still cost 3.4 to 3.9 CPU-seconds per GiB for
+all three copies, and the aim was 3.3. Profiling showed no hot function, but 126 context switches for each 4 MiB chunk.
+We removed about twenty of them, and the mount now sends a whole new chunk from the buffer in which it arrived, without
+copying it. In three alternating runs on a quiet VM with one disk, eight writers went from 3.29-3.61 to 3.03-3.14
+CPU-seconds per GiB. Two aims are missed: a freshly started cluster still costs 3.68 to 3.86, and 64 KiB writes reach
+30% of the throughput of large ones, not half. Four attempts to speed up those small writes failed, and are recorded
+here.
+
 **Problem.** After [two rounds](large-writes.md) a checkpoint still took 3.4 to 3.9 CPU-s for each GiB, and the aim is 3.3. One thread was to write 2 GiB/s, and half of that in
 64 KiB calls. Figures are from quiet 32-core AMD EPYC VMs, with `fio --rw=write --end_fsync=1` as in `testing/measure/checkpoints speed one-thread`, and are for the whole machine.
 

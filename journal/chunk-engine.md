@@ -1,5 +1,12 @@
 # The chunk engine: direct writes, cached reads, and how we know that it survives crashes
 
+**Summary.** The chunk engine stores file data on one drive, and must write checkpoints at close to the disk's
+throughput for little CPU. We compared `O_DIRECT` writes with buffered ones, in two runs each on a busy VM with ext4.
+Into fresh space, direct writes reached 2.52 and 3.09 GiB/s and buffered writes 0.30 and 0.32, so writes are direct. To
+check crash safety, a test simulates a power cut after every write and sync of a random workload, and the drive
+recovered correctly at all 60,894 points. The read path described here, `sendfile` from the page cache, has since been
+replaced by [direct reads and the server's own cache](server-cache.md).
+
 Checkpoints must reach 85% of the disk at little CPU, while reads go by `sendfile` from the page cache. All figures
 are from one 32-core VM with ext4 on virtio, Linux 6.18, under a load average near 30 from other work.
 

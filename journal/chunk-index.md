@@ -1,5 +1,12 @@
 # The chunk index: a log of our own in front of redb, with a checksum in every sector
 
+**Summary.** Each drive needs an index of 10 million chunks that opens within 10 s of a crash, and that reports
+corruption instead of returning wrong records. Neither embedded database that we tried was safe as it comes. In 300
+trials with one flipped bit, redb silently lost records 15 times and fjall 5 times, and redb in its quick-repair mode
+returned a wrong value 275 times. So we put a checksum in every 512-byte sector beneath redb, and a write-ahead log of
+our own in front of it. In one run on a virtual disk, an index of 10 million chunks opened after a crash in 1.1 s, with
+185 MiB of memory.
+
 A drive holds 10 million chunks of 128 block checksums each: 6 GB of records, and 256 MiB of memory. It must open
 in 10 s after a crash and commit in about one sync. A flipped bit must give an error: a panic aborts the server
 with all its drives, and a silently older index breaks the promise that the manager relies on when it promotes.

@@ -1,5 +1,11 @@
 # One definition of each setting
 
+**Summary.** Catena's processes took only command-line flags, and operators needed a configuration file too. To avoid
+defining each setting twice, the file's values become the flags' defaults, so one parser checks both and a flag
+overrides the file. We chose this by reasoning, as there was nothing to measure. Listing an operator's likely mistakes
+then found four bugs. The worst was that a downgrade could have erased every drive, because a newer on-disk format
+looked like damage.
+
 **Problem.** Nodes took only flags. A file was wanted, with flags over it, and new settings arrive every week.
 
 | Option | Verdict |

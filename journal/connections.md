@@ -1,5 +1,13 @@
 # Two kinds of connection
 
+**Summary.** Heartbeats and commits must never queue behind a 4 MiB transfer, every connection must be authenticated,
+and a read should cost little more than the system calls that move it. So there are two kinds of connection. *Control
+connections* are encrypted and carry many small calls at once; *lanes* carry bulk data for one request at a time, and
+switch to plain TCP after a mutual TLS handshake. In three runs of 16 readers, from memory over loopback on a busy
+machine, plain lanes cost 0.28 to 0.31 CPU-seconds per GiB, a bare socket 0.26 to 0.28, and encrypted lanes 1.10 to
+1.13. Encrypting bulk data is therefore an option (`--encrypt-bulk`), not the default. The entry also covers the
+server's threads and how a dead connection is detected.
+
 **Problem.** A read must cost little more than `sendfile` and `recv`; a commit or a heartbeat must never wait behind a
 4 MiB chunk; and every connection must be authenticated, on kernels without TLS offload.
 

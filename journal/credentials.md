@@ -1,5 +1,11 @@
 # Credentials that expire
 
+**Summary.** A cluster's certificates used to last for ever and could not be reissued, so a leaked file gave permanent
+access. Now they expire, and each process rereads its credentials file every second, so renewal needs no restart.
+`catena status` names the machines whose certificates are about to expire. A client with an expired certificate stalls
+until it is renewed, instead of failing its buffered writes. When we replaced the certificate authority of a running
+cluster, with a rolling restart, no call failed and the longest took 1.2 s.
+
 **Problem.** The authority's key was discarded once it had signed three certificates, which lasted until the year 4096. A leaked file was good for
 ever, and nothing narrower could be issued later. Drives are bound to the cluster's number, so new credentials meant a new cluster.
 

@@ -1,9 +1,11 @@
 # A leader that reaches etcd but not its users
 
-**Summary.** The election used to ask one thing of a leader: that it reaches etcd. A manager or meta leader that was cut off from its
-users therefore kept its term, and every host stalled for as long as the cut lasted. Now each user tells the leader and its standbys which
-of them it can reach, and the leader hands over to a standby that clearly more users reach. A cut-off meta leader costs a stall of about
-2 s. A cut-off manager is replaced before the storage leases run out, so applications hardly notice it.
+**Summary.** The election used to require only that a leader reaches etcd. A manager or metadata leader that was
+partitioned from the nodes that use it therefore stayed leader, and every host stalled for as long as the partition
+lasted. Now each of those nodes tells the leader and its standbys which of them it can reach, and the leader hands over
+to a standby that clearly more nodes reach. In one to four runs of each case on a busy machine, a partitioned metadata
+leader cost a stall of about 2 s. A manager that was partitioned from all storage servers was replaced before their
+leases ran out, so the longest call took 0.1 to 0.3 s, against 13.3 s before.
 
 A *user* here is any node that needs the leader. The manager's users are the storage servers, the meta servers and the clients. A meta
 server's users are its clients, and also the storage servers and managers, without which it cannot write appends. A *candidate* is the

@@ -1,5 +1,12 @@
 # Drives that fill up, die and come back
 
+**Summary.** A drive that filled up, failed or went missing used to need a restart of its whole server, which takes
+twelve drives out of service. Now a server opens and closes each drive on its own, and each drive preallocates the space
+for its log and index. A full drive also used to fail writes while the other drives had room: one fault test counted
+1,170 `ENOSPC` errors. Now the manager moves that drive's replicas elsewhere, while writers retry for up to 6 s. On five
+VMs, with one drive's file system full for 19 s, 497 rounds of verified overwrites saw no error, and the slowest took
+0.37 s.
+
 **Problem.** Three faults of one drive each needed a restart of its whole server, which takes twelve drives out of their chains. A drive failed for good if
 another program filled its file system. A missing drive kept the server from starting. And taking that drive out of the list made its neighbour count as its replacement.
 

@@ -1,14 +1,13 @@
 # A queue for each drive
 
-**Problem.** One hung drive took all 1,024 connection threads of its server within 9 s, and so stopped the other eleven drives. And
-a busy drive served reads, checkpoint writes and repair in whatever order they arrived, so the class with the most threads won.
-
-**Choice.** Two gates, neither of which has threads of its own. The server shares its connection threads among its drives
-(`storage/src/admission.rs`). Each drive has an I/O queue that orders four classes of work by weight (`chunks/src/queue/`). A request
-that finds no room is answered `Busy` at once, and its reader goes to another replica.
-
-**Figure.** With 600 readers and one of 48 drives hung, its server holds about 110 threads, of which 64 are stuck at the device.
-The cluster serves the same 6,000 reads a second as before the fault, with a p99 under 0.5 ms.
+**Summary.** One hung drive took all 1,024 connection threads of its server within 9 s, and so stopped the other eleven
+drives. Also, a busy drive served reads, checkpoint writes and repair in their order of arrival, so the kind of work
+with the most threads won. We added two limits, neither of which has threads of its own: the server shares its
+connection threads among its drives (`storage/src/admission.rs`), and each drive has an I/O queue that orders four
+classes of work by weight (`chunks/src/queue/`). A request over a limit is answered `Busy` at once, and the reader goes
+to another replica. With 600 readers and one of 48 drives hung, that drive's server now has about 110 threads, of which
+64 are stuck at the device. The cluster serves the same 6,000 reads a second as before the fault, with a p99 under
+0.5 ms.
 
 ## Threads
 

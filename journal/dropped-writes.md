@@ -1,8 +1,11 @@
 # Reporting dropped writes
 
-**Problem.** A host that dropped buffered writes told only the descriptors that were open at the time. A script that then synced the
-checkpoint by path was told that it was safe, with 1,000 of 1,001,000 bytes left. **Choice.** The error now stays with the file on that host, and every sync,
-`close`, `rename` and `link` returns it, until a sync has returned it or the file is truncated to zero. The rule for users is in
+**Summary.** A host can be forced to drop buffered writes, for example when it loses its lease on a file. It used to
+report that only through the descriptors that were open at the time. A script that then synced its checkpoint by path
+was told that the file was safe, with 1,000 of 1,001,000 bytes left. The error now stays with the file on that host.
+Every sync, `close`, `rename` and `link` returns it, until a sync has returned it or the file is truncated to zero.
+
+The rule for users is in
 [docs/semantics.md](../docs/semantics.md#dropped-writes), and the code is `client/src/faults.rs`.
 
 ## How we knew

@@ -1,8 +1,13 @@
 # The `EIO` under a dying meta leader
 
-**Problem.** `the_meta_leader_dying_or_freezing_causes_no_error_no_stale_answer_and_no_repeat` [failed once](lab.md) on two starved cores: one write and one append gave `EIO`.
-**Finding.** Stopping one client's lease-renewing thread for 12 s, while the other two clients run, gives exactly those two errors. That is the promised behaviour for a host that is silent past
-its lease while others want its files. No other fault that we injected gave an error. The failed run kept no client log, so this is the only cause that fits, and not a proof. The code and the test are unchanged.
+**Summary.** A test that kills and freezes the metadata leader [failed once](lab.md) on two overloaded cores: one write
+and one append returned `EIO`. We listed every path to that error, and injected faults to reproduce it. Only one fault
+did: stopping one client's lease-renewing thread for 12 or 14 s, while the other two clients ran, gave exactly those two
+errors in both runs. That is the promised behaviour for a host that is silent past its lease while other hosts want its
+files. The failed run kept no client log, so this is the only cause that fits, not a proof. The code and the test are
+unchanged.
+
+The test is `the_meta_leader_dying_or_freezing_causes_no_error_no_stale_answer_and_no_repeat`.
 
 ## Every way in which those calls can give `EIO`
 

@@ -1,11 +1,13 @@
 # Faulty parts: hung drives, bad links and cuts
 
-**Problem.** A drive that hangs, or a link that loses packets, could stall the job for as long as the fault lasted, because its
-server still sent heartbeats. **Choice.** One rule for drives, links and the paths between servers. When traffic waits on a part, the
-part and a few peers each move 4 MiB at the same moment. A part that is four times slower for two seconds leaves its chains, spares
-replace it, and it returns only after passing such trials. **Figure.** Under the main job, no call waited longer than 5.0 s in 27 runs
-of nine faults on one machine, or 5.2 s on ten machines. Speed alone missed a lossy link among full ones, and once took 7.1 s
-over a lossy path, so trials now [compare packet loss too](lossy-links.md). The figures here are from before that.
+**Summary.** A drive that hangs, or a link that loses packets, could stall the job for as long as the fault lasted,
+because its server still sent heartbeats. Now one rule covers every such *part*: a drive, a server's link, or the path
+between two servers. When traffic waits on a part, that part and a few of its peers each move 4 MiB at the same moment,
+which we call a *trial*. A part that is four times slower for two seconds is taken out of service, its replicas are
+rebuilt elsewhere, and it returns only after passing such trials. Under the training benchmark, no call waited longer
+than 5.0 s in 27 runs of nine faults on one machine, with drives in memory, or 5.2 s on ten machines. Comparing speed
+alone missed a lossy link among saturated ones, and once let a lossy path stall a write for 7.1 s, so trials now
+[compare packet loss too](lossy-links.md); the figures here are from before that.
 
 ## How we knew
 

@@ -1,5 +1,12 @@
 # Reading files: check the lease afterwards, and stay out of the way
 
+**Summary.** A read must reflect every write that has returned on any host, but it should neither ask the metadata
+service each time nor block writers while it is stalled. So the client reads under its lease on the file, checks
+afterwards that the lease lasted throughout, and repeats the read if it did not. Sixteen readers got a median of
+12.2 GiB/s, against 15.0 from a bare FUSE server that only relays reads (three runs, drives in memory). Splitting one
+read over four threads gained nothing here, although [a second attempt](large-reads.md#one-reader) gained a little. The
+read-ahead in this entry has since been replaced by [the host's cache](host-cache.md).
+
 **Problem.** The main job is random reads of 1-8 MiB. Whatever the file layer adds to them is paid 2 TB/s over, and yet a read must
 reflect every write that has returned on any host.
 

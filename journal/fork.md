@@ -1,5 +1,11 @@
 # Fork: give the child a second copy of the library
 
+**Summary.** PyTorch's `DataLoader` forks its workers from a process whose other threads may be using Catena, so a child
+inherits locks, sockets and a session that it cannot safely use. We first tried resetting all the global state that we
+knew of, and a child hung in each of three stress runs. Now the child leaves the inherited library untouched, and loads
+a second copy of it with fresh state. That design had no failure in 1,080 forks. It costs each child 5 MB, and 6 to
+12 ms at its first call (five forks, on a busy machine).
+
 **Problem.** A `DataLoader` forks its workers anew for every epoch, from a process whose other threads may be reading, or writing a checkpoint.
 The child gets one thread, and a copy of everything else:
 

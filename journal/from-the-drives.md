@@ -1,8 +1,11 @@
 # The main job from the drives, side by side
 
-**Summary.** These are the README's figures. They were taken at `e0b589c`, after the [server's read path](server-cache.md) and the
-[host's cache](host-cache.md) had landed. Whole reads from the drives now run at the ceiling, and the training job with real loaders runs
-1.9 times as fast as at `c411024`. Small calls and mappings are what holds it back.
+**Summary.** This entry has the README's figures, taken at `e0b589c`, after the [server's read path](server-cache.md)
+and the [host's cache](host-cache.md) were added. Each system ran three times on one VM, with a corpus far larger than
+the caches, on loop devices in memory. Random reads of 1-8 MiB reach 19.2 to 20.9 GiB/s, which matches a minimal
+networked FUSE file system and is about three times MooseFS. The training benchmark, with the access patterns of real
+loaders, reaches 11.1 to 11.4 GiB/s, which is 1.9 times its rate at `c411024`. Small reads and `mmap` hold it back and
+miss their aims, for reasons that [a later profile](loader-bottlenecks.md) explains.
 
 All runs were on one otherwise idle 32-core Intel Xeon VM with Linux 7.3: three servers, three mounts, three copies, checksums on.
 The twelve drives are ext4 on loop devices in memory. They have the throughput of NVMe drives, but not their latency.

@@ -1,5 +1,11 @@
 # fsck on a cluster that does not stop
 
+**Summary.** `catena fsck` has to run on a live cluster, where a write in flight or a file that was just deleted looks
+like damage. Waiting and looking again is not enough, because a partition can hold a write halfway through replication
+for seconds. So `fsck` reports damage only after a sequence of observations that no correct cluster can produce, however
+slow it is. The tests plant each kind of damage, and require that it is found. Beside a 60 s fault-injection run, `fsck`
+finished 49 times with no false alarm. It has not been run on more than a few hundred chunks.
+
 Nobody will stop 3,000 hosts for a check, and an operator who has seen one false alarm ignores the next. But a live cluster is full of things that look
 like damage: a write that has reached the tail and not the head, a chunk that is not yet published, a file deleted since its layout was read.
 

@@ -1,5 +1,13 @@
 # A link that is full is not a link that is cut
 
+**Summary.** When every link was saturated, the manager mistook packet loss for failure: it evicted healthy servers, and
+treated pairs of healthy servers as partitioned. Slow transfers also timed out and restarted, which added to the load.
+Now a late heartbeat is repeated on a second connection, the limits on silence grow with the measured delay, and a
+sender gives up only when nothing moves. With links of 80 Mbit/s on one machine, the old code separated 47 healthy pairs
+in two and a half minutes, and the new code none. On 32 VMs a checkpoint rose from 55% to 75% of what the links allow
+(one run each). The longer wait before declaring a partition has since been replaced by
+[comparing a suspect link with its peers](faulty-parts.md).
+
 **Problem.** With every link full at [240 servers](scale.md), five healthy servers lost their leases for a moment, and four pairs were parted as if they could not reach each other.
 That was rare enough to need hundreds of machines, so we first made it common on one:
 

@@ -1,5 +1,13 @@
 # The FUSE adapter
 
+**Summary.** The mount implements the FUSE protocol itself instead of using the `fuser` crate. In our trial, `fuser`
+split an unaligned 16 MiB write into two requests, which breaks atomic writes, and used 1,068 MiB with 128 threads. In
+our adapter the thread that reads a request also serves it, and writes over the memory budget wait in a temporary file.
+With 500 threads writing and reading up to 16 MiB each, the mount peaked at 616 MiB. The entry also covers signals, and
+races that come from the kernel's cached state. Its handling of the kernel's stale file size has since been replaced by
+[a design that does not depend on `/proc`](ambiguous-writes.md), and its fixed read-ahead by
+[a window for each file](mapped-reads.md).
+
 ## Why it speaks the protocol itself
 
 `fuser` 0.23 is well kept and covers every request that we need, so it was the first choice. Reading its session

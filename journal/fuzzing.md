@@ -1,5 +1,11 @@
 # Fuzzing
 
+**Summary.** A release build aborts on a panic, so one malformed message could stop a leader and then each standby, and
+one bad record could keep a server from starting. We wrote eleven libFuzzer targets, which build with the stable
+compiler. They share one generator that makes a plausible value of any message type, so inputs reach the state machines
+and not only the decoders. Ten minutes for each target, on one core, found six bugs, but nothing that a client can send
+caused a crash. A timeout in the FUSE target later exposed a `copy_file_range` that ran for minutes.
+
 **Problem.** Release builds abort on a panic. So one bad message could stop a leader, and then each standby in turn as the client retried; one bad
 record could keep a server from ever starting. Our tests of hostile input were random noise, which rarely gets past a message's first byte.
 

@@ -1,7 +1,9 @@
 # Separating the product from its test harnesses
 
-**Summary.** Chaos, races and the fleet were subcommands of the production binary, and their code lay among the product's crates. They now live under
-`testing/` and run as `catena-test`. A lint fails if the product comes to depend on them. Three pairs of duplicated harness code became one module each.
+**Summary.** The test harnesses (chaos, races and the fleet) were subcommands of the production binary, and their code
+lay among the product's crates. They now live under `testing/`, and run as a separate binary, `catena-test`, which
+starts the same `catena` that ships. A lint fails if the product comes to depend on them. Three pairs of duplicated
+harness code became one module each.
 
 ## One binary for the harnesses
 

@@ -1,5 +1,13 @@
 # Choosing replicas, and when to ask a second one
 
+**Summary.** A frozen server may delay a read by 250 ms at most, so a late read is *hedged*: it is also sent to a second
+replica. But in an overloaded cluster every read is late, and hedging them all would double the load. So hedges come
+from a budget of 2% of reads, unless the server also fails to answer a ping, which needs no drive, or the read is very
+late. With one server paused, partitioned or killed, the longest read took 11 to 12 ms (one run each, one client, drives
+in memory). The entry also explains how a client chooses among replicas. Later entries added
+[a preferred replica for each chunk](large-reads.md#three-copies-in-the-cache-or-one), and
+[limits that grow on saturated links](scale.md#full-links).
+
 **Problem.** A frozen server may stall a read for 250 ms at most. But in an overloaded cluster every read is that late, and
 hedging them all doubles the load. From the reader's seat the two look alike.
 

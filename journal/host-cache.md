@@ -1,14 +1,12 @@
 # The host's cache: share fetched bytes under the lease, and learn how far to read ahead
 
-**Problem.** Real loaders open a file for each sample and read it in small calls, or map it. The mount fetched 2.1 to 2.3 bytes for each
-byte that they used, and every process of a host fetched its own copy: eight ranks read one file eight times.
-
-**Choice.** One cache for the host, whose contents last as long as the lease under which they were fetched. It records how long each
-file's sequential runs turn out to be, and fetches a byte ahead only if four in five similar runs went on to read it.
-
-**Figure.** The mixed `catena bench train`, from the drives, runs at 1.8 to 2.3 times the rate of `c411024`; the
-[servers' new read path](../docs/architecture.md#a-read) is part of that. Small calls fetch 1.05 bytes for each used, mappings 1.15 to
-1.19, and eight ranks that read one file together fetch it once.
+**Summary.** Real data loaders open a file for each sample, and read it in small calls or map it. The mount fetched 2.1
+to 2.3 bytes for each byte that they used, and eight processes on one host that read the same file fetched it eight
+times. Now each host has one cache, whose contents are valid for as long as the lease under which they were fetched. It
+records the lengths of each file's sequential runs, and reads a byte ahead only if four in five similar runs went on to
+use it. Small calls now fetch 1.05 bytes for each byte used, mappings 1.15 to 1.19, and eight processes that read one
+file together fetch it once. In three runs from the drives, the mixed `catena bench train` is 1.8 to 2.3 times as fast
+as at `c411024`, in part through the [servers' new read path](server-cache.md).
 
 ## Why the old read-ahead wasted half
 

@@ -1,9 +1,10 @@
 # A client that means harm, with credentials for one volume
 
-A review found two ways for such a client to hurt every other volume. It could hold all of a drive's write memory by sending two bytes
-a second on 18 connections. And it could grow the index with writes that have no bytes, until the file system was full and the drive
-could not be opened. Now its unfinished writes get a third of the memory at most, and the index is accounted for like data. The options
-that lost were rejected by reasoning, and were not built.
+**Summary.** A review found two ways in which a malicious client with credentials for one volume could hurt every other
+volume. It could hold all of a drive's write memory by sending two bytes a second on 18 connections. It could also grow
+the drive's index with empty writes, until the file system was full and the drive could not be opened. Now such a
+client's unfinished writes get a third of the memory at most, and the index's space is accounted for like data. The
+other options were rejected by reasoning, and were not built.
 
 ## Write memory
 

@@ -1,6 +1,12 @@
 # Hot chunks that are being rewritten
 
-*The server's [own cache](server-cache.md) has since replaced each drive's memory for hot chunks. The rest of this design stands.*
+**Summary.** When 500 readers read a few popular chunks that were also being rewritten, the writers kept only 3 to 9% of
+their throughput. We had expected CRAQ's version queries to overload the tail replica, but the writes were simply
+queuing behind reads at the drives. Now servers keep such chunks in memory, the readers on one host share a fetch, and
+readers copy one at a time so that writers get a processor. In three runs on one machine with throttled drives, writers
+kept 53 to 81% of their throughput, against an aim of 50%. Readers kept 85 to 100% of theirs, except that 4 MiB reads
+through mounts kept 74 to 75% and missed the aim of 80%. The server's [own cache](server-cache.md) has since replaced
+each drive's memory for hot chunks, and the rest of this design stands.
 
 500 readers pick among 64 chunks by Zipf 0.99, while 4 writers rewrite them, by the same law, as fast as they can.
 There are 12 servers of 2 throttled drives on tmpfs. The aims: reads keep 80% of their rate with the writers idle,

@@ -1,5 +1,11 @@
 # Following our own guide
 
+**Summary.** To test the installation guide and the runbook, a script extracted their commands and ran them unchanged on
+five VMs. Meanwhile one host rewrote and verified files, while we replaced a drive, an etcd member and a server, renewed
+every certificate, and upgraded. No call failed, and the slowest file took 2.1 s, during the loss of a server (one run
+of each procedure). The exercise found four mistakes, among them a procedure for replacing an etcd member that failed if
+the member was etcd's leader. The order in which drives are mounted at boot could not be tested.
+
 A guide that is only read goes wrong in its third step. So the blocks of [the guide](../docs/install.md) and [the runbook](../docs/operations.md) were cut out of
 the documents by a script, and run as they stand on the machines that their first lines name.
 

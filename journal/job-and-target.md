@@ -1,5 +1,11 @@
 # The job and the target
 
+**Summary.** Catena is designed for one job: feeding a training run whose 3,000 hosts advance in lock-step. The hosts
+read random pieces of 1-8 MiB, and also write checkpoints and append to shared files. The target is 2 TB/s of reads from
+240 servers, a checkpoint of 15 TB in 60 s, and a stall of at most 3 s when a server or a leader fails. Every step waits
+for its slowest host, so tail latency matters more than the mean. This entry derives the main design decisions from
+those requirements; its figures are targets, not measurements.
+
 ## The job
 
 Feed a lock-step training run through the mount. Hosts read random 1-8 MiB pieces of shuffled shards, while

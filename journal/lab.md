@@ -1,5 +1,12 @@
 # The lab: real processes, real packet loss, no supervisor
 
+**Summary.** Fault tests need a whole cluster of production processes on one machine, in which any process can be
+killed, frozen or partitioned. `catena lab` gives each process its own loopback address, and drops packets with nftables
+rules that exist only during a partition. In one run of each fault, the longest call took 2.2 s and every history was
+linearizable. Of six bugs that we planted, random histories caught three, targeted tests two, and only
+[the simulator](simulator.md) the last. The second half of the entry records how `make test` was kept under 15 minutes
+on two cores.
+
 **Problem.** Scripts must be able to kill, freeze and cut off any node, run several labs at once, and clean up after anything,
 including their own death. And the thing that is broken must be the production binary with production's settings.
 

@@ -1,15 +1,13 @@
 # Large appends go straight to the chains
 
-**Problem.** Appends to a shared file passed through meta, which takes records of up to 1 MiB. A larger record needed exclusive ownership
-of the file, so hosts took turns, each with a recall, a flush and a commit. Sixteen hosts fell from 259 appends a second at 1 MiB to 39 at
-one byte more.
-
-**Choice.** Meta orders a record of 512 KiB or more without seeing its bytes. Its host writes it in place, in parallel with the others, and
-meta grows the file over the records in order. If an appender dies first, meta drops its records and fences the file's end, and the living
-appenders write theirs again at their new offsets.
-
-**Figure.** Sixteen hosts appending records of 1 to 16 MiB reach 1.3 and 1.9 GiB/s, against 0.4 and 0.9 before. Each fixed size from 512 KiB to
-16 MiB reaches 1.9 to 2.5 GiB/s, where a checkpoint reaches about 3. A third run, on a VM that was starved of processors, was much slower.
+**Summary.** Appends to a shared file passed through the metadata service (meta), which takes records of up to 1 MiB. A
+larger record needed exclusive ownership of the file, so sixteen hosts fell from 259 appends a second at 1 MiB to 39 at
+one byte more. Now meta only orders a record of 512 KiB or more: its host writes the bytes to the storage servers, in
+parallel with other hosts, and meta grows the file over the records in order. If an appender dies first, meta drops its
+records and blocks its late writes, and the other appenders write theirs again at new offsets. In two runs with drives
+in memory, sixteen hosts appending 1 to 16 MiB reached 1.3 and 1.9 GiB/s, against 0.4 and 0.9 before; each fixed size
+from 512 KiB to 16 MiB reached 1.9 to 2.5 GiB/s, where a checkpoint reaches about 3. A third run, on a VM that was
+starved of processors, was much slower.
 
 ## Measurements
 

@@ -1,6 +1,12 @@
 # Large reads through the mount
 
-*This entry measures reads from memory. Servers have since stopped using `sendfile` and the page cache: see [the server's cache](server-cache.md).*
+**Summary.** Random reads of 1-8 MiB are Catena's main load, and we compare them with the *ceiling*: a minimal networked
+FUSE file system written in C. With all data in the servers' memory, the first working mount already reached 13.4 to
+14.0 GiB/s, against the ceiling's 11.9. Spreading reads over all three replicas cached every chunk three times, so each
+chunk now has a preferred replica, its *home*. Zero-copy FUSE doubled a prototype's throughput only with checksums off,
+and gained 8 to 26% with them on (eight readers, three runs), so we did not adopt it. The entry also fixes two
+slowdowns, with `malloc` buffers and with 128 readers, and lists the tuning that gained nothing. Servers have since
+stopped using `sendfile` and the page cache: see [the server's cache](server-cache.md).
 
 The main job is random reads of 1-8 MiB. The yardstick is a C program that does the least that a networked FUSE file
 system can: one request over TCP, `sendfile`, one checksum, one reply to the kernel. We call its rate the ceiling.

@@ -1,5 +1,11 @@
 # Checkpoints: the processor's share, and a slow disk that passed for a cut
 
+**Summary.** Checkpoints ran at the disk's throughput from the start, but cost about 9 CPU-seconds per GiB for three
+copies. Sending pages with `vmsplice`, checksumming each block as it arrives and making TLS handshakes cheaper cut that
+to 4.5-6.2 (three runs, one disk). A second round reached 3.8 to 4.4, and [a later entry](checkpoint-cost.md) continues
+from there. We also found why one run in three collapsed to 0.17 GiB/s: a replica waited for a stalled disk while it
+held its lock, so its neighbours reported a network partition. Disk space is now reserved before that lock is taken.
+
 Eight writers, buffered 4 MiB writes and an fsync, on a default lab on one ext4 disk; a quiet 32-core AMD EPYC VM.
 Old and new ran alternately, three times each. CPU is the whole machine's, for all three copies.
 

@@ -1,5 +1,12 @@
 # The last check
 
+**Summary.** A tester who had written none of the system checked commits `511f423` and `d247b10` against the documented
+promises, on one machine and on eight VMs with power cuts. The standard fault campaigns made over 13 million calls on
+one machine with no violation. The VMs and the tester's own scripts found two wrong answers: half of a write survived
+the death of its host, and an asynchronous append overwrote two of 175,685 records. Both were fixed and tested again.
+One read stalled for 3.13 s where 3 s is promised, and that miss stands. The title dates from those commits, and many
+entries describe later changes.
+
 A tester who had written none of the system listed the promises from the documents, asked which of them chaos and races could not see, and wrote probes for those. Then all were run on the frozen code,
 `511f423`, and again after the fix that this led to, `d247b10`. The one machine was shared with other work, at loads of up to 460 on 32 cores.
 

@@ -1,5 +1,12 @@
 # Electing leaders on etcd without etcd's leases
 
+**Summary.** Storage servers serve under 2 s leases from the manager, so a manager failover that takes longer stalls
+every read in the cluster. etcd's own election recipe is too slow for that, because its shortest lease is about 2 s at
+default settings. Instead, the leader rewrites a key ten times a second, and a standby takes over once it has watched
+that key stay unchanged for 800 ms. Time during which the standby could not reach etcd does not count, so an outage of
+etcd causes no failover. The two failovers that we timed took 819 and 816 ms. A later entry adds [a handover from a
+leader that reaches etcd but not its users](cut-off-leaders.md).
+
 **Problem.** Storage servers serve under 2 s leases from the manager. If its failover takes longer, every read in
 the cluster stalls. And etcd's own troubles (an election, a frozen member) must not become a failover: a meta
 leader that is replaced has millions of keys to reload.

@@ -1,5 +1,11 @@
 # Limited credentials
 
+**Summary.** Any host that could read the training data could also delete it, by talking to a storage server directly.
+Now a client's certificate lists the volumes that it may read and those that it may write. A chunk's identifier includes
+its volume, so a storage server enforces the limit without asking anyone. Going through the protocol as an attacker gave
+eight attacks that a read-only client could still try, such as blocking a writer for ever by never returning a lease,
+and each now has a defence. Such a client can still flood a server or starve a rename.
+
 **Problem.** Any host that could read the corpus could also delete it, by speaking to a storage server directly. We wanted credentials that are
 read-only or good for some volumes, and that hold against someone who writes his own client.
 

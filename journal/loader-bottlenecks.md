@@ -1,15 +1,13 @@
 # What limits small calls and mappings
 
-**Problem.** Samples that are read in small calls or through a mapping [miss their aims](from-the-drives.md), and nobody had profiled them on 32 cores.
-
-**Finding.** Neither is limited by copying or by Catena's own code. Small calls wait for the kernel to wake threads on idle cores. Mapped samples wait for
-the benchmark process's own address-space lock. A new mapping for each batch pays one trip to the mount for each sample.
-
-**Choice.** The mount now polls for the next request after a scattered page fault, and the cache no longer evicts for readers that have finished.
-Several other changes were measured and dropped.
-
-**Figure.** The second pass of new mappings is 23% faster, and 2.4 to 3.1 times as fast as at `c411024`. The aim of 5 is missed. Small calls (65-68% of
-whole reads) and mapped samples (32-33%) did not get faster.
+**Summary.** Training samples that are read in small calls or through `mmap`
+[miss their throughput aims](from-the-drives.md), so we profiled them on 32 cores. Neither is limited by copying or by
+Catena's own code: small calls wait for the kernel to wake threads on idle cores, and mapped samples wait for the
+benchmark process's own address-space lock. A program that makes a new mapping for each batch also pays one trip to the
+mount for each sample. We kept two of the changes that we measured: the mount polls for the next request after a
+scattered page fault, and the host's cache no longer evicts on behalf of readers that have finished. In three runs on a
+quiet VM, the second pass of new mappings became 23% faster, and 2.4 to 3.1 times as fast as at `c411024`, which misses
+the aim of 5. Small calls (65-68% of the throughput of whole reads) and mapped samples (32-33%) did not get faster.
 
 Unless stated, figures are from a quiet 32-core AMD EPYC VM with Linux 6.18 and the drives of `testing/measure/from-drives --gib 4`. That is not the Intel VM of the
 README, which is twice as fast. Trials used 32 readers for 2 s, and ran once, so differences under 15% are noise. Those without a commit were temporary changes to constants.

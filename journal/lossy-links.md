@@ -1,13 +1,13 @@
 # Telling a lossy link from a full one
 
-**Problem.** [Trials](faulty-parts.md) judged a link by its speed alone, and excused one that was busy. So 30% loss between two servers sometimes stalled
-an overwrite for 7.1 s, and a lossy link among full links was never taken out.
-
-**Choice.** Each storage server reports how many TCP segments it sent to each neighbour in the last two seconds, and how many of those were retransmissions.
-A link or path whose share stands out from its peers' fails its trial, however slow the controls are.
-
-**Figure.** With 30% loss between two servers, the longest overwrite took 2.5 to 3.3 s in six runs. A lossy link among full ones is now taken out: after
-4.5 s on one machine, and 12.5 s on ten. No overwrite waited longer than 5.3 s in those runs.
+**Summary.** The manager judged a suspect link only by [comparing its speed with its peers'](faulty-parts.md), and
+exempted a link that was busy. So 30% packet loss between two servers sometimes stalled an overwrite for 7.1 s, and a
+lossy link among saturated links was never taken out of service. Now each storage server reports how many TCP segments
+it sent to each neighbour in the last two seconds, and how many of those were retransmissions. A link or path whose
+share of retransmissions stands out from its peers' counts as faulty, however slow those peers are. With 30% loss
+between two servers, the longest overwrite took 2.5 to 3.3 s in six runs on a busy machine. A lossy link among saturated
+ones was taken out after 4.5 s on one machine and 12.5 s on ten (one run each), and no overwrite waited longer than
+5.3 s.
 
 ## Why the lossy path was slow to be found
 

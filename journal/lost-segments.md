@@ -1,14 +1,12 @@
 # Large writes that stall on a healthy network
 
-**Problem.** On separate machines with an MTU of 60,000 and no fault, 14 of 501 writes of 4 MB or more stalled for 0.7 to 2.1 s. It never happened on loopback.
-
-**Cause.** That network drops packets in bursts, and three timers turned a drop into a stall: TCP's least retransmission timeout of 200 ms, our
-connect timeout, and our limit on a silent sender.
-
-**Choice.** Sockets retransmit after 50 ms, a late connection is tried on a second socket, and a silent sender keeps its write unless another needs the memory.
-
-**Figure.** With 2% of packets lost, the p99 of a large write and its `fsync` fell from 0.63-0.64 s to 0.38-0.48 s. With no added loss the
-difference is within the noise of our runs, in which the stalls were rarer than reported.
+**Summary.** On separate machines with an MTU of 60,000 and no fault, 14 of 501 writes of 4 MB or more stalled for 0.7
+to 2.1 s, which never happened on loopback. That network drops packets in bursts, and three timers turned a drop into a
+stall: TCP's minimum retransmission timeout of 200 ms, our connect timeout, and our limit on a silent sender. Now
+sockets retransmit after 50 ms, a late connection is also tried on a second socket, and a server keeps a silent sender's
+write unless another write needs the memory. With 2% of packets lost, the p99 of a large write and its `fsync` fell from
+0.63-0.64 s to 0.38-0.48 s (two runs each). With no added loss the difference is within the noise of our runs, in which
+the stalls were rarer than first reported.
 
 ## Finding it
 

@@ -1,5 +1,14 @@
 # Taking a server out of its chains safely, and in under three seconds
 
+**Summary.** A replica may serve reads until its server's lease ends, so the manager must be sure that the lease has
+ended before it removes the replica from its chain. That has to hold despite restarts, delayed heartbeats, one-way
+partitions and the manager's own pauses, and take under 3 s. The manager computes each chain's next membership from its
+stored record and the latest heartbeats, so a new leader has no half-finished procedure to resume. A restarted server
+proves that it is the newer process by quoting its predecessor's identifier, which saves waiting for the 2 s lease. In
+three runs with six servers and no data, the cluster was fully replicated again 0.83 to 0.85 s after a restart. The rule
+for two servers that cannot reach each other has since become part of
+[one mechanism for drives and links](faulty-parts.md).
+
 **Problem.** A replica may serve until its lease ends, so the manager must know that it has ended before it publishes a
 chain without it. Servers restart, heartbeats are delayed, commits are slow, and the fault may be the manager's own.
 

@@ -1,9 +1,11 @@
 # Reading through mappings
 
-**Problem.** Every `open` dropped a file's pages for all processes, and every page fault fetched 128 KiB, whatever the program used. **Choice.** Pages now outlast an
-`open` for as long as the lease does, and the mount fits the kernel's read-ahead to each file. The mount's own cache refills the pages that `mmap` drops. A warm
-mapping keeps 98% of its rate beside a process that opens the file, where it kept 2%. **Two aims are missed:** a new mapping for each batch is 2.2 times as fast as before,
-not 5, and cold mapped samples reach 35% of the rate of whole reads, not 40%.
+**Summary.** Every `open` dropped a file's pages from the kernel's cache for all processes, and every page fault fetched
+128 KiB, whatever the program used. Now pages outlast an `open` for as long as the host's lease on the file does, and
+the mount fits the kernel's read-ahead to each file. The mount's own cache refills the pages that the kernel drops at
+each `mmap`. In three runs on quiet 8-core VMs, a warm mapping kept 98% of its throughput beside a process that opens
+the file, where it had kept 2%. **Two aims are missed:** a new mapping for each batch is 2.2 times as fast as before,
+not 5, and mapped samples from the drives reach 35% of the throughput of whole reads, not 40%.
 
 ## Keeping pages across `open`
 

@@ -1,8 +1,12 @@
 # Two writers of one mapped page
 
-**Problem.** The kernel writes a mapping back in whole pages. Two hosts that filled alternate 4,000-byte rows of one `numpy.memmap` lost half of all
-values, with no error. **Choice.** The mount remembers what each page held when the kernel got it, and writes back only the bytes that differ from that.
-Where it cannot, the write-back fails with `EIO`. No value is now lost in that run. The code is `mount/src/kernel/baselines.rs` and `client/src/write/merge.rs`.
+**Summary.** The kernel writes a memory-mapped file back in whole pages, so two hosts that changed different bytes of
+one page overwrote each other. Two hosts that filled alternate 4,000-byte rows of one `numpy.memmap` lost half of all
+values, with no error. Now the mount remembers what each page held when the kernel got it, and writes back only the
+bytes that differ. Where it cannot tell, the write-back fails with `EIO`. No value is now lost in that run, but hosts
+write back one at a time, so more hosts do not fill a mapping faster.
+
+The code is `mount/src/kernel/baselines.rs` and `client/src/write/merge.rs`.
 
 ## How we knew
 

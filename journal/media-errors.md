@@ -1,13 +1,10 @@
 # Media errors
 
-**Problem.** A drive reports a bad sector with `EIO`, not with wrong bytes. Catena repaired only wrong bytes. A read that met `EIO`
-caused no repair and no warning, and hung if all three copies were unreadable. One unreadable sector in a drive's log failed the whole
-drive, even if it held the last copies.
-
-**Choice.** The server turns a media error into a checksum failure, so one repair path serves both. Each drive keeps a second copy of
-its 8 MiB log, for which writers do not wait.
-
-**Result.** With every copy unreadable, `read` returns `EIO` at once. With any one page of the log unreadable, a drive that was killed
+**Summary.** A drive reports a bad sector with `EIO`, but Catena repaired only wrong bytes. A read that met `EIO` caused
+no repair and no warning, and hung if all three copies were unreadable; one unreadable sector in a drive's log failed
+the whole drive, even if it held the last copies. Now the server turns a media error into a checksum failure, so one
+repair path serves both. Each drive also keeps a second copy of its 8 MiB log, for which writers do not wait. With every
+copy unreadable, `read` returns `EIO` at once. With any one page of the log unreadable, a drive whose server was killed
 opens with all its data.
 
 ## Chunks

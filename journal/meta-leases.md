@@ -1,5 +1,12 @@
 # Leases that one rule explains, and what a simulation found in them
 
+**Summary.** The kernel asks the mount about every component of every path, so clients must answer from their caches,
+yet never give a stale answer. A client caches only under a lease from the metadata service (meta), and meta recalls
+that lease before it changes anything that the lease covers. A file's names and its contents have separate leases, so a
+`chmod` or a rename does not flush buffered data. The 41 hand-written tests passed at once, but a randomised simulation
+then found six bugs, the rarest in 3 of 100,000 seeds. After the fixes, 100,000 seeds passed. One limit remains: if a
+mount dies within ten seconds of a failover, changes to existing files wait up to 10.5 s.
+
 **Problem.** The kernel asks for every component of every path, so clients must answer from their own caches, and still
 never be stale. The protocol is in `wire::meta`; this is why it is as it is.
 

@@ -1,5 +1,12 @@
 # A volume is stored as a log that cleans itself
 
+**Summary.** A volume holds ten million files or more and must fail over within 3 s, so a standby has to have the whole
+tree in memory already. We store a volume in etcd as one log of changes, which standbys follow, instead of as a key for
+each file. The leader compacts the log by writing the current tree into it a little at a time, and then deleting the
+older part. At ten million files, without a network or etcd, each file took 105 bytes of log and 385 of memory, and a
+loaded standby took over in 9 µs. On a small volume with real etcd, killing the leader stalled calls for 1.05 s (one
+run). [A volume at scale](meta-scale.md) has the later figures.
+
 **Problem.** A volume holds ten million files or more, and its leader's failover must stall nobody for over 3 s. So a
 standby must already have the volume in memory, through a store that only reads ranges and commits batches. And
 one operation can be larger than a transaction: a fragmented file's commit, or its truncation.

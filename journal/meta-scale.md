@@ -1,5 +1,12 @@
 # Ten million files and 3,000 clients in one volume
 
+**Summary.** This entry tests one metadata volume with ten million files and 3,000 clients, on real etcd with its data
+in memory. The first failover stalled calls for 6.3 s, because the clients re-registering their cached inodes occupied
+every thread of the new leader, which then stopped answering pings. Now one task handles the requests while the other
+threads serve the network, and all clients together may cache 300,000 inodes. The longest call in a failover fell to
+1.63 and 2.71 s, in two runs on a busy machine. A volume on two cores served 38,000 to 43,000 opens a second, and four
+volumes 3.4 to 3.6 times as many (three runs, a million files each).
+
 **Problem.** [The log](meta-log.md) and [the leases](meta-leases.md) were designed for this size, but had met it only without a network or a store. `testing/measure/measure-volumes`
 runs them on three members of etcd 3.4.23 **with their data in tmpfs**; on disks each commit would also wait for a sync. Clients are the real library, 250 to a
 process. The corpus is one directory of files whose layouts each name one chunk, which is never written. *Quiet* is a 32-core VM that ran nothing else; *busy* is one with 20 to 130 runnable threads.

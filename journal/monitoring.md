@@ -1,5 +1,11 @@
 # Watching a cluster
 
+**Summary.** An operator must be able to find one slow drive among 2,880, but monitoring must not overload Prometheus or
+delay the manager's lease renewals. So each process reports a few hundred series at most, mostly copied from its
+existing counters when it is scraped. The status page serves a cached copy, and its requests never take the manager's
+lock. With 240 servers on a busy machine, a heartbeat took 2.2 to 2.8 ms normally and 2.4 to 3.6 ms while the page was
+flooded with requests (three runs each). The entry also explains how the busiest files are found and named.
+
 In a lock-step run one slow drive or one stuck host is everybody's problem, and there are 2,880 and 3,000 of them. Whoever is on call needs to
 find that one. But the obvious tools threaten what they watch: a label for each chain is 30,720 series, and a web page that asks the manager
 for its status takes the lock that every storage lease is renewed under.

@@ -1,6 +1,10 @@
 # New data: in the cache, or around it?
 
-*The server's [own cache](server-cache.md) has since replaced these buffered writes. It still keeps one copy of new data, at the chunk's home.*
+**Summary.** Writes bypassed the page cache, so a data set that had just been loaded was first read from the disk. We
+therefore wrote one of the three copies through the page cache, but only while memory was free and no job was reading
+from that drive, so that a checkpoint could not evict training data. In two runs on one disk, the first second of
+reading a new 4 GiB set rose from 1.7 and 5.0 GiB/s to 13.2 and 13.0. The server's [own cache](server-cache.md) has
+since replaced these buffered writes. It still keeps one copy of new data, at the replica that readers ask first.
 
 **Problem.** [Direct writes](chunk-engine.md) keep checkpoints cheap and out of the corpus's memory. But a data set that has just been
 loaded is then read from the disk, where other file systems still have it in memory. Sixteen readers of a new 4 GiB set needed up to

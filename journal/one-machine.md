@@ -1,5 +1,11 @@
 # One machine, four roles
 
+**Summary.** A small installation runs etcd, a manager, a metadata server and a storage server on the same machine. When
+the machine with the manager's leader failed, calls stalled for 3.8 to 4.0 s, where 3 s is promised. The new leader
+began its wait for the dead storage server's lease only after the election, although that lease had been running out
+since the crash. Now leases are timed from the leader's last renewal in etcd, so a successor can work out when they end
+without a shared clock. On eight VMs the longest call then took 2.3 to 3.0 s in 15 faults, and 3.3 s in one.
+
 **Problem.** The guide to installing puts etcd, a manager, a meta server and a storage server on each of three machines. When the one
 with the managers' leader failed, calls stalled 3.8 to 4.0 s, where 3 are promised. No lab had shown it, since a lab hit one process at a time.
 Three waits came in a row: etcd's election, the standby's 0.8 s, and then 2.1 s in which the new leader waited out a lease that its

@@ -1,8 +1,12 @@
 # When the kernel's pages are dropped
 
-**Problem.** A mapping still showed old bytes 20 s after another host had written and closed the file, and would have for ever. **Choice.** A file's pages are
-dropped whenever the lease under which they were read ends, in the one function through which every lease ends. They are also dropped when the session runs out by
-this host's clock, and once a second while the file is shared. The code is `client/src/read/pages.rs`.
+**Summary.** A memory mapping still showed old bytes 20 s after another host had written and closed the file, and would
+have for ever. The client told the kernel to drop a file's pages at five separate call sites, and those missed four
+cases. Now the pages are dropped in the one function through which every lease on a file ends. They are also dropped
+when the host's session runs out by its own clock, and once a second while the file is shared with other hosts that may
+write it. We did not measure the cost of refilling them.
+
+The code is `client/src/read/pages.rs`.
 
 ## How we knew
 

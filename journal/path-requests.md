@@ -1,9 +1,12 @@
 # Paths: why the kernel still caches no names, and what was saved without that
 
-**Summary.** Programs that use many small files spend most of their time on paths. The kernel sends `LOOKUP` and `GETATTR` for every component on every
-call, because the mount lets it cache neither. We looked again for a safe way to let it, and found none: FUSE can only give a timeout relative to a moment that
-the mount does not control. We removed two of the three round trips to meta from each removal, and some wake-ups from each open.
-The aim was to halve the time of four real programs, and **we missed it**: ImageFolder's second epoch fell by a quarter, and the others did not measurably change on a busy machine.
+**Summary.** Programs that use many small files spend most of their time on paths. The kernel sends `LOOKUP` and
+`GETATTR` for every component on every call, because the mount lets it cache neither. We looked again for a safe way to
+let it cache them, and found none: a FUSE timeout starts at a moment that the mount does not control, so it can outlast
+the lease. Instead we removed two of the three round trips to the metadata service from each removal, and some thread
+wake-ups from each open. The aim was to halve the time of four real programs, and **we missed it**: in three runs on a
+busy machine, ImageFolder's second epoch fell by a quarter, and the others did not measurably change. A later prototype
+that served each request on its caller's core gained too little, and was removed.
 
 ## Where the time goes
 

@@ -1,5 +1,13 @@
 # Placing 30,000 chains, and keeping them whole, on a fraction of a core
 
+**Summary.** The manager places about 30,000 replica chains on 2,880 drives and repairs them, and must do so on less
+than one core without delaying heartbeats. One greedy rule places every replica: of 48 sampled drives, take the least
+loaded in a failure domain that the chain does not yet use. Sampling formed the chains in 2.1 s of CPU where a full
+search took 65 s, and both gave every drive 31 to 33 chains. The manager's planning used 7.2% of a core when idle and
+12.3% when a rack died, after which writes resumed in 2.40 s. These are single runs with simulated servers, and without
+TLS or etcd. [Resync](resync.md) has since refined the choice of drives, and added the rebalancing of chain heads that
+this entry lists as not done.
+
 **Problem.** 2,880 drives send 2,400 heartbeats a second. The manager must idle below one core, spread a dead drive's repair over
 the fleet, and never keep a heartbeat waiting for long, though one lock guards all of its state.
 

@@ -1,8 +1,10 @@
 # The read proxy's extra copy
 
-**Summary.** A loader that reads through [the proxy](read-proxy.md) copies every byte out of shared memory, and that copy is nearly all that the proxy adds to a
-large read. We did not remove it. Batches of 32 MiB or more now make it with non-temporal stores, which lowers the host's cost from 0.58 to 0.48 CPU-s for each GiB.
-A client of the loader's own costs 0.38, so **half of the extra cost remains**. The machine was too busy to show a change in throughput.
+**Summary.** A Python loader that reads through its host's [read proxy](read-proxy.md) copies every byte out of shared
+memory, and that copy is nearly all that the proxy adds to a large read. We did not remove the copy, but batches of
+32 MiB or more now make it with non-temporal stores, which bypass the processor's cache. That lowers the host's cost
+from 0.58 to 0.48 CPU-seconds per GiB (medians of nine, from the servers' memory). A loader with a client of its own
+costs 0.38, so **half of the extra cost remains**. The machine was too busy to show a change in throughput.
 
 ## The result
 

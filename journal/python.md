@@ -1,5 +1,12 @@
 # Python: the mount's promises without the mount's copy
 
+**Summary.** Many training jobs run in containers that may not mount a file system, and FUSE copies every byte twice on
+the reading host. The Python package links the client library into the process, and receives data straight into the
+caller's buffer, with the same consistency as the mount. In nine runs with drives in memory, batched reads reached a
+median of 13.5 GiB/s against 5.6 through the mount, for 35 to 39% of the host's CPU per byte. The entry explains why its
+files keep no buffer, how Ctrl-C interrupts a call, and how its permission checks are tested against the kernel's.
+Loader processes now read through [a proxy on each host](read-proxy.md) by default, which costs one more copy.
+
 **Problem.** Many training jobs run in containers that may not mount. And through FUSE every byte is copied twice on the reading host, from the socket to the
 mount and from there to the reader, on cores that the data loader wants.
 

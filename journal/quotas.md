@@ -1,5 +1,12 @@
 # Quotas that lose nothing
 
+**Summary.** A client buffers writes for up to five seconds before it tells the metadata service, so a quota that was
+checked only then would either discard accepted writes or be overshot by gigabytes. Instead, the metadata service grants
+each file's writer space in advance, 64 MiB at a time, and `write` checks that grant before it buffers. In the test, a
+volume with 17 MiB left takes exactly 17 MiB, the next `write` fails, and `close` succeeds. The second half of the entry
+keeps metadata from filling etcd, which would then refuse even deletions. With etcd limited to 512 MiB, creates were
+refused in time, deleting still worked, and etcd's file peaked at 349 MiB.
+
 **Problem.** An owner buffers writes and tells meta only when it commits, up to five seconds later. At 2 GB/s that is 10 GB for each
 host. A quota must stop it, and a `write` that has returned should not be lost.
 

@@ -1,5 +1,12 @@
 # Looking for rare interleavings on purpose
 
+**Summary.** One wrong read survived three reviews, and appeared only once in twenty million calls of fault testing. To
+find such bugs quickly we built `races`, a test harness in which several threads make random calls on one tiny file
+while a relay delays single network messages. It then searches for a serial order of the calls that explains their
+results. It found the known bug after 6.3, 1.9 and 19.4 s with three seeds, and caught 12 of 14 planted bugs, four of
+them only after we changed its workload. It also found two new bugs, one of which let two hosts both win the same
+`rename`. It is weak on bugs that need a lease to expire, since each expiry takes ten real seconds.
+
 **Problem.** [One wrong read](ordered-appends.md#an-overwrite-that-overtook-an-append) got past three reviews, and showed once in twenty million checked calls. It needed an append, an overwrite and a read
 to meet within one message's flight. Chaos could hardly arrange that. Each of its workloads exercises one feature, with few writers to a file, so that a simple rule can judge it; and on loopback a message flies for
 microseconds. Shortcuts that are each sound had never been made to meet. We wanted that bug found in seconds, and then whatever else the same tool would find.

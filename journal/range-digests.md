@@ -1,11 +1,10 @@
 # Range digests: a restart that does not read the whole index
 
-**Problem.** A returning replica compared its index with the tail's by listing both, twice. That took about 5 s for each million chunks, so
-nearly a minute for a full drive, during which its chains were short of a copy. After an outage of a whole chain, they served nothing meanwhile.
-
-**Choice.** Each drive stores a digest for each range of about 256 chunks. The joiner lists only the ranges whose digests differ.
-
-**Result.** With a million chunks on each drive, a restart takes 0.75 s instead of 4.5 to 5.2 s, and reads 28 MiB instead of 1,118 MiB.
+**Summary.** A restarted replica found what it had missed by listing its whole index and an up-to-date replica's, twice.
+That took about 5 s for each million chunks, so nearly a minute for a full drive. Meanwhile its chains were short of a
+copy, or, after an outage of a whole chain, served nothing. Now each drive stores a digest for each range of about 256
+chunks, and only the ranges whose digests differ are listed. With a million chunks on each drive and no writes missed, a
+restart takes 0.75 s instead of 4.5 to 5.2 s, and reads 28 MiB instead of 1,118 MiB (three runs, on a busy machine).
 
 ## Measurements
 

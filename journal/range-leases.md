@@ -1,13 +1,12 @@
 # Range leases: one checkpoint file, many writers
 
-**Problem.** When many hosts wrote their slices of one file, every call waited for the chains, meta created every chunk, and a
-slow drive could not be avoided. The file also used 32 chains, or 64 with one writer, whatever its size.
-
-**Choice.** A sequential writer leases the holes ahead of it. It buffers, places and hedges those chunks as an owner does, and binds
-them in one call later. Past its first 256 MiB, a file is dealt over every chain by a stripe that is stored as three numbers.
-
-**Figure.** On throttled drives a checkpoint to one file takes 6.4 s instead of 20 s, and at most 1.23 times as long with a slow drive. On fast drives a
-small one reaches 71% of the rate of a file for each writer, where it had 41%. That misses the aim of 80%.
+**Summary.** When many hosts wrote their slices of one checkpoint file, every call waited for replication, the metadata
+service created every chunk, and a slow drive could not be avoided. The file also used only 32 replica chains, or 64
+with one writer, whatever its size. Now a sequential writer leases the unwritten range ahead of it, buffers and places
+those chunks as a file's sole writer does, and records them in one call later. Past its first 256 MiB, a file is striped
+over every chain by a rule that is stored as three numbers. On throttled drives, a checkpoint to one file takes 6.4 s
+instead of 20 s (two runs), and at most 1.23 times as long with a slow drive (three runs). On drives in memory, a small
+checkpoint reaches 71% of the throughput of a file for each writer, where it had 41%, which misses the aim of 80%.
 
 ## Measurements
 

@@ -1,9 +1,11 @@
 # 192,000 loader processes: one client for each host
 
-**Summary.** Every Python process was a client of its own. With 64 loaders on each of 3,000 hosts that is 192,000 sessions, where meta allowed
-100,000. A killed loader's session counted for an hour, and once the table was full no mount could join. Now the loaders of a host read through one
-background process, the *read proxy*, so meta sees one session for all of them and nothing when they are killed. Mounts also have sessions reserved.
-With 192,000 simulated loaders, replaced every 15 s, the meta leader used 1.0 to 1.2 cores and about 400 MiB, and a failover stalled calls for 1.8 s at most.
+**Summary.** Every Python process was a client of its own, so 64 loaders on each of 3,000 hosts needed 192,000 sessions,
+where the metadata service (meta) allowed 100,000. A killed loader's session counted for an hour, and once the table was
+full no mount could join. Now the loaders of a host read through one background process, the *read proxy*, so meta sees
+one session for all of them and nothing when they are killed. Mounts also have sessions reserved. In one run with
+192,000 simulated loaders, replaced every 15 s, the meta leader used 1.0 to 1.2 cores and about 400 MiB, and a failover
+stalled calls for 1.8 s at most. A heavier run, with 6,000 sessions on a saturated network, failed.
 
 ## Why not a higher limit
 

@@ -1,12 +1,12 @@
 # A host that reaches meta but no storage server
 
-**Problem.** Such a host keeps renewing its lease, so it never counts as lost, but it cannot write. Other hosts waited for as long as the cut
-lasted: behind an append of 512 KiB or more that it had made, and for any file in which it had buffered writes. `catena status` said nothing.
-
-**Choice.** When no member of a chain answers a host, the host sends its chunk writes to the meta leader, which passes them on. Nothing is dropped,
-and nobody loses a lease. The host also tells the manager which servers it misses, so the status names it.
-
-**Figure.** Healthy hosts that append to the same log wait 1.1 s, once. A healthy host that opens a file with buffered writes waited under a second.
+**Summary.** A host that reaches the metadata service (meta) but no storage server keeps renewing its lease, so it never
+counts as lost, yet it cannot write. Other hosts waited for as long as the partition lasted: behind any append of
+512 KiB or more that it had made, and for any file in which it had buffered writes. Now, when no replica of a chunk
+answers a host, the host sends its writes through the meta leader, so nothing is dropped and nobody loses a lease. The
+host also tells the manager which servers it cannot reach, so `catena status` names it, where it used to say nothing. In
+single runs on a busy machine, healthy hosts that appended to the same log waited 1.1 s, once. A healthy host that
+opened a file with buffered writes waited under a second.
 
 ## Measurements
 

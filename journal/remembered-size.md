@@ -1,5 +1,12 @@
 # The size that the kernel remembers
 
+**Summary.** On Linux 7.3, `stat` returned an old file size 17 times in 5.1 million calls of fault testing, and it never
+did on 6.18. After one wrong diagnosis, a toy FUSE daemon showed the cause: during a truncate, that kernel returns the
+smaller of our answer and the size that it has cached. The mount now raises the kernel's cached size before it answers,
+with a `NOTIFY_STORE` message that is built to fail after the size is taken. The regression test went from 15 failures
+in 15 runs to none, and 2.3 million further calls gave no stale size. The last section fixes a related bug, in which the
+kernel's cached mode hid another host's `chmod`.
+
 **Problem.** On VMs with Linux 7.3, `catena-test chaos` caught `stat` giving an old size: 17 times in 5.1 M calls, and never on 6.18.
 Nearly all fell within a truncate on the same mount.
 

@@ -1,8 +1,10 @@
 # Permission checks that a race defeated
 
-**Summary.** The kernel checks a rename or a removal against the inodes that its lookups found, and meta acted on whatever the names led to later.
-A user could so replace another user's file in a sticky directory, 19 times in 20. Meta now makes the checks that depend on the inode behind a
-name. A call by the owner or by root costs nothing more. One that is allowed only through a group or a capability costs a second request.
+**Summary.** The kernel checks the permissions for a rename or a removal against the inodes that its lookups found, but
+the metadata service acted on whatever the names led to later. A user could therefore replace another user's file in a
+sticky directory, 19 times in 20. The metadata service now makes the checks that depend on the inode behind a name. A
+call by the owner or by root costs nothing more. A call that is allowed only through a group or a capability costs a
+second request.
 
 ## The problem
 

@@ -1,8 +1,10 @@
 # Two winners of one rename
 
-**Summary.** Two hosts that made the same rename could both be told that they had succeeded, so a job queue built on `rename` ran some jobs twice. The
-mount now lets two names share a kernel node only while they are hard links of each other. That needs nothing from `/proc`. Through io_uring, 2 to 6 of
-300 contested renames were won twice before, and none is now.
+**Summary.** Two hosts that made the same rename could both be told that they had succeeded, so a job queue built on
+`rename` ran some jobs twice. The kernel reports success by itself when both names lead to one FUSE node (its handle for
+an inode). The mount now lets two names share a node only while they are hard links of each other. Unlike
+[the first fix](races.md#what-it-found), that needs nothing from `/proc`, so it also works for containers and io_uring.
+Through io_uring, 2 to 6 of 300 contested renames were won twice before, and none is now.
 
 ## The problem
 

@@ -1,5 +1,14 @@
 # Resync: fast when idle, unnoticed when busy, and no more bytes than were missed
 
+**Summary.** A replica that is new or has been away must copy what it lacks, quickly when the cluster is idle and
+without slowing readers when it is busy. Each chunk now records its last 32 overwrites, so a returning replica copies
+only the bytes that it missed, where a 4 KiB write used to cost 1,024 times that. Copies come from all surviving
+replicas, and placement spreads each server's chains evenly over the other servers' drives. On throttled drives in
+memory, an idle refill used 84 to 94% of the new drives' bandwidth (six runs), and under load readers kept at least 99%
+of their throughput (five runs). A rebuild on 24 servers took 0.26 of the time on 6 (medians of nine and six runs),
+against an aim of a third. [Range digests](range-digests.md) have since shortened the comparison of indexes that
+precedes the copying.
+
 **Problem.** The joining protocol was safe in the simulator, but had never moved real data. We wanted 80% of a new drive's bandwidth when
 idle, 90% of the reads kept under the main job, at most twice the missed bytes after an outage, and a rebuild on 24 servers in a third of
 the time that it takes on 6.

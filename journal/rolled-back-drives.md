@@ -1,5 +1,12 @@
 # A snapshot that passes for the real drive
 
+**Summary.** A drive can come back without its last writes, because it was restored from a snapshot or its cache ignored
+flushes. If all three replicas went down and that drive returned first, the two good copies were overwritten to match
+it, and **acknowledged writes were lost**. Now the returning replicas compare their indexes, and keep the newest version
+of each chunk. One replica may serve alone only if a commit counter in `/run` proves that its drive lost nothing, so
+after a reboot it waits for a second replica or for `catena trust`. In 100,000 simulator seeds, with 3,762 such
+rollbacks, nothing was lost. [A later entry](two-rolled-back-drives.md) covers two drives that lose the same writes.
+
 **Problem.** The manager knows an old copy of a drive by its *mark*, a count of commits that it saves lazily. A copy from the last second
 has a mark as high as the saved one. If the whole chain then went down and the copy returned first, it took the chain over, and the two
 true copies were made to match it. Acknowledged writes were lost although two drives still held them.

@@ -1,5 +1,13 @@
 # 240 servers and 3,000 clients
 
+**Summary.** This entry takes Catena from 26 machines to its target of 240 servers and 3,000 clients, first on one
+machine and then on VMs with capped links. Sending every change of the chain table to every client was the first limit:
+a dead rack stalled calls for 7.5 s at 120 servers. A stalled call now asks for its own chain first, and at full size a
+dead rack stalled calls for 2.6 to 2.7 s (three runs). On saturated links, nearly every timeout then mistook delay for
+failure and sent the data again, and each had to change. With links of 80 Mbit/s, data in memory and the 240 servers
+sharing 32 machines, training used 88.9% of the servers' bandwidth, against 91.5% with 8 servers (one run each). Appends
+during a checkpoint waited up to 182 s, which [a later entry](appends-on-full-links.md) addresses.
+
 **Problem.** Catena had run on 26 machines. We expected whatever grows as clients times servers to break: threads, buffers, handshakes. That mostly held.
 What broke was the chain table, and then, on real links, nearly every timeout that we had.
 

@@ -1,5 +1,12 @@
 # Separate machines: power cuts, outages, saturation and another kernel
 
+**Summary.** Tests on one machine cannot cut the power or try another kernel, so these ran on separate VMs. Through
+repeated power cuts, some of them to every server at once, no acknowledged write was lost in runs of 490,000 to 720,000
+checked calls each. The runs did find three bugs. Two hosts could hold one `flock`, in 74 of 10,551 rounds of a targeted
+test and in none after the fix. Losing the machine with the manager's leader stalled calls for up to 4.0 s
+([since fixed](one-machine.md)), and on Linux 7.3 `stat` could return an old size ([also fixed](remembered-size.md)).
+The entry also covers long outages, and false evictions when the processors are saturated.
+
 One machine cannot lose power, and has only one kernel. These runs were on VMs of 2 to 8 cores.
 
 ## Power cuts

@@ -1,15 +1,16 @@
 # Reading around the page cache, and the server's own cache
 
-**Problem.** A corpus is far larger than memory, so nearly every byte comes from a drive. Through the page cache, each such byte was
-allocated, indexed and evicted in 4 KiB pages. On twelve fast drives and a Zen 5 VM, that held Catena to half of what the machine can do.
+**Summary.** A training corpus is far larger than memory, so nearly every byte comes from a drive, and the page cache
+allocated, indexed and evicted each one in 4 KiB pages. On twelve fast drives and a Zen 5 VM, that held Catena to half
+of what the machine can do. Now the server reads into huge pages with `O_DIRECT` and lends them to the socket with
+`vmsplice`, so its processor never touches the bytes; the client's acknowledgement (a *receipt* below) tells it when to
+reuse the pages. Each server also has a cache of its own, which admits a block only if it is read more often than the
+block that it would replace. With nine bytes in ten coming from loop devices in memory, 48 readers got 10.7 to
+11.4 GiB/s in three runs on a Zen 3 VM, whose ceiling is 10.5 to 11.5, and the servers spent 0.52 CPU-seconds per GiB
+instead of 0.94. In one run on a busy Zen 5 VM, throughput rose from 10.1 to 15.8 GiB/s, at 0.20 CPU-seconds.
 
-**Choice.** The drive fills huge pages (`O_DIRECT`), and the socket borrows them (`vmsplice`), so the server's processor never touches the
-bytes. A client's *receipt* tells the server when it may reuse the pages. Each server has one cache of its own, which admits a block only if
-it is read more often than the block that it would replace. This replaces `sendfile`, the [memory for hot chunks](hot-chunks.md) and the
+This design replaces `sendfile`, the [memory for hot chunks](hot-chunks.md) and the
 [buffered writes of new data](new-data.md).
-
-**Figure.** With nine bytes in ten coming from the drives, 48 readers get 10.7 to 11.4 GiB/s on a Zen 3 VM whose ceiling is 10.5 to 11.5. The
-servers spend 0.52 CPU-s on each GiB, where they spent 0.94. In one run on a busy Zen 5 VM, the rate rose from 10.1 to 15.8 GiB/s, at 0.20 CPU-s.
 
 The *ceiling* is a C program that does the least that a networked FUSE file system can do for such a read: no replicas, no metadata, one
 `O_DIRECT` read, one `vmsplice` and one checksum. The drives are ext4 on loop devices in memory, as in `testing/measure/from-drives`.

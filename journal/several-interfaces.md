@@ -1,12 +1,10 @@
 # Servers with several network interfaces
 
-**Problem.** A server must send 8.3 GB/s, which is more than one 50 Gbit/s interface carries, and it listened on one address.
-Bonding solves that only where the switches support it.
-
-**Choice.** A server keeps one main address, by which everyone knows it, and lists further ones with `--extra-ips`. It tells each
-peer of them in the handshake of a lane (a connection for bulk data), and the peer opens new lanes on each interface in turn.
-
-**Figure.** With two interfaces, reads are 1.9 times as fast, and checkpoints 1.5 to 1.8 times.
+**Summary.** A server must send 8.3 GB/s, which is more than one 50 Gbit/s interface carries, but it listened on one
+address. Bonding solves that only where the switches support it. Now a server keeps one main address, by which everyone
+knows it, and lists further ones with `--extra-ips`. It tells each peer of them in the handshake of a *lane* (a
+connection for bulk data), and the peer opens new lanes on each interface in turn. In three runs with two interfaces of
+400 Mbit/s and data in memory, reads were 1.9 times as fast as with one, and checkpoints 1.5 to 1.8 times.
 
 ## Options
 

@@ -1,5 +1,13 @@
 # The end of a file that many hosts write
 
+**Summary.** The metadata service (meta) stores a file's size and the storage servers store its bytes, so no single step
+can change both. Yet when many hosts extend one file, and some die halfway, a reader must never see part of a write. So
+a writer reserves its range at meta, writes the bytes, and only then grows the file; appends go through the meta leader,
+which writes them in batches. In three runs on a busy machine, 64 mounts made 9.9 to 19 times as many appends a second
+as two. The entry also covers truncation and garbage collection. Appends have since
+[stopped waiting for the disk](ordered-appends.md), and sequential writers of one file now
+[buffer under range leases](range-leases.md).
+
 **Problem.** Meta owns the size and the chains own the bytes, so no step changes both. Many hosts write unaligned slices of one
 checkpoint, append to one log, and die halfway; a reader must see no torn write and no debris.
 

@@ -1,5 +1,12 @@
 # The simulator, and what it found
 
+**Summary.** Hand-written tests cover only the cases that their author thought of, and real processes manage only a few
+faults a minute. So a deterministic simulator runs the production code for replication, planning and elections against
+modelled drives, networks and clocks, and a seed replays any failure. It runs 100,000 seeds, which are 433 simulated
+hours, in 72 s on 12 threads. It found four real bugs that the hand-written tests had missed, one of which would have
+served stale data. To show that its checks can fail, we plant bugs on purpose, and the tests require that each is
+caught. The rolled-back drive that this entry lists as not covered [has since been handled](rolled-back-drives.md).
+
 **Problem.** The chain protocol departs from the paper in several places (stage then commit, heirs, joining under writes).
 Hand-written scenarios test the cases that their author thought of; the chain's and the planner's all passed while the
 bugs below were there. Real processes manage a few faults a minute. So the simulator was written from the promises, apart

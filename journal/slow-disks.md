@@ -1,5 +1,13 @@
 # A slow disk
 
+**Summary.** A write needs all three replicas, so one drive at a tenth of its speed made a whole checkpoint take 9.84
+times as long. Now the manager compares each drive's busy time per byte with its peers', and clients send new chunks to
+other drives as soon as one is suspected. A drive that test writes confirm as slow is removed from its chains until it
+recovers. In three runs on 24 throttled drives in memory, a checkpoint took 1.08 to 1.12 times as long with one slow
+drive, and 1.22 to 1.26 with three. On real disks the first version raised dozens of false alarms, until we limited the
+writes queued at each device. The detection has since become part of
+[one mechanism for drives and links](faulty-parts.md), and that limit part of [each drive's queue](drive-queues.md).
+
 **Problem.** A write is acknowledged by all three members, so one slow drive caps every chain that it is in, and a checkpoint
 striped over all chains runs at that drive's speed. Acknowledging at two of three would break the first promise.
 

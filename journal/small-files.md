@@ -1,5 +1,12 @@
 # A small file in two durable steps, and a `stat` that was slow for a second
 
+**Summary.** Creating a small file waited for three durable steps in a row: its name, its bytes and its size. Now the
+client sends the size to the metadata service while the bytes are still on their way, and each step passes between fewer
+threads. In three runs on one disk, creates rose from about 1,500 a second to 1,918-2,071, which is still short of
+CephFS's 2,400 to 2,900. Separately, `stat` was slow for a second after any directory on its path had changed, because
+clients were not allowed to cache that directory. That period now starts at 50 ms, and the `stat` benchmark rose from
+6,987-7,743 a second to 22,358-22,808.
+
 **Problem.** After [two rounds](small-operations.md) we made 1,400 small files a second, and CephFS 2,400 to 2,900. A file waited for three
 durable steps in a row: its name, its bytes, its size. And `stat` ran at 26,000 a second in one test but 7,000 in another, and nobody knew why.
 

@@ -1,5 +1,12 @@
 # Small operations: count the trips, the writes and the wake-ups
 
+**Summary.** Catena made 850 creates and 6,700 `stat` calls a second, far behind CephFS and MooseFS, although no core
+was busy. So we counted the round trips, disk writes and thread wake-ups in each operation, and removed what we could.
+Small writes now go into the drive's log and need one sync, and lookups prefetch the next directory entries. After two
+rounds, three runs on one disk gave 1,500 to 1,650 creates and up to about 30,000 `stat` calls a second. Letting the
+kernel cache attributes was also faster, but we removed it because a paused host could then give a stale answer.
+[Small files](small-files.md) continues this work.
+
 **Problem.** Eight processes on two mounts, each in a directory of its own, create a file, write 4 KiB and close it; then
 each file is `stat`ed once through the other mount. We made 850 creates and 6,700 stats a second. CephFS makes 2,900 creates
 and MooseFS 22,000 stats. No core was busy, so we counted: FUSE requests with `strace`, and disk requests with

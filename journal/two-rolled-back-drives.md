@@ -1,8 +1,11 @@
 # Two drives lose the same writes
 
-After an outage a chain resumes when two replicas agree. If both had lost their last writes, the third used to be overwritten to match them,
-and nobody was told. Now the manager checks the third replica before it may join. If it proves a loss, an alert is raised. The lost writes are
-copied back if the chain has not been written since, and are otherwise kept for the operator. A healthy chain pays nothing for this.
+**Summary.** After an outage, a chain of three replicas resumes as soon as two of them agree. If both had lost their
+last writes, the third used to be overwritten to match them, so **acknowledged writes were lost and nobody was told**.
+Now the manager checks the third replica before it may rejoin, and raises an alert if that replica proves a loss. The
+lost writes are copied back if the chain has not been written since, and are otherwise kept for the operator. A healthy
+chain pays nothing for this. Readers may still see old data until the third replica returns, and
+[two cases](#what-is-still-not-noticed) go unnoticed.
 
 We knew of the problem from [our own notes](rolled-back-drives.md). It is likely where it is possible at all, since a fleet's drives are of one
 model and lose power together.

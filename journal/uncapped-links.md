@@ -1,11 +1,11 @@
 # Reads and checkpoints against plain TCP
 
-**Problem.** Our earlier runs on separate machines capped every link well below its speed. On uncapped links a review found that
-Catena reached about 60% of what plain TCP carries between the same machines. The aim is 80%.
-
-**Choice.** A client counts its unanswered writes for each server, and places new chunks around a server on which they pile up.
-
-**Figure.** Reads reach 73 to 93%. Checkpoints reach 69 to 82%, where an even stripe reached 59 to 71%. Five runs of seven **still miss the aim**.
+**Summary.** Our earlier runs on separate machines capped every link well below its speed. On uncapped links, a review
+found that Catena reached about 60% of what plain TCP carries between the same machines, and the aim is 80%. On four
+servers and four hosts, reads from the servers' memory reach 73 to 93% (five runs). Checkpoints that were striped evenly
+over the servers reached only 59 to 71%, because the slowest server's link limited them. So a client now counts its
+unanswered writes for each server, and places new chunks around a server on which they pile up. Checkpoints now reach 69
+to 82%, and five runs of seven **still miss the aim**.
 
 ## How it was measured
 

@@ -1,6 +1,12 @@
 # Unmarked appends
 
-*The cases that this design left open have since been closed: see [ambiguous writes and truncates](ambiguous-writes.md).*
+**Summary.** FUSE does not pass on the `RWF_APPEND` flag, so such an append reaches the mount as a plain write at the
+file size that the kernel last saw. Through `io_submit` or io_uring, it silently overwrote other hosts' records. This
+design read the flag from the caller's memory, and refused the write with `EAGAIN` if the request was gone and data
+would be overwritten. In one run of each kind of submission, with 1,280 appends from two mounts, none was lost, and 30
+were refused in the worst case. Callers that the mount could not inspect, such as those in containers, could still
+overwrite data. [Ambiguous writes and truncates](ambiguous-writes.md) has since replaced this design and closed those
+cases.
 
 **Problem.** `RWF_APPEND` is a flag of one call. In the kernel (read in 6.12's source, run on 6.18) `generic_write_checks` turns it into an offset, the size
 that the kernel last saw, and `fuse_write_flags` passes on the descriptor's flags and the two sync flags, but not this one. So it arrives as the very request that

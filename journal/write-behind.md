@@ -1,5 +1,12 @@
 # Write-behind: buffer whole calls, commit only at rest
 
+**Summary.** To write a checkpoint at the drives' throughput, the client must buffer writes, yet no reader may see half
+of a call and a failed write must never read as zeros. So the client buffers whole calls instead of pages, and publishes
+a new size only when all the bytes before it are stored. It also answers a large write before it copies the bytes, which
+raised one writer's median from 1.26 to 1.48 GiB/s (three runs, drives in memory). A new chunk is sent to other servers
+if one of its own is 400 ms late in answering a ping, so a checkpoint need not wait for a dead server's eviction. The
+last section fixes a bug in which half of a write across the end of a file survived its host's death.
+
 **Problem.** A checkpoint is written by plain `write`, and must reach the drives' rate. But no reader may see half of a call, memory must stay
 bounded, and a write that fails long after it returned must never turn into zeros.
 

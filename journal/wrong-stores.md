@@ -1,5 +1,11 @@
 # A server on the wrong store
 
+**Summary.** Starting a manager or a metadata server on an empty or outdated etcd store could destroy data: it would
+reuse inode numbers, and delete chunks or replicas that the store did not list. Now each store has a random identity and
+a revision. The drives remember those of the manager's store, and the manager remembers those of each volume's. A server
+whose store has another identity or an older revision refuses to run. A copy that is less than about a second old still
+passes. To use an old copy on purpose, see [backups](backup.md).
+
 A mistyped `--store`, a lost volume or a restored backup is the one operator's slip that could destroy data. A meta server on such a
 store reuses inode numbers, and its sweep deletes every chunk that the store does not name. A manager on an old one seats drives that
 have since left their chains, and has the true copies discarded. Both were found by reading the code.
