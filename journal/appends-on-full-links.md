@@ -9,15 +9,9 @@ call takes 0.35 s, and the longest wait until appends are on disk fell from 74 a
 [Limiting the large writes on a full link](#the-link-itself) then cut that wait from 43 s to 13-24 s in another set of
 runs. That is still above our aim of 10 s.
 
-**Cause.** Meta writes appends in batches. A batch of over 128 KiB waited for a server's write memory behind the checkpoint's chunks. Meta gave
-it up after 5 s, fenced and trimmed the file, and sent a larger batch into the same queues. No batch finished until the checkpoint ended, and
-no append was accepted during each fence and trim.
-
-**Choice.** Meta's batches and small writes have their own share of every queue, and meta no longer gives up on a chain that is only slow.
-
-**Figure.** With 400 hosts checkpointing over saturated links, the slowest append call takes 0.35 s. The longest wait until appends are
-on their chains fell from 74 and 86 s to 30 and 15 s. [Limiting the large writes on a full link](#the-link-itself) then cut it from 43 s to 13-24 s in
-another set of runs. That is still above our aim of 10 s.
+**Cause.** A batch of over 128 KiB waited for a server's write memory behind the checkpoint's chunks. Meta gave it up
+after 5 s, fenced and trimmed the file, and sent a larger batch into the same queues. No batch finished until the
+checkpoint ended, and no append was accepted during each fence and trim.
 
 ## Measurements
 

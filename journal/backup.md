@@ -22,10 +22,13 @@ would go wrong if it were not.
 
 ## Eras
 
-Skipping a billion numbers fails when one backup is restored twice. The time of day would do, but nothing else depends on it. Asking the chains for the highest
-inode misses deleted files that a mount still knows. So the top six bits of terms, numbers, revisions and chain versions count restores. The cluster's era is
-that of its chain table, which every drive already remembered, and a volume's restore first advances it. No stored format changed, and the old
-store needs no new check: its revision is now lower, so it is refused as an old copy. The price is a limit of 63 restores.
+After a restore, no inode number may be used twice. Skipping a billion numbers fails when one backup is restored twice.
+The time of day would do, but nothing else in Catena depends on it. Asking the chains for the highest inode number
+misses deleted files that a mount still knows. So the top six bits of leaders' terms, inode numbers, revisions and chain
+versions count restores, and we call that count the *era*. The cluster's era is that of its chain table, which every
+drive already remembered, and restoring a volume first advances it. No stored format changed. The old store needs no new
+check either: its revision is now lower, so it is refused as an old copy. The cost is a limit of 63 restores (since
+lowered to 31).
 
 ## The chain table
 
@@ -39,9 +42,12 @@ also hears servers that the backup never knew. It does not go on while one is si
 A deleted chunk needs no care: the layout names it, so its absence is `EIO`. But truncation shortens the last chunk in place, and a short chunk is also how a
 sparse file ends. The layout cannot tell them apart, and recording each chunk's length would be a row for each chunk.
 
-What differs is that a chunk is shortened only behind a fresh fence. The backup notes the last epoch, and the restore, which lists the chains anyway to name the damaged files, asks
-each fence that it meets whether it is newer. (It does so with an empty write to a chunk that cannot exist, which is refused either for the fence or for that.) A short chunk behind a newer fence is
-treated as lost. That errs towards `EIO` for a sparse file that was fenced for another reason. Bytes overwritten in place cannot be found, and show the file's later contents.
+The difference is that a chunk is shortened only after a new *fence*, a record in its chain that rejects the file's
+writes from earlier epochs. The backup records the last epoch. The restore lists the chains anyway, to name the damaged
+files, and tests whether each fence that it meets is newer than that epoch. (The test is an empty write to a chunk that
+cannot exist, which is refused either because of the fence or because the chunk is absent.) A short chunk behind a newer
+fence is treated as lost. So a sparse file that was fenced for another reason can give `EIO` needlessly. **Bytes that
+were overwritten in place since the backup cannot be detected**, and the restored file shows their later contents.
 
 ## How we know
 

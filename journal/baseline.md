@@ -7,7 +7,8 @@ MooseFS's. Shared appends rose from 169-335 a second to 4,437-4,708. Catena was 
 behind MooseFS and GlusterFS when each sample is read through a new `mmap`. The current figures, for reads from the
 drives, are in [a later entry](from-the-drives.md).
 
-The tag `baseline` is `70d43de`, the first commit that ran the main job from start to finish. Later versions are measured against it.
+The *baseline* is commit `70d43de`, the first that ran the main job from start to finish. Later versions are measured
+against it.
 
 All figures are from a 32-core AMD EPYC VM (Linux 6.18) with one virtual disk: six servers, three copies, two mounts, default
 options. The data set is 2 GiB, newly written and incompressible, and every byte is checked. It is read from the servers' memory once

@@ -50,9 +50,9 @@ real versions is counted, or fails with `--strict`; a word that nobody wrote alw
 
 ## Real loaders and a cold corpus
 
-**Summary.** `train` used to read whole samples with `O_DIRECT`, through descriptors that it kept open, from a corpus that
-fitted in the servers' memory. Real loaders do none of that. It now mixes four kinds of read, and `testing/measure/from-drives` runs
-it on a corpus that comes from the drives. On the same code that gave 14 GiB/s before, it gives about 6.
+`train` used to read whole samples with `O_DIRECT`, through descriptors that it kept open, from a corpus that fitted in
+the servers' memory. Real loaders do none of that. It now mixes four kinds of read, and `testing/measure/from-drives`
+runs it on a corpus that comes from the drives. On the same code that gave 14 GiB/s before, it gives about 6.
 
 Each loader thread takes the four kinds in turn, one sample each, so they make up equal parts of the bytes:
 

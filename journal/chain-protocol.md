@@ -8,19 +8,21 @@ follows, so a write waits for one sync instead of three in a row. Also, a replic
 and a restarted replica always leaves its chain and joins again. These choices rest on reasoning and on
 [the simulator](simulator.md), not on a benchmark.
 
-CRAQ (Terrace and Freedman, 2009) keeps objects in memory, assumes that a failed node stops and is known to have
-stopped, and leaves recovery to a paragraph. We have disks, pauses, partitions and restarts. The code is
+The paper (Terrace and Freedman, 2009) assumes that a failed node stops, and gives recovery one paragraph. The code is
 `crates/chain`; its five invariants are at the top of `lib.rs`. Each case below is a test in
-`crates/chain/tests/scenarios`, and [the simulator](simulator.md) mixes them.
+`crates/chain/tests/scenarios`, and [the simulator](simulator.md) mixes them. A *member* is a replica that is in its
+chain now, and the *manager* is the service that decides the membership.
 
 ## 1. Stage, then commit
 
-In the paper a member stores a write and then forwards it. With disks that is three syncs in a row. Here the bytes
-go on while each member writes them, and a small commit follows, passing a member only once its copy is durable.
+In the paper a member stores a write and then forwards it. With disks that is three syncs in a row. Here each member
+forwards the bytes while it writes them to its own disk, which we call *staging*. A small commit message follows, and a
+member passes it on only once its own copy is durable.
 
-*Safe because* the last member commits only when the commit reaches it, and by then every copy is durable. A member
-that the commit has not passed knows that the write is committed nowhere, so the chunk stays clean there.
-The mark "committed" is not synced. After a crash the version is found staged, which costs time and no answer (4).
+*Safe because* the last member commits only when the commit message reaches it, and by then every copy is durable. A
+member that has not yet passed the commit on knows that the write is committed nowhere, so it can still serve the old
+version without asking the tail. The record that a version is committed is not synced. After a crash the version is
+found staged, which costs time but never gives a wrong answer (section 4).
 
 ## 2. One write in flight for each chunk
 
@@ -30,9 +32,11 @@ one sync's latency each. Different chunks do not wait for each other.
 
 ## 3. Leases
 
-Chain versions alone do not stop a stale read: a stale client and a deposed replica agree. A replica answers only
-under a lease, timed from when it asked, and checked under the same lock that chooses the version. The manager
-commits no chain version without a member until that lease has ended or been handed back.
+The manager raises a chain's version at every change of membership. That alone does not stop a stale read, because an
+out-of-date client and an evicted replica agree on the old version. So a replica answers only under a lease. The lease
+is timed from when the replica asked for it, and is checked under the same lock that chooses which version of the chunk
+to serve. The manager does not commit a chain version that leaves a member out until that member's lease has ended or
+been handed back.
 
 *Safe because* a commit must pass every member of its chain version, and a replica that may answer is a member of
 every version that exists. It assumes only that clocks run at nearly the same rate.
@@ -45,24 +49,27 @@ every version that exists. It assumes only that clocks run at nearly the same ra
 | A log for each chain, replayed from the point of failure | Deletes and truncation of the log need their own rules, and an old or empty disk still needs a full comparison |
 | **Leave, and join again** | One path for restart, eviction, wipe, old disk and rebalancing. It costs a walk of the index, not of the data |
 
-Among members that never restarted, each has whatever its successors have. So after a chain change every pending
-write is simply rolled forward. When all members died, the manager picks one holder as the only member; it commits all
-that it finds staged. *Safe because* anything acknowledged or read was durable on every member, and anything else was
-never answered, so taking effect is allowed. Its retry is recognised (7).
+Among members that never restarted, each has every write that its successors have. So after a chain change every pending
+write is simply rolled forward. When all members have died, the manager picks one replica as the only member, and that
+replica commits everything that it finds staged. *Safe because* any write that was acknowledged or read was durable on
+every member. Any other write was never answered, so it is allowed to take effect, and the client's retry is recognised
+as a duplicate (section 7).
 
 ## 5. Heirs
 
-Picking one survivor creates a risk: if it is then destroyed, the two others hold every acknowledged write and yet
-are "evicted". Promoting one could undo an unacknowledged write that the survivor showed to a reader.
+Picking one survivor creates a risk. If the survivor is then destroyed, the two other replicas hold every acknowledged
+write, yet they have been evicted. Promoting one of them could undo an unacknowledged write that the survivor had
+already shown to a reader.
 
-So those who leave a chain that can no longer take writes become its *heirs*, and the chain commits nothing while it
-has any. Clean chunks are read as usual. Only when a reader or a joiner needs an uncertain chunk does the member ask the
-manager to drop the heirs. Until then any of them can take over with no loss at all.
+So replicas that leave a chain which can no longer take writes become its *heirs*, and the chain commits nothing while
+it has any. Chunks with no unfinished write are read as usual. The member asks the manager to drop the heirs only when a
+reader or a joining replica needs a chunk that does have one. Until then, any heir can take over with no loss at all.
 
 ## 6. Joining
 
-The joiner follows the tail, and pulls: it compares indexes a page at a time and fetches what differs, once in the
-background and once more while in the write path. Three rules came from working through interleavings by hand:
+A *joiner* is a replica that is copying what it lacks, in order to become the new tail. It compares its index with the
+tail's a page at a time, and fetches what differs. It makes one such pass in the background, and a second while it is
+*live*, that is, while it also receives every new write. Three rules came from working through interleavings by hand:
 
 - **A first design let the tail commit before a live joiner had the write.** A reader sees it, the joiner is promoted
   without it, the others die, and the read is undone. Now the joiner commits first.
@@ -75,25 +82,29 @@ A copy cannot overtake a live write, because on the joiner the two exclude each 
 
 ## 7. Exactly once
 
-A chunk's state lists the latest write of each of its last 256 writers. It is written with the bytes, so a new head or a
-joiner has it. A delete leaves a tombstone with that list for ten minutes. If more than 256 other clients wrote a chunk
-since the last version of the chain that the client saw, and an attempt went unanswered, the head says that it cannot
-tell, and the client reports an error rather than guess.
+A retried write must not be applied twice. So each chunk records the latest write of each of its last 256 writers. That
+list is stored with the chunk's bytes, so a new head or a joiner has it too. A delete leaves a tombstone with the list
+for ten minutes. One case cannot be decided: an attempt went unanswered, and more than 256 other clients have written
+the chunk since the last version of the chain that the client saw. The head then says that it cannot tell, and the
+client reports an error rather than guess.
 
 ## 8. A full drive
 
-The one case in which a write is undone. A member reserves room before it forwards, so a refusal means that nobody
-downstream has the write. It travels upstream, and each member drops its copy durably before passing it on; the client
-hears last. The refuser remembers the version, or a duplicate of the stage could succeed while the head gives up.
+This is the one case in which a write is undone. A member reserves disk space before it forwards a write, so if it
+refuses, no later member has the write. The refusal travels back towards the head. Each member durably drops its copy
+before it passes the refusal on, and the client is told last. The member that refused remembers the version; otherwise a
+duplicate of the write could be staged there while the head is abandoning it.
 
 ## 9. Dirty reads
 
-A dirty read waits for the acknowledgement or for the tail's answer, whichever is first. One query is in flight for each
-chain and names every wanted chunk. A read uses only a query sent after it arrived; the test for that has the tail commit
-between a query's answer and its delivery.
+A chunk is *dirty* at a replica while a write to it is committing. A read of a dirty chunk waits for that write's
+acknowledgement, or for the tail's answer to a version query, whichever comes first. Each chain has one query in flight,
+which names every chunk that readers are waiting for. A read uses only a query that was sent after the read arrived. The
+test of that rule has the tail commit a write after it has answered a query, and before the answer is delivered.
 
 ## Known limits
 
-- An old copy of a disk is recognised by a mark that the manager saves lazily. One taken moments before *every* member of a
-  chain went down [costs nothing unless it is the only survivor](rolled-back-drives.md).
+- An old copy of a disk is recognised by its count of commits, which the manager saves lazily. A copy that was taken
+  moments before *every* member of a chain went down
+  [does no harm unless it is the only survivor](rolled-back-drives.md).
 - A joiner that has missed more than 32 writes to a chunk, or a truncation, [fetches it whole](resync.md).

@@ -77,10 +77,11 @@ Memory grows with the number of free runs, so twice this fragmentation would pas
 
 - We assumed that redb reports every failed write. With its cache set to zero, the test that fails each write in
   turn found one that it swallows on purpose, while trimming the cache. Our backend now remembers it.
-- At first damage was found only when a sector was read, so for a cached page or the log, at the next start. After a power
-  cut that is the worst moment: several drives find out together. The scrubber now reads both files from the device, without
-  locks, and looks again at a bad sector with writers shut out. The log is mended by a checkpoint. In the index the CRC locates
-  one flipped bit, which spares a refill of 42 TB; anything worse starts the drive over, once its chains can do without it. Rebuilding
-  the tree from redb's cache was rejected, as that holds 48 MiB of 11 GiB. A sector that reads as all zeros still looks unwritten.
-- A disk that acknowledges and then loses its *last* writes looks like a crash. The mark that the manager keeps for
-  each target is what catches that. A batch lost from the middle of the log is caught here.
+- At first damage was found only when a sector was read, which for a cached page or the log meant at the next start.
+  After a power cut that is the worst moment, because several drives find out together. The scrubber now reads both
+  files from the device without locks, and rereads a bad sector with writers blocked. A checkpoint repairs the log. In
+  the index, the CRC can locate one flipped bit, which avoids copying 42 TB back onto the drive. After worse damage the
+  drive is emptied and refilled, once its chains can do without it. We rejected rebuilding the tree from redb's cache,
+  as that holds 48 MiB of 11 GiB. A sector that reads as all zeros still looks unwritten.
+- A disk that acknowledges and then loses its *last* writes looks like a crash. The manager catches that, by remembering
+  each drive's count of commits. The index itself catches a batch that is lost from the middle of the log.

@@ -40,9 +40,11 @@ Only the last was built. The others were rejected on the evidence given.
 
 The header of `manager/src/planner/progress/mod.rs` describes the stages. These were the decisions.
 
-- **Symptoms may be careless, because they only start a trial.** They are a drive whose writes lag, work that waits with nothing
-  finishing, late heartbeats, late transfers to a neighbour, and a neighbour's silence. Each is compared with the median part.
-- **The controls run at the same moment as the suspect's probe.** Drives used to be compared with results up to 3 s old.
+- **A symptom may be a false alarm, because it only starts a trial.** The symptoms are a drive whose writes lag, work
+  that waits with nothing finishing, late heartbeats, late transfers to a neighbour, and a neighbour's silence. Each is
+  compared with the median part.
+- **The peers that a suspect is compared with (the *controls*) move their data at the same moment as it does.** Each
+  such transfer is a *probe*. Drives used to be compared with results up to 3 s old.
 - **A link is probed by two of its neighbours**, since its own reports are the ones that get lost. The two also probe each other.
 - **A stalled member leaves even a chain of two**, if a healthy member remains and a spare exists. The chain could not write anyway.
   The member becomes an heir, as a dead one does, and its copy stays on the drive until the chain is whole. A merely slow member

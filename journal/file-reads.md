@@ -16,10 +16,12 @@ reflect every write that has returned on any host.
 |---|---|
 | A read holds the lease, and a recall waits for it | A read stalled on a dead chain would stall every writer of the file. Not built |
 | Ask meta after each read | A round trip for each, and meta in the path of the corpus. Not built |
-| **Note the lease's tenure, read, and compare once the bytes are here** | Two short looks at the inode. A recall waits 50 ms at most, and the read is redone |
+| **Record the lease's generation (a count of the times that it has ended), read, and compare once the bytes have arrived** | Chosen. It looks at the inode briefly, twice. A recall waits 50 ms at most, and the read is then repeated |
 
-The 50 ms are there for progress only: under steady contention a read would otherwise be redone for ever. Errors are compared too, since
-a chunk may rightly be collected once the lease has gone. Opening costs no call: each lookup leaves a hold that keeps the inode alive.
+The recall's wait of 50 ms is needed only for progress: under steady contention a read would otherwise be repeated for
+ever. A read that failed makes the same comparison, since a chunk may rightly be deleted once the lease has ended.
+`open` costs no call to meta, because each lookup already registers the client's use of the inode, which keeps the inode
+alive.
 
 ## Measured
 
@@ -58,7 +60,7 @@ an older kernel cuts one random sample into consecutive requests, which look seq
 |---|---|
 | A shared file's holes are trusted | The model, at once |
 | An owner's read ignores a send that ended meanwhile | The owner's flush test: "no moment had [943, 992, 991]" |
-| The tenure is not compared after the read | Nothing, since reads end within the 50 ms. A new test cuts the reader off from the chains, and then reads "lon" for "longer" |
+| The lease's generation is not compared after the read | Nothing, since reads end within the 50 ms. A new test cuts the reader off from the chains, and then reads "lon" for "longer" |
 | A grant that its recall overtook is adopted | Not by the model or the sharing tests: the race is too rare. A unit test covers it |
 
 With the meta leader killed or frozen under `catena bench append --tail` (`lab up --etcd --mounts 3`, a busy machine), the longest call took

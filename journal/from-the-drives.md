@@ -61,11 +61,7 @@ each 4 KiB page. [A later profile](loader-bottlenecks.md) found that wake-ups li
 | 24 writers, the twelve drives, one run | 4.9 | 3.7 (76%) | |
 | 16 mounts, a default lab on tmpfs, four runs | 3.4, 3.6, 3.9, 3.8 | 4.5, 4.8, 4.7, 4.8 | 4.5, 4.4, 4.4, 4.5 |
 
-On tmpfs the files for each writer are the slowest of the three, and we have not found out why.
-
-`testing/measure/real-programs` now lowers DLIO's load until the local disk gives 95%, and `--dlio-load` repeats a load. On a 32-core machine that others were using (load average 40 to 140) it chose 0.6 for unet3d
-at `--scale 0.5`. In turn, the local disk then gave 93.7, 91.8 and 96.1%, `c411024` gave 95.2, 90.9 and 91.9%, and the new code 83.7, 90.7 and 93.7%. That build also had
-[a prototype](path-requests.md#a-second-attempt-serve-the-caller-on-its-own-core) that was later removed. The machine was too noisy to show the aim of 90%: one run missed it, and the local disk was below 95% in two. The first row is the one to quote.
+On tmpfs the files for each writer are the slowest of the three, and we have not found out why. The first row is the one to quote.
 
 ## Real programs
 
@@ -87,3 +83,7 @@ at `--scale 0.5`. In turn, the local disk then gave 93.7, 91.8 and 96.1%, `c4110
 
 The second pass of new memmaps is twice as fast where we aimed at five times, because [the kernel drops the pages at every `mmap`](mapped-reads.md).
 The unet3d row says little: at this load the local disk does not reach 95% either. `cp -r` has become 12% slower, and we have not found out why.
+
+`testing/measure/real-programs` now lowers DLIO's load until the local disk gives 95%, and `--dlio-load` repeats a load. On a 32-core machine that others were using (load average 40 to 140) it chose 0.6 for unet3d
+at `--scale 0.5`. In turn, the local disk then gave 93.7, 91.8 and 96.1%, `c411024` gave 95.2, 90.9 and 91.9%, and the new code 83.7, 90.7 and 93.7%. That build also had
+[a prototype](path-requests.md#a-second-attempt-serve-the-caller-on-its-own-core) that was later removed. The machine was too noisy to show the aim of 90%: one run missed it, and the local disk was below 95% in two.

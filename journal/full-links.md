@@ -33,8 +33,10 @@ With all that follows, 240 servers and up to 3,000 hosts then ran for 20 minutes
 
 ## Neighbours
 
-A server used to hold its complaints back if its own parcels were being resent. That misses a link that is full of reads, and any link at the other end. Now each heartbeat says how long
-recent ones took, which covers queues, losses and a busy processor at once, and the manager asks a complaint to last longer by the slower end's figure.
+A server reports to the manager when a neighbour is silent, and the manager then separates (*parts*) the pair. A server
+used to delay such reports if it was itself resending data. That misses a link that is full of reads, and any congestion
+at the neighbour's end. Now each heartbeat says how long recent heartbeats took, which covers queues, losses and a busy
+processor at once. The slower the heartbeats at either end, the longer a silence must last before the manager acts.
 
 | The figure, and the further wait | Pairs parted on 40 VMs |
 |---|---|

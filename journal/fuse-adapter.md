@@ -48,11 +48,11 @@ waited up to 1.1 s, in the kernel's single queue.
 
 ## Signals
 
-The kernel reports every signal to a waiting caller, and a reply of `EINTR` is not restarted. Honouring them all would
-turn a profiler's timer during a failover into an error. Honouring none leaves processes that cannot be killed. A first
-idea was to honour them after 15 s of stall, which delays `kill -9` and still fails the patient. The mount now looks in
-`/proc` for a pending SIGKILL, which is what every fatal signal becomes, and keeps looking: only the first signal is
-reported.
+The kernel tells the mount of every signal to a waiting caller, and does not restart a call that is answered with
+`EINTR`. If the mount honoured every signal, a profiler's timer during a failover would become an error. If it honoured
+none, processes could not be killed. A first idea was to honour signals after a stall of 15 s, but that delays `kill -9`
+and still fails callers that only needed to wait. The mount now looks in `/proc` for a pending SIGKILL, which is what
+every fatal signal becomes. It keeps looking while the call waits, because the kernel reports only the first signal.
 
 ## The kernel's stale size
 
@@ -61,15 +61,19 @@ have added since. The client refuses a size change through a handle whose write 
 address the write fails before any request is sent, and the truncation is the same on the wire as `ftruncate`. The mount
 asks `/proc` whether the caller is inside `io_submit`. Without that check, the test's file shrank from 8,192 bytes to 5.
 
-That left io_uring, whose workers make no system calls, and callers that `/proc` hides. In the kernel's source the two truncates set the
-same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`. The difference comes earlier: before a real truncate the kernel asks for
-`security.capability`, and before its own it does not. So the mount counts those questions for each thread. Our first count let the clean-up through, because
-`fallocate` asks too; so does `open(O_TRUNC)`, afterwards. And after `fallocate` the kernel may stop asking, which is the case that remains.
+That check missed io_uring, whose workers make no system calls, and callers that `/proc` does not show. In the kernel's
+source a real truncate and the clean-up set the same flags, and the clean-up happens with or without `FUSE_ASYNC_DIO`.
+The difference comes earlier: the kernel sends `getxattr("security.capability")` before a real truncate, and not before
+its clean-up. So the mount counts those requests for each thread. Our first count let the clean-up through, because
+`fallocate` sends the request too, and so does `open(O_TRUNC)` after it has truncated. After `fallocate` the kernel may
+also stop sending it, and that case remained open.
 
-Hidden callers share one count, so a truncate's announcement could be put down to another's `open(O_TRUNC)`, and the truncate refused.
-The `open` announces before it takes the file's lock, so its own cannot be stuck behind the truncate: the truncate now waits for it. With the
-mount in a namespace of its own, two processes truncating and six opening for 15 s: 3 and 2 refusals in about 12,000 before, and none in three runs of 10,000 after.
-Our first fix still gave one, because it let go of the count between waiting and taking.
+Processes outside the mount's PID namespace all appear as PID 0, and share one counter. One process's `open(O_TRUNC)`
+could therefore consume another's count, and the mount rejected a valid truncate. The `open` sends its `getxattr` before
+it takes the file's lock, so that request cannot be stuck behind the truncate, and the truncate now waits for it. We
+tested this with the mount in its own namespace, and two processes truncating and six opening for 15 s. Two runs before
+the fix rejected 3 and 2 truncates in about 12,000, and three runs of 10,000 after it rejected none. Our first fix still
+rejected one, because it released the counter between waiting and consuming a count.
 
 `pwritev2(RWF_APPEND)` arrives as a plain write at the stale size.
 

@@ -34,10 +34,11 @@ reported), times its slowness. Speeds within a factor of two count as equal, and
 an uneven spread. Since then, a chunk that is not hot has been given [a home](large-reads.md), which is preferred so that
 it is cached only once.
 
-**What failed.** An avoided target cannot show that it has recovered, so bad news fades. At first it faded with the seconds
-*for each MiB*. A small read that lost one hedge, 10 ms late, looked like a drive of a few MiB/s, and was shunned for over ten
-seconds. It showed as a slow test suite, which waits for recovered servers to be used again. Now news fades with the *time
-that was lost*, which is what another try would cost, and the suite went from 17.5 s to 7.9 s.
+**What failed.** A drive that a client avoids cannot show that it has recovered, so the client's record of its slowness
+decays. At first the decay took longer the more seconds the drive had needed *for each MiB*. A small read that lost to
+its hedge by 10 ms then looked like a drive of a few MiB/s, which was avoided for over ten seconds. We noticed because
+the test suite, which waits for recovered servers to be used again, was slow. Now the decay depends on the *time that
+was lost*, which is what another try would cost, and the suite went from 17.5 s to 7.9 s.
 
 **The spread was still uneven on real servers**, by their own counters. Six fresh clients read one clean 64 KiB chunk 3,000
 times (`cargo test -p catena --test chains spread`), on a machine at a load of 20 to 40. Each row adds to those above it, and

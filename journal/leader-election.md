@@ -16,24 +16,25 @@ leader that is replaced has millions of keys to reload.
 | Option | Failover | Why not |
 |---|---|---|
 | etcd's leases and election recipe | not built; its shortest lease is about 2 s at default settings | Does not fit inside a storage lease |
-| A pulse key, a plain timeout at the standby | not built | After any outage of etcd the timeout has run out, and the standby races a healthy leader |
-| **A pulse key; the standby counts only the silence that it watched** | 819 and 816 ms | Chosen. Costs ten small writes a second for each role |
+| The leader keeps rewriting a *renewal key*, and the standby has a plain timeout | not built | After any outage of etcd the timeout has run out, and the standby races a healthy leader |
+| **A renewal key; the standby counts only the time for which it saw the key unchanged** | 819 and 816 ms | Chosen. Costs ten small writes a second for each role |
 
-The leader is valid for 700 ms from when it *asked* to renew. The standby needs 800 ms of unchanged pulse, and a gap
-between two looks counts for at most 150 ms. Clocks may differ in rate by a seventh. The rules are pure
-(`store::election`), and the simulator runs them.
+The leader may act for 700 ms from when it *sent* its last successful renewal. The standby takes over after it has seen
+the key unchanged for 800 ms, and a gap between two of its reads counts for at most 150 ms. The difference allows clock
+rates to differ by a seventh. The rules do no I/O (`store::election`), and the simulator runs them.
 
-**What we got wrong.** The first version renewed blindly. The simulator cut a leader off in one direction: its renewals
-arrived and kept the standby out, their answers did not, so nobody was valid, and clients stalled 4.3 and 5.0 s, until the
-cut healed. Now a leader that has heard nothing for 350 ms only *reads* until it hears again.
+**What we got wrong.** The first version kept renewing whether or not etcd answered. The simulator partitioned a leader
+in one direction. Its renewals arrived and kept the standby out, but their answers were lost, so neither could act, and
+clients stalled for 4.3 and 5.0 s, until the partition healed. Now a leader that has had no answer for 350 ms stops
+renewing, and only *reads* from etcd until it gets one.
 
 ## Unknown outcomes
 
-A commit that times out may still be applied later. Each batch is conditional on a serial key that it also advances, and
-a claim resets that key. So one comparison fences a deposed leader and disarms duplicates, and every request is safe to
-repeat. That allows the simplest failure handling: never wait for an error, ask the next member after 200 ms, and take
-the first answer. Waiting for errors would not work, since a live member says nothing for seconds about a request that
-it forwarded to a dead leader.
+A commit that times out may still be applied later. So each batch is conditional on the value of a serial key, which the
+batch also advances, and a new leader resets that key. That one comparison rejects both a deposed leader's writes and
+duplicates, so every request is safe to repeat. This allows the simplest failure handling: never wait for an error, ask
+the next etcd member after 200 ms, and take the first answer. Waiting for errors would not work, since a live member
+says nothing for seconds about a request that it forwarded to etcd's dead leader.
 
 ## What faults cost
 
@@ -51,5 +52,6 @@ machine, one run. `--heartbeat-interval=50 --election-timeout=400 --pre-vote`.
 
 - `etcd-client` needs `protoc` to build. We use three calls, so we declare their fields with `prost` and call them through
   `tonic`, which also lets us bind a source address and replace a connection that has gone silent.
-- Leaders compact the history every five seconds ([it was each minute](quotas.md#etcds-own-quota)). Left to a flag, an etcd started without it would fill with pulses alone.
+- Our leaders compact etcd's history every five seconds ([it was each minute](quotas.md#etcds-own-quota)). If we relied
+  on etcd's flag for that, an etcd that was started without it would fill up from renewals alone.
 - The embedded store has no election: its directory is locked, so a restarted process leads at once.

@@ -9,25 +9,27 @@ three runs with six servers and no data, the cluster was fully replicated again 
 for two servers that cannot reach each other has since become part of
 [one mechanism for drives and links](faulty-parts.md).
 
-**Problem.** A replica may serve until its lease ends, so the manager must know that it has ended before it publishes a
-chain without it. Servers restart, heartbeats are delayed, commits are slow, and the fault may be the manager's own.
+**Problem.** The manager must know that a replica's lease has ended before it publishes a chain without that replica.
+Servers restart, heartbeats are delayed, commits to etcd are slow, and the fault may be the manager's own.
 
 Figures marked *scenario* are in simulated time, from `cargo test -p catena-manager`. Its stand-in servers have clocks 5%
 slow, and every commit is checked against the leases that they believe they hold.
 
 ## No procedures, only states
 
-A restart touches some 400 chains and a dead rack 7,700, more than one commit should carry. A list of steps to resume after a
-failover would be a second thing to get right. Instead each place in a chain (a *seat*) names the *life* of the target that
-took it. One small record admits a restart, and thereby marks all of the target's seats as stale, or for an old disk as void.
-A chain's next version is a function of its record and the latest reports. Batches can be cut anywhere, and a new leader
-simply looks at every chain.
+A server's restart changes some 400 chains and a dead rack 7,700, which is more than one commit should carry. We could
+store a list of steps for a new leader to resume, but that would be a second mechanism to get right. Instead, each
+membership in a chain names the *drive incarnation* that joined: the count of times that the drive had been opened. One
+small record admits a restart, and thereby marks all of that drive's memberships as stale, or as void if the disk is an
+old copy. A chain's next version is a function of its record and the latest reports. So the changes can be split into
+batches anywhere, and a new leader simply looks at every chain.
 
 ## Which process is the later one
 
-Incarnations are random, so they have no order. Suppose that B starts, sends one heartbeat and dies, C starts and is admitted,
-and then B's heartbeat arrives. It looks like a restart with an old disk: C would be evicted while it holds a lease, and
-a chain with C as its last member would be lost.
+Each run of a server's process has a random identifier, its *incarnation*, so incarnations have no order. Suppose that
+process B starts, sends one heartbeat and dies. Process C then starts and is admitted, and B's delayed heartbeat arrives
+afterwards. It looks like a restart with an old disk. C would be evicted while it holds a lease, and a chain with C as
+its last member would be lost.
 
 | Option | Verdict |
 |---|---|
@@ -36,18 +38,20 @@ a chain with C as its last member would be lost.
 | Order by wall clock, or by a counter on disk | Clocks step, and an old disk has an old counter |
 | **The newcomer must quote the incumbent's incarnation** | Chosen. One more round trip |
 
-Only a process alive after C started can quote C. If it also has C's address and one of C's drives, both exclusive, C is dead
-and nothing needs waiting for. With real processes (`lab kill`, `lab start`, then timing `lab wait`; six servers, empty chains,
-etcd, a debug build on a busy machine) the cluster was whole again in 0.85, 0.84 and 0.83 s. After `lab wipe` there is no
-shared drive, the old lease is waited out, and it took 2.6 s.
+Only a process that was alive after C started can quote C's incarnation. If that process also has C's address and one of
+C's drives, which only one process can have at a time, then C is dead and its lease need not be waited for. We timed
+this with real processes (`lab kill`, `lab start`, then timing `lab wait`; six servers, empty chains, etcd, a debug
+build on a busy machine). The cluster was fully replicated again in 0.85, 0.84 and 0.83 s. After `lab wipe` the two
+processes have no drive in common, so the manager waits for the old lease, and it took 2.6 s.
 
 ## A server that cannot hear
 
-With a one-way cut, heartbeats arrive and grants do not. The server has no lease and serves nothing, yet looks healthy: in the
-scenario, counting every heartbeat as a sign of life left writes stalled and all 128 chains reported whole. Detecting it and
-*then* letting the lease run out would add the two waits. So a heartbeat that acknowledges no newer grant is not a sign of life,
-and is granted only what is left of the lease. It is evicted as soon as a dead one is. A healthy server that loses one answer
-gets one shorter lease.
+In a one-way partition, a server's heartbeats arrive but the manager's answers, which grant the lease, do not. The
+server has no lease and serves nothing, yet looks healthy. When the manager counted every heartbeat as a sign of life,
+the scenario's writes stayed stalled while all 128 chains were reported healthy. Detecting the fault first and *then*
+letting the lease run out would add two waits together. So a heartbeat that acknowledges no newer grant does not count
+as a sign of life, and is granted only what is left of the lease. Such a server is evicted as soon as a dead one would
+be. A healthy server that loses one answer gets one shorter lease.
 
 ## Suspecting oneself
 
@@ -62,18 +66,22 @@ Three rules, each of which a scenario fails without:
 
 ## Failing together
 
-If A, B and C lose power and A is back first, B and C still look alive. Letting A leave is safe, but if B and C never return, the
-chain is lost though A holds everything. So the others must have been heard *since* A's restart, and while any member is neither
-heard nor dead, its chain waits. Writes are stalled by that member anyway.
+Suppose that members A, B and C lose power, and A is back first, while B and C still look alive. Removing the restarted
+A from the chain is safe, but if B and C never return, the chain is lost although A has all the data. So the manager
+removes A only if it has heard from the others *since* A's restart. While any member has been neither heard from nor
+declared dead, the chain does not change. That member is stalling the chain's writes anyway.
 
 ## Two servers that cannot reach each other
 
-A complaint counts after 0.3 s during which both ends sent heartbeats without a gap. The pair is then parted in every chain at
-once; chain by chain, one call could meet the stall several times. The end at odds with more servers leaves. With one complaint
-alone nothing tells them apart, and either rule lets a bad server displace one good one until a second complaint arrives. We remove
-the accused, since the accuser has at least received a write. Writes resume within 1.5 s in the scenario, whose stand-ins
-complain 0.5 s after a chain's last change; a real replica first waits out 1.3 s of silence. Each return to a link that is
-still cut costs another stall: doubling a 4 s separation gave four in the first minute, so it triples.
+A server reports to the manager when it cannot reach its neighbour in a chain. The report counts after 0.3 s during
+which both servers sent heartbeats without a gap. The manager then separates the pair in every chain at once; if it went
+chain by chain, one call could meet the stall several times. The server that has trouble with more neighbours is the one
+that leaves. With a single report nothing tells the two apart, and either choice lets a bad server displace one good one
+until a second report arrives. We remove the server that was reported, since the reporter has at least received a write.
+
+Writes resume within 1.5 s in the scenario, whose stand-ins report 0.5 s after a chain's last change. A real replica
+first waits for 1.3 s of silence. The separation lasts 4 s at first, and each return to a link that is still down costs
+another stall. Doubling the separation each time gave four stalls in the first minute, so it triples.
 
 ## Do the scenarios bite?
 
@@ -83,5 +91,7 @@ long that another rule covered it. It now tries a shorter pause too, and fails a
 
 ## Known limit
 
-Marks reach the store lazily, 128 a second: within a second on a small cluster, and 23 s on 2,880 busy drives. A new leader cannot
-recognise a disk image younger than that as old. So the drive that takes a chain over [is not taken at its word](rolled-back-drives.md).
+The manager recognises an old disk image by its *commit sequence*, the drive's count of commits. It saves those lazily,
+128 a second, so each is saved within a second on a small cluster, and within 23 s on 2,880 busy drives. A new leader
+cannot recognise an image that is younger than that. So a drive that takes a chain over
+[is first checked against other replicas](rolled-back-drives.md).

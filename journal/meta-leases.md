@@ -7,26 +7,30 @@ that lease before it changes anything that the lease covers. A file's names and 
 then found six bugs, the rarest in 3 of 100,000 seeds. After the fixes, 100,000 seeds passed. One limit remains: if a
 mount dies within ten seconds of a failover, changes to existing files wait up to 10.5 s.
 
-**Problem.** The kernel asks for every component of every path, so clients must answer from their own caches, and still
-never be stale. The protocol is in `wire::meta`; this is why it is as it is.
+The protocol is in `wire::meta`. These are the reasons for its rules.
 
-- **Meta changes nothing that a lease covers, even for the holder's own call.** The alternative is for a client to patch its
-  caches from each reply, which leaves a moment in which its other threads see the old name after another host has seen the new one.
-  The cost would be a recall's round trip, so a call can carry releases.
-- **Names and contents are separate rights.** A `chmod` or a rename does not flush a checkpoint or drop cached bytes.
-- **Entries are leased through the inode that they name.** A create recalls nothing but the directory's times, and
-  those are then withheld for a second: 50 creates under a client that keeps asking cost one recall, not 50. (Now only if
-  a create [did have to recall somebody](small-operations.md), and [at first for less](small-files.md#stats).)
-- **A directory's times are leased for only a second.** Otherwise a host that once ran `ls` and died would stop all
-  creates there for ten.
-- **A silent session lapses; it does not end.** The lapse is durable and voids its read leases, so no later leader waits for
-  it. It keeps its buffered writes and its locks until someone wants that file, or for an hour. A `stat` counts as wanting:
-  an answer that ignores buffered writes is right only if they are lost.
-- **Locks are durable.** That costs a commit for each, and saves a reclaim protocol.
+- **Meta changes nothing that a lease covers, even for the holder's own call.** The alternative is for a client to
+  update its caches from each reply. That leaves a moment in which its other threads see the old name after another host
+  has seen the new one. Our rule would cost a round trip to recall the caller's own lease, so a call can hand leases
+  back as it is made.
+- **A file's names and its contents have separate leases.** A `chmod` or a rename does not flush a checkpoint or drop
+  cached bytes.
+- **A directory entry is leased through the inode that it names.** So a create recalls only the lease on the directory's
+  timestamps. Meta then does not grant that lease again for a second, and 50 creates beside a client that keeps asking
+  cost one recall, not 50. (It is now withheld only if a create [did have to recall it](small-operations.md), and
+  [at first for less time](small-files.md#stats).)
+- **A directory's timestamps are leased for only a second.** Otherwise a host that once ran `ls` and died would stop all
+  creates there for ten seconds.
+- **A silent client's session expires, but does not end.** The expiry is recorded durably and voids the client's read
+  leases, so no later leader waits for that client. The client keeps its buffered writes and its locks until another
+  host wants that file, or for an hour. A `stat` counts as wanting the file, because an answer that ignores buffered
+  writes is right only if those writes are then discarded.
+- **Locks are durable.** That costs a commit for each, and saves a protocol for reclaiming them after a failover.
 
-A new leader does not know the read leases. It serves reads, creates and owners at once, and holds whatever could conflict until
-every session that has not lapsed has reclaimed. *The limit:* if a mount dies within ten seconds of a failover, as when the
-whole cluster is restarted, changes to files that already exist wait up to 10.5 s.
+A new leader does not know who has read leases. It serves reads, creates and files' exclusive writers (*owners*) at
+once. It delays any call that could conflict until every unexpired session has reclaimed its leases. *The limit:* if a
+mount dies within ten seconds of a failover, as when the whole cluster is restarted, changes to files that already exist
+wait up to 10.5 s.
 
 ## The simulation
 
@@ -37,18 +41,31 @@ simulation then found these, each of which now has a scenario too:
 
 | Seeds that failed | Bug |
 |---|---|
-| 2 of 200 | Reclaimed leases had serial zero, so an old release, retried through the new leader, ended a later grant of ownership. Claims now carry their serial |
-| 7 of 200 | A reply that was lost left a hold that its client did not know of, and the unlinked file was kept for ever. Holders of unlinked files are now reminded |
-| 3 of 3,000 | A repair cut the layout when it ended, under a reader that had come meanwhile. It now cuts when it starts |
+| 2 of 200 | Serial numbers order grants and releases, but reclaimed leases had serial zero. So an old release, retried through the new leader, ended a later grant of ownership. A reclaimed lease now keeps its serial |
+| 7 of 200 | After a lost reply, meta had a client on record as using a file that the client did not know of, so the unlinked file was kept for ever. Meta now reminds the clients that hold unlinked files |
+| 3 of 3,000 | The repair after a lost writer truncated the file's layout when it ended, under a reader that had come meanwhile. It now truncates when it starts |
 | 1 of 20,000 | A fenced writer retried its reservation, and the fresh reply named a new chunk on a chain that had not been fenced |
-| 2 of 20,000 | A session came back from a lapse, and the leader died before recording that it had heard so. The next voided its leases without waiting until it knew |
-| 3 of 100,000 | A write lease that its client did not claim could be ended by an old release. It is now recalled and fenced |
+| 2 of 20,000 | An expired session came back, and the leader died before it had recorded that. The next leader voided the session's leases without waiting until the client knew |
+| 3 of 100,000 | A write lease that its client did not reclaim could be ended by an old release. It is now recalled and fenced |
 
 The fix for the last had a bug of its own, which seed 60 caught. Then 100,000 seeds passed. One assertion was wrong and was
 corrected: a client that caches a file may itself be its new owner while the grant is on the way.
 
-To see that it can fail, we broke the code by hand in ten ways. Of 1,500 seeds, these many failed: answering before the commit
-1,500; lapsing early 1,212; releases ignoring serials 989; truncation leaving its tail 960; sweeping a live generation 735; hiding a
-lapse 718; no reclaim period 688; no duplicate check 560; trusting the last leader's append 257; fencing only the last chunk of a lost
-writer **1**. Because of that last figure, clients now freeze more often in the middle of a write, which is what exposed the
-bugs at 20,000 seeds. It does not cover locks, directories' leases, clock drift or the real client; `catena-test chaos` runs the real client.
+To see that the simulation can fail, we broke the code by hand in ten ways:
+
+| Planted bug | Seeds that failed, of 1,500 |
+|---|--:|
+| Answering before the commit | 1,500 |
+| Expiring a session early | 1,212 |
+| Releases ignore serials | 989 |
+| Truncation leaves the bytes past the new size | 960 |
+| Collecting chunks of a generation that is still being written | 735 |
+| Not telling a client that its session expired | 718 |
+| No time for reclaiming leases | 688 |
+| No check for duplicate calls | 560 |
+| Trusting the last leader's append | 257 |
+| Fencing only the last chunk of a lost writer | **1** |
+
+Because of that last figure, simulated clients now freeze more often in the middle of a write, which is what exposed the
+bugs at 20,000 seeds. The simulation does not cover locks, directories' leases, clock drift or the real client;
+`catena-test chaos` runs the real client.

@@ -18,9 +18,10 @@ one operation can be larger than a transaction: a fragmented file's commit, or i
 | A log and separate snapshots | Not built. Two formats, and a snapshot needs a frozen copy of the tree |
 | **One log; the leader restates the tree into it, and trims what came before** | Chosen |
 
-A change states a value, never a difference, so the restating can be interleaved with live changes, 48 KiB to a commit,
-and needs no copy. A group commit is one key for any number of operations, or several keys of which only the last
-makes it count. A standby reads the keys after the last that it saw; if it finds a gap it starts afresh from what is left.
+Each change in the log gives a record's new value, never a difference. So the leader can rewrite the whole tree into the
+log, 48 KiB to a commit, between live changes and without taking a copy of the tree. A group commit is one key for any
+number of operations, or several keys, in which case it takes effect only with the last. A standby reads the keys after
+the last one that it saw. If it finds a gap, it starts again from what is left of the log.
 
 `FILES=10000000 cargo test --release -p catena-meta scale -- --ignored --nocapture`: one thread, no network or store,
 files with one chunk in one directory. The machine had 50 to 85 runnable threads on 32 cores, so the times are upper bounds.
@@ -47,11 +48,12 @@ with no standby is away for as long as it takes to load.
 
 ## Answering before the commit
 
-Nothing may be said that depends on a change that is not durable. Holding every reply for the current group would add a
-commit to each lookup whenever anyone creates anything. So a lookup waits only for changes to the inode that it found, or
-for the removal of the name that it missed. That leaves the busy directory itself, whose times change in every group and
-whose attributes the kernel asks for on every path. It is answered from the record before the uncommitted groups, without a
-lease: those creates have not returned, so the answer is linearizable.
+No reply may depend on a change that is not yet durable. But holding every reply until the current group commit ends
+would add a commit's latency to each lookup whenever anyone creates anything. So a lookup waits only for changes to the
+inode that it found, or for the removal of the name that it did not find. A busy directory would still always wait,
+since its timestamps change in every group, and the kernel asks for its attributes on every path. Meta answers for it
+from its last durable record, and grants no lease. The uncommitted creates have not returned yet, so that answer is
+linearizable.
 
 | Call | Trips to meta | Commits waited for |
 |---|---|---|

@@ -35,15 +35,21 @@ was restated and trimmed again and again. Its file stopped at 3,494 MiB after tw
 
 ## A failover of six seconds
 
-A standby is warm, and takes over in microseconds. But it does not know the read leases, and must hear every client's *holds* before it lets a rename through.
+A standby has the volume in memory, and takes over in microseconds. But it does not know who has read leases. Before it
+allows a rename, every client must report its *holds*, the inodes that it has cached.
 
-**Nothing bounded them.** Each client keeps 65,536 inodes, and shuffled opens fill that in minutes: 197 million holds for 3,000 clients, tens of gigabytes, and minutes to
-reclaim. A fixed small cache would punish the lone client with a large working set. So the leader rations: each answer to a poll says how many the client may keep,
-which is unlimited until the volume is over its total, and then cuts only those who have most.
+**The number of holds had no bound.** Each client keeps 65,536 inodes, and shuffled opens fill that in minutes. For
+3,000 clients that is 197 million holds, which take tens of gigabytes, and minutes to reclaim. A small fixed cache would
+hurt a lone client with a large working set. So the leader tells each client, in the answer to its poll, how many holds
+it may keep. That is unlimited until the volume exceeds its total, and then only the clients with the most must give
+some up.
 
-With a total of 500,000 the longest call took 4.6 s on a small volume and **6.3 s** on the large one. We guessed handshakes: 3,000 clients make two each with a new leader. They now keep
-connections to standbys open, and a standby keeps a poll for 200 ms where it used to turn it away. The 6.3 s is from after that; the 4.6 s is from before. The profile showed the real cause. Claims cost about 4 µs each, under the volume's lock, and all
-four threads of the runtime queued for that lock. So nobody answered pings, clients gave up their connections, and they came back with new handshakes and the same claims.
+With a total of 500,000 holds, the longest call took 4.6 s on a small volume and **6.3 s** on the large one. We first
+suspected TLS handshakes, since 3,000 clients make two each with a new leader. So clients now keep connections to
+standbys open, and a standby keeps a poll for 200 ms where it used to reject it. The 4.6 s is from before that change,
+and the 6.3 s from after it. A profile showed the real cause. Reclaiming a hold cost about 4 µs under the volume's lock,
+and all four threads of the runtime queued for that lock. No thread answered pings, so clients dropped their
+connections, and came back with new handshakes and the same holds.
 
 Requests now go into an inbox that one task empties while the other threads serve the network. A claim no longer reads its inode, and the total is 300,000. We changed these together, and did not time them apart.
 

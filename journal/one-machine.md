@@ -14,17 +14,22 @@ predecessor might have granted at the last instant. In fact that lease had been 
 | Option | |
 |---|---|
 | A shorter lease | Evicts starved servers sooner, at all times, for the sake of a rare failure |
-| Count from when the standby first saw the last pulse, plus the leader's 0.7 s of validity | Our first plan. That is 2.8 s at best. And if etcd's leader dies too, the last pulse is often first seen after etcd's election: 3.7 s |
+| Count from when the standby first saw the leader's last renewal, plus the 0.7 s for which the leader may act after it | Our first plan. That is 2.8 s at best. And if etcd's leader dies too, the last renewal is often first seen after etcd's election: 3.7 s |
 | Have the servers tell the new leader when their leases end | The one that matters is dead |
-| **Time leases from the leader's last renewal, and put its clock in the pulse** | Chosen |
+| **Time leases from the leader's last renewal, and put the leader's clock reading in each renewal** | Chosen |
 
-A leader now grants a lease that ends 2 s after it *asked for its last successful renewal*, which is usually under 0.1 s ago. So one that is cut off
-from etcd, along with the server beside it, adds nothing to that server's lease however long it stays valid. The standby needs that moment
-on its own clock. It saw an earlier pulse at a known time, and the two stamps say how much later the last one was; it adds a seventh for
-drift. No two clocks are ever compared, only spans. Renewals can overtake each other through different etcd members, so a pulse replaces only an earlier stamp.
+A leader now grants a lease that ends 2 s after the leader *sent its last successful renewal* to etcd, which is usually
+under 0.1 s ago. So a leader that is partitioned from etcd, together with the storage server on its machine, cannot
+extend that server's lease, however long it may still act.
 
-That makes an early eviction safe, but a new leader also wanted 1.5 s of silence that it had heard for itself. Servers that get no grant
-already knock at every standby, so the standby now notes who has knocked. A healthy server is judged by the same 2.1 s as ever.
+The standby needs to know that moment on its own clock. It saw an earlier renewal at a known time, and the leader's
+clock readings in the two renewals say how much later the last one was. It adds a seventh for drift. So only durations
+are compared, never two machines' clocks. Renewals can overtake each other through different etcd members, so a renewal
+replaces only one with an earlier reading.
+
+That makes an early eviction safe. But a new leader also evicted a server only after it had itself observed 1.5 s of
+silence. Servers that get no lease already send their heartbeats to every standby, so the standby now records them. A
+healthy server is still allowed the same 2.1 s.
 
 | Longest call | Before | After |
 |---|---|---|
@@ -32,14 +37,17 @@ already knock at every standby, so the standby now notes who has knocked. A heal
 | `catena-test chaos DIR --overlap 1 --faults machine-kill,machine-pause,machine-cut`, at a load of 130 on 32 cores | | 2.41, 2.64 and 2.43 s |
 | The simulator, whose store may be away for 1 s as well; 30,000 seeds | | 2.62 s |
 
-Those runs timed leases from one interval after the renewal, which kept them at a full 2 s. The 3.3 s was a read at the end of a log that six writers were
-appending to, when all three leaders' machine went deaf. The eviction came 2.3 s after the cut. But on those machines such a read takes 0.3 s with no fault, in
-several rounds, and this one spent 0.35 s before the cut and 0.4 s after the appends had resumed. We then gave up the extra interval, which is worth 0.11 s.
+Those runs timed leases from one renewal interval after the renewal, which kept them at a full 2 s. The 3.3 s was a read
+at the end of a log that six writers were appending to, when the machine with all three leaders stopped receiving
+packets. The eviction came 2.3 s after the partition began. But on those machines such a read takes several round trips
+and 0.3 s even with no fault. This one spent 0.35 s before the partition, and 0.4 s after the appends had resumed. We
+then removed the extra interval, which saves 0.11 s.
 
-The simulator catches a leader that times leases from the present (`LeaseOutrunsRenewals`). A standby that ignores the stamps was caught too, but
-only at seed 2,231, so a unit test stands in for it. At first the standby counted silence only from the end of the leader's validity, and
-then the old planted bug `InheritedLeasesIgnored` went unnoticed in 10,000 seeds: patience alone happened to outlast the lease. We would rather
-have the lease be the guard that is tested.
+The simulator catches a leader that times leases from the present (`LeaseOutrunsRenewals`). It also caught a standby
+that ignores the clock readings, but only at seed 2,231, so a unit test covers that instead. At first the standby
+counted a server's silence only from when the old leader had to stop acting. The old planted bug
+`InheritedLeasesIgnored` then went unnoticed in 10,000 seeds, because that timeout alone happened to outlast the lease.
+We prefer that safety rests on the lease, and that the tests exercise it.
 
 ## A cut that ends too soon
 

@@ -22,20 +22,25 @@ death loses it. And it tells its caller nothing, since FUSE cannot even return t
 | Answer from the leader's memory | A leader's death would lose a live host's write |
 | **Answer from the leader's memory, and have the writer keep the record** | Chosen |
 
-The leader gives the record a serial and answers. It writes its backlog in batches, as before. Whoever asks for the size waits for the records
-that came earlier, so nothing that anyone has seen can be undone. A writer keeps its records until a later answer says that they are durable, and
-lists them when it joins a new leader, which merges them by serial. The outcomes that make any call take effect once tell it which are written already.
+The metadata leader gives the record a serial number and answers at once. It writes its *backlog* of such records in
+batches, as before. A call that asks for the file's size waits until the earlier records are written, so nothing that
+anyone has seen can be undone. A writer keeps its records until a later answer says that they are durable. It lists them
+when it joins a new leader, which merges all writers' records by serial. Meta already stores the outcome of each call,
+in order to recognise retries, and those outcomes tell the new leader which records are already written.
 
 Three cases took thought.
 
-- **An answer that arrives after the join.** The record was not listed, so the answer is not believed, and the call is sent again.
-- **A writer that is silent through a failover.** Others go on without its records, which must then never appear, even if it joins a third leader. The
-  file's durable mark therefore says from which serial on a record may be written. The writer gets `EIO`, as an owner would, and only if the file was wanted.
-- **`stat` could be answered at once,** by adding up the backlog. We dropped that on paper: a record whose answer was lost comes again in another place, and
-  a size that someone saw would then lie inside a record.
+- **An old leader's answer that arrives after the writer has joined the new one.** The writer did not list that record,
+  so it ignores the answer and sends the call again.
+- **A writer that is silent through a failover.** The other hosts go on without its records, which must then never
+  appear, even if it joins a third leader. So meta durably stores, for the file, the lowest serial that may still be
+  written. The writer gets `EIO`, as it would for lost buffered writes, and only if another host wanted the file.
+- **`stat` could be answered at once,** by adding up the backlog. We rejected that without building it. A record whose
+  answer was lost is sent again and gets another place, and a size that someone had seen would then lie inside a record.
 
-**The price** is paid by those who look. While hosts take turns at a file, `stat` and `open` wait for the batch in progress and the next, and for as long as
-the file's last chain takes no writes. `ENOSPC` comes from a later call. `Client::append`, which returns the offset, and `O_SYNC` still wait for the disks.
+**The cost** falls on readers. While several hosts use a file, `stat` and `open` wait for the batch in progress and the
+next one, and for as long as the file's last chain takes no writes. `ENOSPC` is reported by a later call.
+`Client::append`, which returns the offset, and `O_SYNC` still wait for the disks.
 
 ## Figures
 
@@ -68,9 +73,12 @@ every writer to join 191; merging in the order of joins 73; calling a record dur
 
 ## An overwrite that overtook an append
 
-We had reasoned that whoever could notice a missing append must first ask meta for the size. An overwrite asks nobody: it goes straight to the chain. So a chunk could hold an overwrite, yet lack an append that had
-returned before that began. Most readers never saw it, since they ask for the size before and after. But a read that finds the file growing takes what the last chunk holds as one moment's state, and
-[once in some twenty million calls](chaos.md#an-hour-and-one-read-that-took-a-day-to-explain) that was a state which the file had never been in.
+We had reasoned that any call that could notice a missing append must first ask meta for the size. But an overwrite does
+not ask meta: it goes straight to the chain. So a chunk could hold an overwrite, yet lack an append that had returned
+before the overwrite began. Most readers never saw that, since they ask for the size before and after reading. But a
+read that finds the file growing treats the last chunk's contents as the file's state at one moment.
+[Once in some twenty million calls](chaos.md#an-hour-and-one-read-that-took-a-day-to-explain), that was a state which
+the file had never been in.
 
 | | Verdict |
 |---|---|
@@ -80,6 +88,8 @@ returned before that began. Most readers never saw it, since they ask for the si
 | Each such overwrite takes a reservation, as an extending write does | Right, but two more commits for every write to a small shared file |
 | **Early answers and overwrites of the last chunk exclude each other** | Chosen |
 
-A writer tells meta before its first overwrite of the chunk in which the file may end. Meta notes that durably, waits for the appends that it has answered, and answers later ones only once they are written, until the file has
-grown past that chunk or its writers have left. The note must be durable, since the writer does not ask again after a failover. Logs pay nothing, and files that are only overwritten pay one call for each lease.
-A file that gets both at its end has appends as slow as they were before this page.
+A writer tells meta before its first overwrite of the chunk in which the file may end. Meta records that durably, and
+waits until the appends that it has already answered are written. It then answers later appends only once they are
+written, until the file has grown past that chunk or its writers have left. The record must be durable, since the writer
+does not ask again after a failover. Files that are only appended to pay nothing, and files that are only overwritten
+pay one call for each lease. In a file that gets both at its end, appends are as slow as they were before this design.

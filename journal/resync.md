@@ -38,10 +38,11 @@ Rebuilds are timed from the first join. With 4 MiB chunks the medians gave 0.35,
 
 Only the last was built. After 33 missed writes, or a truncation, the chunk goes whole, so the worst case is 31 times for 4 KiB writes.
 
-The test for this failed at once, with 8 MiB copied for 4,000 bytes. Commit marks are lazy, so a killed server finds its last writes
-staged, and a joiner replaced all of those. Worse, **that could destroy the only good copy**: with the same chunk corrupt on the other two
-members, the joiner traded its intact bytes for theirs. Two tests written apart from each other both found it. Now the source tells the
-joiner that its staged version did commit, and the joiner keeps it.
+The test for this failed at once, with 8 MiB copied for 4,000 bytes. A replica records lazily that a version is
+committed, so a killed server finds its last writes only staged, and when it rejoined it replaced all of them. Worse,
+**that could destroy the only good copy**: if the same chunk was corrupt on the other two members, the joining replica
+replaced its intact bytes with theirs. Two tests that were written independently both found it. Now the source tells the
+joining replica that its staged version did commit, and the replica keeps it.
 
 ## A rebuild lasts as long as its busiest drive
 
@@ -60,8 +61,10 @@ We blamed lumpy chains, and the two trials did nothing. A trace of each drive th
 looks idle, so it scrubbed, and the copy queued behind that. The trials were not repeated after this fix. What is left probably is lumpiness:
 a chain averages two chunks here and the largest has six, all of which one spare must write. A real drive has 300,000 to a chain.
 
-A second attempt at the third also failed. A model that counts whole chunks put the busiest drive at 8 chunks, where the mean is 5.6, and
-blamed the sources: each chain splits its reads evenly, however busy a source is with other chains. It promised 8.4 s for 9.2 from asking late.
+A second attempt to rebuild on 24 servers in a third of the time on 6 also failed. In a model that counts whole chunks,
+the busiest drive moved 8 chunks, where the mean is 5.6. The model pointed to the sources: each chain splits its reads
+evenly between them, however busy a source is with other chains. It predicted that requesting each chunk later would cut
+9.2 s to 8.4 s.
 
 | `rebuild --drive-mibps 4` | 6 servers | 24 servers | Medians |
 |---|---|---|---|
@@ -77,9 +80,11 @@ Fetching from any member is safe because it happens only in the background pass,
 
 ## Even partners
 
-The third attempt began with a model that could try a design in seconds: first-come drives, whole chunks, our placement. It gave 10.0 s and 0.35, as measured.
-Both earlier attempts had treated the sources' uneven load as a matter of scheduling. But it was *placed* there. Ties between equally full drives fell by a hash,
-so the number of chains that a drive shared with the dead server was left to chance around a mean of 2.8. Real drives would suffer from that as much as these.
+The third attempt began with a model that could try a design in seconds, with first-come, first-served drives, whole
+chunks and our placement. It gave 10.0 s and a ratio of 0.35, as we had measured. Both earlier attempts had treated the
+sources' uneven load as a matter of scheduling, but placement had caused it. A hash broke ties between equally full
+drives, so the number of chains that a drive shared with the dead server varied by chance around a mean of 2.8. Real
+drives would suffer from that as much as these.
 
 | In the model, 512 MiB a server | 24 servers | Of the time on 6 |
 |---|---|---|
@@ -112,9 +117,10 @@ server that was cut off or paused, or that joins as a spare, starts there. Four 
 
 ## Corruption
 
-A chunk that was corrupt at every member used to be copied as a blank with a flag. Nothing ever cleared the flag, a later write spread it to
-good copies, and one bad bit in each copy lost 4 MiB. Now repair goes block by block, and a block that is lost everywhere is copied with a
-checksum that fails. It is then just a corrupt block, and is mended like any other if a good copy turns up.
+A chunk that was corrupt at every member used to be copied as a blank chunk with a flag that marked it corrupt. Nothing
+ever cleared the flag, a later write spread it to good copies, and one bad bit in each copy lost 4 MiB. Now repair goes
+block by block, and a block that is lost everywhere is copied with a checksum that fails. It is then an ordinary corrupt
+block, and is repaired like any other if a good copy turns up.
 
 ## A chain that is lost
 
@@ -133,4 +139,6 @@ on one machine took no longer for it (2.72 s before and after). But a server tha
 | Move a copy through a fourth drive | Copies terabytes to change an order |
 | **Hold new writes until every member says that nothing is pending, and then reorder** | Chosen: two versions, and no copy lost |
 
-The order is the one that most lowers the squares of the drives' excess duties, so turning ends. Reordering without the wait (`ReorderUnderWrites`) loses a write at seed 9.
+The manager picks the order that most lowers the sum of squares of the drives' excess head and tail roles, so reordering
+always comes to an end. Reordering without waiting for pending writes (the planted bug `ReorderUnderWrites`) loses a
+write at simulator seed 9.

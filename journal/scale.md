@@ -23,8 +23,9 @@ table. They read three times a second and overwrite every five or ten. One run e
 | 120 | Before | 18.2 s | **7.5 s** | 1,097 MiB |
 | 120 | After | 6.4 s | 2.8 s | 478 MiB |
 
-A rack is in a quarter of all chains, and each changes four times before it is whole. The manager encoded those changes anew for each client, under its lock, and a stuck write
-heard of its chain only with all the rest.
+A rack has a member in a quarter of all chains, and each of those changes four times before it is fully replicated
+again. The manager encoded those changes anew for each client, under its lock. A stalled write learned its chain's new
+membership only together with all the other changes.
 
 | Option | Verdict |
 |---|---|
@@ -69,13 +70,13 @@ the bytes again. Rates are shares of the links' limit, one run each.
 
 | What happened | Why | Change | Before, after |
 |---|---|---|---|
-| A checkpoint sent a fifth of its chunks twice | With no finished write to compare with, each lagged after 750 ms | A burst is compared with itself | 73%, 80% |
-| 150 hosts with one read each left some links at 60% and queued on others | A client asks each server too seldom to know its queue | When reads take over 100 ms, a server with more readers than most turns the read away, and another copy is asked | 74%, 97%; p99.9 4.3 s, 1.5 s |
-| Servers seemed silent, and their chunks were hedged | A ping queues behind data, or is dropped | The limits grow with what other pings have lately taken | 59%, 68% |
-| Drives were doubted for half a second at a time, and 87% of chunks hedged | A busy core looks like a slow drive | No hedge on suspicion while pings are slow | 42%, 77%, with packets twice as large too |
-| 400 hosts with two chunks each sent most of them three times | Each was alone on its host | Nor any hedge without peers | 1,202 hedges, 42 |
-| Healthy servers were parted as cut off | A few losses in a row are a second of silence | A complaint waits 3 s more while parcels to several servers need resending | 1 or 2 in a run, then none at 8 or 32. [Since replaced](full-links.md#neighbours) |
-| **`EIO`**, below | A silent control connection was dropped, and no handshake could finish | It is kept until another gets through | |
+| A checkpoint sent a fifth of its chunks twice | With no finished write to compare with, each counted as late after 750 ms, and was hedged to another chain | The writes of a burst are compared with each other | 73%, 80% |
+| 150 hosts with one read each left some links at 60% and queued on others | A client asks each server too seldom to know its queue | When reads take over 100 ms, a server with more readers than most refuses the read, and the client asks another replica | 74%, 97%; p99.9 4.3 s, 1.5 s |
+| Servers seemed silent, and their chunks were hedged | A ping queues behind data, or is dropped | The timeouts grow with the latency of other recent pings | 59%, 68% |
+| Drives were suspected of being slow for half a second at a time, and 87% of chunks were hedged | A busy core looks like a slow drive | While pings are slow, a suspected drive causes no hedge | 42%, 77%, with packets twice as large too |
+| 400 hosts with two chunks each sent most of them three times | Each write was alone on its host | While pings are slow, a write with no others to compare with is not hedged either | 1,202 hedges, 42 |
+| Healthy pairs of servers were separated as if partitioned | A few lost packets in a row make a second of silence | A server waits 3 s longer before it reports a neighbour, if it is resending data to several servers | 1 or 2 in a run, then none at 8 or 32. [Since replaced](full-links.md#neighbours) |
+| **`EIO`**, below | A silent control connection was dropped, and no handshake could finish | The connection is kept until a new one is established | |
 
 Giving servers less memory for writes, so that fewer flows would compete, made it worse: 56% for 73%. [A second entry](full-links.md) has what was still wrong after all these.
 
@@ -92,8 +93,10 @@ Traffic went through tunnels that used the machines' own cores, and data was in 
 | 240 | 150 | 1.99 | 88.9% | 96.7% | 95% | 5.4 s | 17%; 22% |
 | 240 | 60 | 1.87 | **83.7%** | 90.6% | 94% | 5.6 s | 20%; 21% |
 
-A server at 240 did 97% of what it did at 8. The short run came first, and we lengthened the others because of it: the links were as full in both, but hosts start with nothing read ahead and end with up to 16 s of it, which does not count.
-Waits are long because a sample is up to 8 MiB, and six share each link.
+With 240 servers, each delivered 97% of the throughput that it did with 8. The 60 s run came first, and we lengthened
+the others because of it. The links were equally full in both, but hosts start with nothing read ahead and end with up
+to 16 s of read-ahead, which does not count as training. Latencies are high because a sample is up to 8 MiB, and six
+samples share each link.
 
 | Servers | Checkpoint | Seconds | Of a third of the links | p99.9 of a write | Restore, of the links | Busiest machine: of servers; of hosts |
 |---|---|---|---|---|---|---|

@@ -53,10 +53,10 @@ none waited 150 ms there in eight more runs. The kernel's queue remains. All the
 ## Truncation without a copy
 
 The first design gave a truncated file a fresh copy of its boundary chunk. That reads and writes up to 4 MiB, and fails on full
-drives, which is when people truncate. But a lost writer needs "fence, then clear what lies past the size" anyway. So truncation is one commit
-with no chunk I/O, and marks the file *ragged*. It can be read at once. Before it next grows, meta fences that one chain
-and trims the chunk in place: two small writes. The price is that growth waits if that chain takes no writes, where a copy could have gone
-elsewhere. We did not build the copy.
+drives, which is when people truncate. But a lost writer needs "fence, then clear what lies past the size" anyway. So truncation is one commit with no chunk I/O, which records that the file has a *dirty tail*: bytes past its size. The
+file can be read at once. Before it next grows, meta fences that one chain and trims the chunk in place, which takes two
+small writes. The cost is that growth waits if that chain takes no writes, where a copy could have gone elsewhere. We
+did not build the copy.
 
 ## Collection
 

@@ -22,13 +22,15 @@ Every power cut leaves writes that one replica has staged and the others never g
 | **Compare the newest *committed* version with the chain's newest when it resumed** | Chosen. A replica commits only what every member has on disk, so a newer committed version is proof |
 
 The others were rejected by reasoning, and not built. A drive now stores one more version for each chain, and sends it with its totals.
-The chain's record lists the *absentees*, with the version at which it resumed. They may not join or discard their copies until they have reported.
+The chain's record lists the *absentees*, the former members that were still down when the chain resumed, together with
+the version at which it resumed. They may not join or discard their copies until they have reported.
 
 ## What is safe without the operator
 
-If the chain has taken no write since it resumed, the absentee's history contains the chain's. The absentee joins as a witness, just as if it had
-been on time. The manager first stops the chain and waits until nothing is in flight, because a write could arrive between a report and the decision.
-The alert is raised all the same, as readers may have seen old data.
+If the chain has taken no write since it resumed, the absentee has everything that the chain has. It joins as an
+unreconciled replica and keeps its newer versions, just as if it had returned on time. The manager first stops the chain
+and waits until nothing is in flight, because a write could arrive between a report and the decision. The alert is
+raised all the same, as readers may have seen old data.
 
 After a write, neither history contains the other. Taking each chunk's newest version would silently drop a lost write to a chunk that has
 since been changed in part, and could land a write behind a fence. So the chain carries on, the copy is left alone, and `catena lost-writes`
@@ -36,12 +38,15 @@ offers that merge. We did not stop such chains: that would turn a few lost chunk
 
 ## An absentee is no second opinion
 
-The first version of this check opened a hole, which simulator seed 7574 found. A and B resume without C, and take writes. In a second outage A is
-rolled back to before those writes, and returns first, as a suspect. Then C returns with a version that it had staged before the first outage. By A's report
-the chain had taken no write since, so C merged. A and C then counted as two holders that agree, though neither had the writes.
+The first version of this check introduced a bug, which simulator seed 7574 found. A and B resume without C, and take
+writes. In a second outage A is rolled back to before those writes. It returns first, and so has yet to be confirmed by
+a second replica. Then C returns, with a version that it had staged before the first outage. By A's report the chain had
+taken no write since then, so C merged with it. A and C then counted as two replicas that agree, although neither had
+the writes.
 
-Had B been up, it would have joined next and restored them. With B down, the chain served old data and took new writes, after only one drive had lost anything.
-The simulator's audit was right. Now an absentee with newer versions waits until a holder or `catena trust` has ended the suspicion.
+Had B been up, it would have joined next and restored them. With B down, the chain served old data and took new writes,
+after only one drive had lost anything. Now an absentee with newer versions waits until another replica, or
+`catena trust`, has confirmed the chain's member.
 
 ## Writes that were only staged
 

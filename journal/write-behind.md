@@ -12,19 +12,26 @@ bounded, and a write that fails long after it returned must never turn into zero
 
 ## Design
 
-- **Runs, not pages.** Writes that touch merge into one run, and a run is one patch. A cache of pages would send a call in parts.
-- **A window that grows by four** from 16 KiB to the chunk, or the whole chunk at once for a writer that streams. A chunk's worth for every small
-  file would fill the budget with 48 of them. A buffer for each run would copy quadratically under a writer that goes backwards.
-- **A commit holds writes back until everything is sent.** Committing the size as it was at the `fsync` looks cheaper, but a later call may
-  already be in the same patch and reach past that size. Callers that sync at once share one commit.
-- **After a failed send, the file goes back to its last commit.** Committing what did arrive would leave the missing chunk as a hole. The first
-  draft remembered the committed size before meta had answered, and so could have committed it without its chunks; it now sends zero.
-- **The last `close` steps down in the commit that publishes it,** so a small file costs two commits and not three, and no recall when it is read.
+- **The buffer holds runs of bytes, not pages.** Writes that touch merge into one run, and a run is sent as one atomic
+  write to its chunk (a *patch*). A cache of pages would send one call in several parts.
+- **A chunk's buffer grows by a factor of four**, from 16 KiB to the whole chunk, or takes the whole chunk at once for a
+  sequential writer. With a chunk's worth for every small file, 48 files would fill the memory budget. With a buffer for
+  each run, a writer that goes backwards would cause quadratic copying.
+- **A commit of the size to meta blocks new writes until everything is sent.** Committing the size as it was at the
+  `fsync` looks cheaper, but a later call may already be in the same patch and reach past that size. Callers that sync
+  at the same time share one commit.
+- **After a failed send, the file goes back to its last commit.** Committing what did arrive would leave the missing
+  chunk as a hole, which reads as zeros. The first draft recorded the committed size before meta had answered, and so
+  could have committed that size without its chunks; it now sends zero.
+- **The last `close` gives up the write lease in the commit that publishes the file.** So a small file costs two commits
+  and not three, and no lease has to be recalled when another host reads it.
 
 These alternatives were ruled out by argument, not built.
 
-**A limit.** An owner overwrites in place. If its *host* is lost between a patch that crosses the committed end and the commit, the part inside
-the old size stays. Copying the last chunk would close that, at 4 MiB for each small write there.
+**A limit, [since removed](#a-write-across-the-end).** An *owner*, the one client that may buffer writes to a file,
+overwrites in place. Suppose that its host is lost after a patch that crosses the committed end of the file, and before
+the commit. The part of the write inside the old size then stays. Copying the last chunk would prevent that, at a cost
+of 4 MiB for each small write there.
 
 **A race that a test met one run in thirty.** Pages of a mapping must not extend the file, and the mount saw to that with a `stat` before the
 write. Another host's truncation could come between the two, and was undone. The write is now cut to size under its own lease.
@@ -48,8 +55,9 @@ writes reached a third of its rate, not half; see [large writes](large-writes.md
 
 ## A checkpoint waited for an eviction after all
 
-A new chunk is hedged when it takes three times as long as its peers. But with the drives as the limit the peers queue too, and the eviction
-came first. `lab up --mounts 3 --drive-mibps 100`, `bench checkpoint --data 1G --seconds 1`, one of six servers hit 0.4 s in; seconds for 512 MiB,
+A new chunk is *hedged*, that is, also sent to another chain, when it takes three times as long as the client's other
+writes. But when the drives are the bottleneck those other writes queue too, so the manager evicted a dead server before
+any hedge was sent. `lab up --mounts 3 --drive-mibps 100`, `bench checkpoint --data 1G --seconds 1`, one of six servers hit 0.4 s in; seconds for 512 MiB,
 on a machine that was busy with other work:
 
 | | Healthy | Frozen | Killed |
@@ -73,5 +81,7 @@ as its first part alone. We had put that in the semantics as a limit of unsynced
 | Commit the larger size first | The zeros are then the half that survives |
 | **Copy the last chunk to a new generation, which the commit publishes with the size** | Chosen. Only the client changes |
 
-The price is a read and a write of up to 4 MiB for the first such write after each commit. A chunk that this very ownership made needs a new generation too, so the owner first gives the file up and asks again.
-A program that rewrites a partial last block and syncs it, over and over, pays that each time. Appends, and writes that stop at the end, pay nothing.
+The cost is a read and a write of up to 4 MiB for the first such write after each commit. The copy needs a new
+identifier (a new *generation*), and each grant of ownership has only one. So if the owner created the last chunk under
+its current grant, it first gives the file up and asks for it again. A program that keeps rewriting and syncing a
+partial last block pays that each time. Appends, and writes that stop at the end of the file, pay nothing.
