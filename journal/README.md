@@ -1,137 +1,191 @@
 # The journal
 
-One entry for each decision: the problem, the options that were tried, their figures, and the guesses that were wrong.
-A figure is from the code of its day, and comes with its command and its conditions. For how things are now, see
-[the architecture](../docs/architecture.md). Older entries use words that have since been replaced: see [older terms](older-terms.md).
+The journal records why Catena is built as it is. Each entry covers one decision: the problem, the options, their
+measurements, and our wrong guesses. Each opens with a summary that can be read alone.
 
-## The aim
+An entry describes the code of its day, and its summary says if a later entry has replaced the design. Figures come from
+different machines, so compare them only within one table. For the system as it is now, read
+[the architecture](../docs/architecture.md).
 
-| | |
+[The glossary](../docs/glossary.md) defines the project's terms, and [older terms](older-terms.md) translates the words
+that earlier entries use. These recur everywhere:
+
+- A *chunk* is up to 4 MiB of a file, and a *chain* is the ordered list of drives, usually three, that store it.
+- The *manager* decides which drives are in each chain, and *meta* is the metadata service.
+- The *main job* is the training benchmark, `catena bench train`. A *lab* is a whole cluster on one machine.
+- A *quiet* machine ran nothing else, and a *busy* one was shared with other work.
+- `70d43de` is the first commit that ran the main job, and `c411024` is a later one against which many entries compare.
+
+## Where to start
+
+1. [The job and the target](job-and-target.md): what Catena is for.
+2. [The chain protocol](chain-protocol.md): how data is replicated.
+3. [The manager's leases](manager-leases.md): how a failed server is removed without a stale read.
+4. [Meta's leases](meta-leases.md): how clients cache without a stale answer.
+5. [The server's cache](server-cache.md): how a read gets from the drive to the network.
+6. [A slow disk](slow-disks.md): how a checkpoint avoids a slow drive.
+7. [Rolled-back drives](rolled-back-drives.md): what happens after a power cut, and where the guarantees end.
+8. [The simulator](simulator.md) and [chaos](chaos.md): how we check all of this.
+9. [The main job from the drives](from-the-drives.md): how fast it is, and which aims it misses.
+
+## Goals and results
+
+| Entry | Subject |
 |---|---|
-| [The job and the target](job-and-target.md) | A lock-step training run on 3,000 hosts, and what followed from it before any code |
-| [The baseline, and the peers](baseline.md) | The first commit that ran the main job, and how it, the latest and three other file systems compare |
-| [The benchmark](benchmark.md) | Checking every byte without measuring the check, and finding the rate that keeps accelerators busy |
-| [The main job from the drives](from-the-drives.md) | The figures in the README: whole reads against the ceiling and MooseFS, training with real loaders, and the aims that are missed |
+| [The job and the target](job-and-target.md) | The training run that Catena is designed for, and the design that follows from it |
+| [The benchmark](benchmark.md) | How the benchmark verifies every byte and imitates real data loaders |
+| [The baseline and the peers](baseline.md) | Reads from memory, checkpoints and small files, against MooseFS, GlusterFS and CephFS |
+| [The main job from the drives](from-the-drives.md) | Read and training throughput when the data does not fit in the caches |
+| [240 servers and 3,000 clients](scale.md) | What broke on the way to the target size, and the throughput there |
+| [Uncapped links](uncapped-links.md) | Reads and checkpoints on separate machines, compared with plain TCP |
 
-## Chains
+## Replication and repair
 
-| | |
+| Entry | Subject |
 |---|---|
-| [The chain protocol](chain-protocol.md) | Nine places where it departs from the CRAQ paper, and why each is safe |
-| [Resync](resync.md) | Copying only the missed bytes, from every survivor, without slowing readers |
-| [The manager's leases](manager-leases.md) | Taking a server out of its chains safely, in under three seconds |
-| [One machine, four roles](one-machine.md) | A new manager that waited out leases which had all but ended, and how it can know without a shared clock |
-| [Rolled-back drives](rolled-back-drives.md) | A snapshot that passes for the real drive, why the survivors of an outage pool what they have, and when one may serve alone |
-| [Placement and repair](placement-and-repair.md) | Keeping 30,000 chains whole on a fraction of a core |
-| [Leader election](leader-election.md) | A failover that fits inside a storage lease, which etcd's own leases cannot give |
-| [Cut-off leaders](cut-off-leaders.md) | A leader that reaches etcd but not its users hands over in under two seconds, on the evidence of those users |
-| [The wrong store](wrong-stores.md) | Keeping a manager or meta server that was started on an empty or old store from destroying data |
+| [The chain protocol](chain-protocol.md) | Nine departures from the CRAQ paper, and why each is safe |
+| [Placement and repair](placement-and-repair.md) | How the manager places and repairs 30,000 chains on a fraction of a core |
+| [Resync](resync.md) | How a returning replica copies only what it missed, without slowing readers |
+| [Range digests](range-digests.md) | How a restarted replica finds what it missed without reading its whole index |
+| [Rolled-back drives](rolled-back-drives.md) | Surviving a drive that lost its last writes, and when one replica may serve alone |
+| [Two rolled-back drives](two-rolled-back-drives.md) | Detecting that two replicas lost the same writes, and recovering them from the third |
+
+## Leaders and failover
+
+| Entry | Subject |
+|---|---|
+| [The manager's leases](manager-leases.md) | Removing a failed server from its chains safely, in under three seconds |
+| [Leader election](leader-election.md) | A failover in under a second, which etcd's own leases cannot give |
+| [One machine, four roles](one-machine.md) | Shortening the stall when a leader and a storage server die together |
+| [Partitioned leaders](cut-off-leaders.md) | Replacing a leader that reaches etcd but not the nodes that need it |
+| [The wrong store](wrong-stores.md) | Keeping a server that starts on an empty or old etcd from destroying data |
 
 ## Drives
 
-| | |
+| Entry | Subject |
 |---|---|
-| [The chunk engine](chunk-engine.md) | Direct writes, cached reads, and a crash at every step |
-| [The chunk index](chunk-index.md) | What flipped bits did to two embedded databases, and what we put under one |
-| [A queue for each drive](drive-queues.md) | Keeping a hung drive from taking its server's threads, and sharing a busy one among reads, writes and repair |
-| [A slow disk](slow-disks.md) | Keeping one drive from setting a checkpoint's pace, and what real disks did to the first design |
+| [The chunk engine](chunk-engine.md) | Why writes use direct I/O, and how crash recovery is tested |
+| [The chunk index](chunk-index.md) | Why the embedded database has our own checksums beneath it and our own log before it |
+| [A queue for each drive](drive-queues.md) | Containing a hung drive, and sharing a busy one among reads, writes and repair |
+| [A slow disk](slow-disks.md) | Keeping one slow drive from slowing a whole checkpoint |
+| [Media errors](media-errors.md) | Repairing unreadable sectors, in file data and in a drive's log |
+| [Drives that fill up, die and come back](drive-lifecycle.md) | Handling a full, failed or missing drive without restarting its server |
 
-## Files
+## The network
 
-| | |
+| Entry | Subject |
 |---|---|
-| [Meta's leases](meta-leases.md) | Caches that are never stale, and the six bugs that a simulation found in them |
-| [Meta's log](meta-log.md) | Ten million files kept as a log that cleans itself, so that a standby is always ready |
-| [A volume at scale](meta-scale.md) | Ten million files and 3,000 clients on real etcd: a failover that took six seconds, and what an open costs |
-| [Quotas](quotas.md) | Refusing a write before it is buffered, and keeping etcd from its own limit |
-| [Backups](backup.md) | Restoring old metadata over chunks that have moved on, without a reused number or a false zero |
-| [Shared files](shared-files.md) | Growing, appending to and truncating a file that many hosts write |
-| [Range leases](range-leases.md) | A checkpoint that many hosts write into one file: buffering in leased holes, and a stripe over every chain |
-| [Ordered appends](ordered-appends.md) | Returning before any disk has the record, and surviving the leader that promised it a place |
-| [Large appends](large-appends.md) | Writing records of up to 16 MiB straight to the chains, with no hole when an appender dies |
-| [Relayed writes](relayed-writes.md) | Why a host that reaches meta but no storage server no longer blocks the others |
-| [Small operations](small-operations.md) | Creates, stats and appends: counting the trips, the writes and the wake-ups |
-| [Small files](small-files.md) | Making a size durable beside its bytes, and a `stat` that was slow for a second |
-| [Paths](path-requests.md) | Why the kernel cannot safely cache names or attributes, the round trips that `rm -r` no longer makes, and why serving a caller on its own core was not kept |
-| [The FUSE adapter](fuse-adapter.md) | Why it speaks the protocol itself; its threads, memory and signals |
-| [The size that the kernel remembers](remembered-size.md) | A stale `stat` on one kernel, a wrong diagnosis, and a message that is meant to fail |
-| [Unmarked appends](unmarked-appends.md) | Finding `RWF_APPEND` in a caller's ring, refusing when that fails, and the one case that FUSE leaves open |
-| [Ambiguous writes and truncates](ambiguous-writes.md) | Refusing what may rest on the kernel's stale size without needing `/proc`, why the error is `EINTR`, and a deadlock with `execve` |
-| [Permission checks that a race defeated](rename-permissions.md) | Why meta checks sticky directories, and how it copes with groups that FUSE does not report |
-| [Two winners of one rename](rename-races.md) | A kernel node for each set of hard links, in place of a look into `/proc` |
-| [Moved directories](moved-directories.md) | A rename that gave `ESTALE` with no fault at all |
+| [Connections](connections.md) | Separate connections for small calls and for bulk data, and what encryption costs |
+| [Several interfaces](several-interfaces.md) | Using all of a server's network interfaces, and surviving the loss of an extra one |
+| [Full links](full-links.md) | Keeping packet loss on saturated links from evicting healthy servers |
+| [Faulty parts](faulty-parts.md) | One rule for detecting and replacing hung drives, lossy links and partitioned servers |
+| [Lossy links](lossy-links.md) | Telling a lossy link from a saturated one by its share of TCP retransmissions |
+| [Large writes that stall](lost-segments.md) | Three timeouts that turned one lost packet into a long stall |
+| [Relayed writes](relayed-writes.md) | Keeping a host that reaches no storage server from blocking other hosts |
+
+## Metadata and small files
+
+| Entry | Subject |
+|---|---|
+| [Meta's leases](meta-leases.md) | How clients cache metadata that is never stale, and six bugs that a simulation found |
+| [Meta's log](meta-log.md) | Storing a volume in etcd as a log, so that a standby is always ready |
+| [A volume at scale](meta-scale.md) | Failover time and opens a second with ten million files and 3,000 clients |
+| [Small operations](small-operations.md) | Faster creates and `stat` calls, through fewer round trips, syncs and wake-ups |
+| [Small files](small-files.md) | Creating a small file in two durable steps instead of three |
+| [Paths](path-requests.md) | Why the kernel may not cache names or attributes, and what we saved without that |
+| [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
 
 ## Reading
 
-| | |
+| Entry | Subject |
 |---|---|
-| [Large reads](large-reads.md) | The main job against the least that a FUSE file system can do; caching one copy and not three |
-| [Connections](connections.md) | Control connections and bulk lanes, and what encryption costs |
-| [Several interfaces](several-interfaces.md) | Spreading a server's lanes over its network interfaces, and carrying on when one fails |
-| [Uncapped links](uncapped-links.md) | Reads and checkpoints against plain TCP on the same machines, and placing a checkpoint's chunks around the slowest server |
-| [Hedged reads](hedged-reads.md) | Choosing a replica, and telling a frozen server from an overloaded cluster |
-| [File reads](file-reads.md) | Checking the lease after the bytes have come; read-ahead that must be earned |
-| [The server's cache](server-cache.md) | Reading around the page cache, lending pages to sockets safely, and admitting by frequency |
-| [Hot chunks](hot-chunks.md) | 500 readers of chunks that are being rewritten: the writers starved, and the tail was not to blame |
+| [Large reads](large-reads.md) | Throughput from memory, and why each chunk is cached on only one replica |
+| [The server's cache](server-cache.md) | Sending from the drive without copying, and caching only what is read often |
+| [The host's cache](host-cache.md) | One cache for all of a host's processes, with read-ahead that learns how far to go |
+| [What limits small calls and mappings](loader-bottlenecks.md) | A profile of the two slow access patterns, and the changes that we tried |
+| [File reads](file-reads.md) | How a read stays current without blocking writers |
+| [Hedged reads](hedged-reads.md) | Choosing a replica, and when to ask a second one |
+| [Hot chunks](hot-chunks.md) | Keeping 500 readers of the same chunks from starving their writers |
+| [New data](new-data.md) | Caching a data set as it is loaded, without letting a checkpoint evict it |
 
-## Writing
+## Writing checkpoints
 
-| | |
+| Entry | Subject |
 |---|---|
-| [New data](new-data.md) | Caching one copy of a data set as it is loaded, but never a checkpoint beside a running job |
-| [Large writes](large-writes.md) | Where a checkpoint's processor time went, and a slow disk that passed for a cut |
-| [A checkpoint's cost](checkpoint-cost.md) | One copy and twenty wake-ups fewer, a disk that tires, and several ways not to speed up a 64 KiB write |
-| [Write-behind](write-behind.md) | Buffering whole calls, answering before copying, and going around a dead server |
-| [Dropped writes](dropped-writes.md) | Keeping a write-back error with the file until a sync has reported it, and why `close` cannot clear it |
-| [Page invalidation](page-invalidation.md) | Dropping the kernel's pages wherever a lease ends, in place of five chosen call sites |
-| [Mapped stores](mapped-stores.md) | Writing back only the bytes that a mapping changed, and failing where that cannot be known |
-| [Mapped reads](mapped-reads.md) | Keeping pages across `open`, a read-ahead window for each file, and why pages are not pushed |
-| [What limits small calls and mappings](loader-bottlenecks.md) | A profile: wake-ups and the address-space lock, two small changes that stayed, and those that lost |
+| [Write-behind](write-behind.md) | Buffering writes so that no reader sees half of one |
+| [Large writes](large-writes.md) | Halving a checkpoint's CPU cost, and a stalled disk that looked like a partition |
+| [A checkpoint's cost](checkpoint-cost.md) | Further CPU savings, and failed attempts to speed up 64 KiB writes |
+| [Dropped writes](dropped-writes.md) | Making sure that the next sync reports lost buffered writes |
 
-## Running it
+## Files that many hosts write
 
-| | |
+| Entry | Subject |
 |---|---|
-| [Credentials](credentials.md) | Renewing them under a training run, and what should happen when nobody did |
-| [Limited credentials](limited-credentials.md) | Read-only and per-volume clients, and how a reader could still have stopped every writer |
-| [Configuration and mistakes](configuration.md) | One definition of each setting, and a rollback that could have erased every drive |
-| [Watching a cluster](monitoring.md) | Metrics that stay few at 3,000 hosts, hot files by name, and a page that cannot hurt the manager |
-| [fsck](fsck.md) | Telling damage from a write in flight, without stopping anything or trusting a clock |
-| [The install](install.md) | The guide and the runbook, followed on separate machines under load |
+| [Shared files](shared-files.md) | Growing and truncating a shared file without exposing part of a write |
+| [Range leases](range-leases.md) | Letting many hosts buffer their slices of one checkpoint file |
+| [Ordered appends](ordered-appends.md) | Appends that return before they reach a disk, yet survive a leader's death |
+| [Large appends](large-appends.md) | Sending large records straight to storage, with no hole if an appender dies |
+| [Appends behind a checkpoint](appends-on-full-links.md) | Keeping appends moving while a checkpoint saturates every link |
+
+## FUSE and the kernel
+
+| Entry | Subject |
+|---|---|
+| [The FUSE adapter](fuse-adapter.md) | Why we implement the protocol ourselves, and how it handles threads, memory and signals |
+| [The size that the kernel remembers](remembered-size.md) | A stale `stat` on Linux 7.3, and a `chmod` that another host ignored |
+| [Unmarked appends](unmarked-appends.md) | The first defence against `RWF_APPEND` overwriting other hosts' records |
+| [Ambiguous writes and truncates](ambiguous-writes.md) | Its replacement, which also works in containers |
+| [Moved directories](moved-directories.md) | Avoiding `ESTALE` after another host moves a directory |
+| [Two winners of one rename](rename-races.md) | Making sure that only one host wins a contested rename |
+| [Permission checks that a race defeated](rename-permissions.md) | Why meta, and not only the kernel, checks sticky directories |
+
+## Memory-mapped files
+
+| Entry | Subject |
+|---|---|
+| [Page invalidation](page-invalidation.md) | When a mapping's pages are dropped, so that it sees other hosts' writes |
+| [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
+| [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |
 
 ## Python
 
-| | |
+| Entry | Subject |
 |---|---|
-| [The package](python.md) | Reads for half of the mount's CPU, files without buffers, and Ctrl-C without a second thread |
-| [The read proxy](read-proxy.md) | 192,000 loader processes behind one session for each host, and sessions that are kept for mounts |
-| [The read proxy's extra copy](proxy-copy.md) | Non-temporal stores halve what the proxy adds to the CPU cost of a large batch; the copy remains |
-| [Fork](fork.md) | Resetting a child's state hung in every run, so each child loads the library again |
+| [The package](python.md) | Reading without a mount, for less CPU and with the same consistency |
+| [Fork](fork.md) | Why a forked child loads a second copy of the library |
+| [The read proxy](read-proxy.md) | Serving 192,000 loader processes with one session for each host |
+| [The read proxy's extra copy](proxy-copy.md) | Halving the CPU cost that the proxy adds to a large read |
 
-## How we know
+## Security
 
-| | |
+| Entry | Subject |
 |---|---|
-| [The simulator](simulator.md) | The production protocol under seeded faults and an exhaustive search, with planted bugs to test the checks |
-| [Chaos](chaos.md) | Every promise checked at the system call, on real processes, and the four that broke |
-| [Races](races.md) | Finding in seconds a bug that chaos met once in twenty million calls; what planted bugs showed of its limits; and two hosts that both won a rename |
-| [Fuzzing](fuzzing.md) | Eleven targets on a stable compiler, one generator for every type, and six findings |
-| [Separate machines](separate-machines.md) | Power cuts, a lock held twice, long outages, a saturated processor, and a newer kernel that gave a wrong size |
-| [The last check](last-check.md) | An independent check of the final code: two wrong answers, both fixed, and a stall of 3.13 s |
-| [240 servers and 3,000 clients](scale.md) | What broke at each size: the chain table, and every timeout that took a full link for a dead one |
-| [Faulty parts](faulty-parts.md) | One rule for hung drives, bad links and cuts, and why packet loss alone cannot tell a bad link from a full one |
-| [Lossy links](lossy-links.md) | Comparing each server's TCP retransmissions with its peers' finds a lossy link that speed does not |
-| [Full links](full-links.md) | Keeping leases and neighbours while packets are dropped, and a collapse of our own making |
-| [Appends behind a checkpoint](appends-on-full-links.md) | Why no batch of appends finished on saturated links, and their share of every queue |
-| [Large writes that stall on a healthy network](lost-segments.md) | Three timers that turned a lost packet into a stall |
-| [The lab](lab.md) | Killing, freezing and cutting off real nodes on one machine; fitting the tests on two cores |
-| [Separating the product from its harnesses](harnesses.md) | `testing/` and `catena-test`, the lint that keeps them out of the product, and the duplicates that were merged |
-| [The processor time of `make test`](test-time.md) | Where it goes, seven optimisation settings, and why only half a minute of three was won |
-| [An `EIO` under starvation](eio-under-starvation.md) | Every path by which one failover test can fail, and the one fault that reproduces its error |
-| [Bugs found](bugs-found.md) | Those found by review and by tests, each with its cause, its fix and its test |
-| [Hostile writers](hostile-writers.md) | Sharing write memory between credentials without demanding a rate, and keeping the index from filling a drive |
-| [Media errors](media-errors.md) | Treating `EIO` as a checksum failure, and a mirror for the log that writers do not wait for |
-| [Two rolled-back drives](two-rolled-back-drives.md) | Noticing that a chain resumed without its last writes, and what can be restored without the operator |
-| [Drives that fill up, die and come back](drive-lifecycle.md) | Restarting one drive in a running server, numbers on the drives, and space held for the log and the index |
-| [Range digests](range-digests.md) | A restart that compares digests instead of listing the whole index: 5 s to 0.75 s for a million chunks |
-| [The host's cache](host-cache.md) | Sharing fetched bytes under the lease, and reading ahead by the lengths of earlier runs: from 2.1 bytes fetched for each used to 1.05 |
+| [Credentials](credentials.md) | Renewing certificates without a restart, and what happens when they expire |
+| [Limited credentials](limited-credentials.md) | Read-only and per-volume clients, and the attacks that they could still try |
+| [Hostile writers](hostile-writers.md) | Keeping one volume's client from exhausting a server's memory or disk |
+
+## Operating a cluster
+
+| Entry | Subject |
+|---|---|
+| [Configuration](configuration.md) | One definition of each setting, and bugs found by listing an operator's mistakes |
+| [The install](install.md) | Running the installation guide and the runbook as written, under load |
+| [Monitoring](monitoring.md) | Metrics and a status page that scale to 3,000 hosts |
+| [fsck](fsck.md) | Checking a live cluster without false alarms |
+| [Backups](backup.md) | Restoring old metadata safely when the file data has changed since |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [The simulator](simulator.md) | The production protocol under simulated faults that a seed replays |
+| [The lab](lab.md) | A cluster on one machine whose processes can be killed, frozen and partitioned |
+| [Chaos](chaos.md) | Checking every promise at the system call while faults are injected |
+| [Races](races.md) | Finding rare interleavings in seconds, by delaying single messages |
+| [Fuzzing](fuzzing.md) | Feeding malformed messages and stored records to each component |
+| [Separate machines](separate-machines.md) | Power cuts, long outages, overloaded processors and another kernel |
+| [The last check](last-check.md) | An independent test of the promises, which found two wrong answers |
+| [An `EIO` under starvation](eio-under-starvation.md) | Tracing a test that failed once to its likely cause |
+| [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |
+| [The processor time of `make test`](test-time.md) | Where the time goes, and which compiler settings reduce it |
+| [Bugs found](bugs-found.md) | Each bug with its cause, its fix and its regression test |
