@@ -10,7 +10,7 @@ use std::time::Duration;
 use catena_chunk_client::{ChunkClient, Counters, Deadline};
 use catena_types::{InodeId, Moment, Stripe, default_host_cache_mib};
 use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
-use catena_wire::{Credentials, Endpoint, Scope};
+use catena_wire::{Credentials, Endpoint, Scope, ThreadPool};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -21,7 +21,6 @@ use crate::inode::Inode;
 use crate::inode_cache::InodeCache;
 use crate::maintenance::{RECALL_THREADS, TASK_THREADS};
 use crate::names::filter::NameFilters;
-use crate::pool::Pool;
 use crate::session::connect;
 use crate::session::{Keeper, Session};
 use crate::write::{
@@ -156,15 +155,15 @@ pub(crate) struct Core {
     /// Locked after an inode's state, never before.
     pub overwrites: Mutex<Overwrites>,
     // Jobs may wait for those of a pool above their own, never below.
-    pub senders: Arc<Pool>,
+    pub senders: Arc<ThreadPool>,
     /// Kept apart, so that a small write does not wait for a thread behind a checkpoint's chunks.
-    pub small_senders: Arc<Pool>,
-    pub prefetchers: Arc<Pool>,
-    pub recalls: Arc<Pool>,
-    pub appenders: Arc<Pool>,
+    pub small_senders: Arc<ThreadPool>,
+    pub prefetchers: Arc<ThreadPool>,
+    pub recalls: Arc<ThreadPool>,
+    pub appenders: Arc<ThreadPool>,
     /// The chains that large appends offer to meta, and when they were chosen.
     pub append_stripe: Mutex<Option<(Moment, Stripe)>>,
-    pub tasks: Arc<Pool>,
+    pub tasks: Arc<ThreadPool>,
     /// For chunks that go by way of meta.
     pub relay_permits: Semaphore,
     stopped: AtomicBool,
@@ -269,15 +268,15 @@ impl Core {
                 config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize).saturating_mul(1 << 20),
             ),
             hedging: Mutex::default(),
-            senders: Pool::new("sender", SENDERS),
-            small_senders: Pool::new("sender", SENDERS),
+            senders: ThreadPool::new("sender", SENDERS),
+            small_senders: ThreadPool::new("sender", SENDERS),
             overwrites: Mutex::default(),
-            prefetchers: Pool::new("prefetcher", PREFETCH_THREADS),
-            recalls: Pool::new("recall", RECALL_THREADS),
-            appenders: Pool::new("append", APPEND_THREADS),
+            prefetchers: ThreadPool::new("prefetcher", PREFETCH_THREADS),
+            recalls: ThreadPool::new("recall", RECALL_THREADS),
+            appenders: ThreadPool::new("append", APPEND_THREADS),
             append_stripe: Mutex::default(),
             relay_permits: Semaphore::new(MAX_RELAYED_CHUNKS),
-            tasks: Pool::new("task", TASK_THREADS),
+            tasks: ThreadPool::new("task", TASK_THREADS),
             stopped: AtomicBool::new(false),
         }
     }

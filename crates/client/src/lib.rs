@@ -27,7 +27,6 @@ mod locks;
 mod maintenance;
 mod names;
 mod piece;
-mod pool;
 mod proxy;
 mod read;
 mod session;

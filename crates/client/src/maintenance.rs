@@ -31,10 +31,10 @@ impl Core {
             std::thread::sleep(INTERVAL);
             let now = Moment::now();
             self.tend_stalls(now);
-            self.tasks.make_up_for_stuck_jobs(TASK_THREADS);
-            self.recalls.make_up_for_stuck_jobs(RECALL_THREADS);
-            self.prefetchers.make_up_for_stuck_jobs(PREFETCH_THREADS);
-            self.cache.invalidator.make_up_for_stuck_jobs();
+            self.tasks.grow_for_stuck_jobs(TASK_THREADS);
+            self.recalls.grow_for_stuck_jobs(RECALL_THREADS);
+            self.prefetchers.grow_for_stuck_jobs(PREFETCH_THREADS);
+            self.cache.invalidator.grow_for_stuck_jobs();
             self.drop_pages_of_expired_sessions();
             self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
             for file in self.handles.all() {

@@ -16,11 +16,12 @@ use std::time::{Duration, Instant};
 use catena_chunks::{Drive, Error, Label, Options};
 use catena_types::heartbeat::{BayInfo, TargetReport};
 use catena_types::{Buffer, ClusterId, TargetId};
+use catena_wire::spawn_at_default_priority;
 use parking_lot::RwLock;
 
+use crate::Config;
 use crate::replica::peers::Peers;
 use crate::target::{Target, names};
-use crate::{Config, workers};
 
 /// A server starts without the drives that take longer than this to open. They join when they are ready.
 const MAX_START: Duration = Duration::from_secs(5);
@@ -162,7 +163,7 @@ impl State {
     /// Closing a drive waits for the disk, so the last reference goes on a thread of its own.
     fn close(&mut self, target: Arc<Target>, number: u16) {
         self.closed.push(TargetReport { notes: Vec::new(), ..target.report(number, false, false) });
-        workers::spawn("close-drive", move || drop(target));
+        spawn_at_default_priority("close-drive", move || drop(target));
     }
 }
 
@@ -201,7 +202,7 @@ impl Bays {
         let (sender, results) = mpsc::sync_channel(0);
         for directory in directories.iter().cloned() {
             let (bays, sender) = (self.clone(), sender.clone());
-            workers::spawn("open-drive", move || {
+            spawn_at_default_priority("open-drive", move || {
                 let opened = bays.open(&directory, None);
                 if let Err(mpsc::SendError((directory, late))) = sender.send((directory, opened)) {
                     bays.settle(&directory, late.and_then(|opened| bays.check_ours(opened)));
@@ -275,7 +276,7 @@ impl Bays {
         drop(state);
         let wanted = Label { server: self.server.clone(), number };
         if label.as_ref() != Some(&wanted) {
-            workers::spawn("label-drive", move || {
+            spawn_at_default_priority("label-drive", move || {
                 if let Err(error) = target.drive.record_label(&wanted) {
                     tracing::warn!(target = %target.id, %error, "cannot label the drive, so its place in the list still gives its number");
                 }
@@ -321,7 +322,7 @@ impl Bays {
         for (directory, damage) in due {
             if (may_reformat || damage.is_none()) && self.begin_opening(&directory) {
                 let bays = self.clone();
-                workers::spawn("open-drive", move || bays.open_while_serving(&directory, damage));
+                spawn_at_default_priority("open-drive", move || bays.open_while_serving(&directory, damage));
             }
         }
     }

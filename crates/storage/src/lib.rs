@@ -24,7 +24,6 @@ mod requests;
 mod retransmissions;
 mod server;
 mod target;
-mod workers;
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -34,7 +33,7 @@ use anyhow::{Context, ensure};
 pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
 use catena_types::default_cache_mib;
-use catena_wire::{Credentials, Endpoint, Listener};
+use catena_wire::{Credentials, Endpoint, Listener, spawn_at_default_priority};
 
 use crate::server::Server;
 
@@ -151,7 +150,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .serve::<replica::peers::ChainService>(server.clone())
         .context("cannot start serving")?;
     tracing::info!(%listen, "serving");
-    workers::spawn("caretaker", {
+    spawn_at_default_priority("caretaker", {
         let server = server.clone();
         move || server.tend_drives()
     });

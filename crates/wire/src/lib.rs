@@ -26,6 +26,7 @@ mod priority;
 pub mod storage;
 #[cfg(test)]
 mod tests;
+mod thread_pool;
 
 pub use congestion_control::CongestionControl;
 pub use control::{
@@ -44,3 +45,4 @@ pub use handshake::{MESSAGES, PROTOCOL_VERSION};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_bytes_moved};
 pub use listener::{Listener, Server};
 pub use priority::{Bulk, Processor, prioritise_connections, raise_priority, reset_priority};
+pub use thread_pool::{ThreadPool, spawn_at_default_priority};

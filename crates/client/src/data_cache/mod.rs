@@ -24,6 +24,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use catena_types::{Buffer, InodeId, Moment, Place, has_spare_cores};
+use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 
 use self::extent::Extent;
@@ -33,7 +34,6 @@ use self::store::{LeaseId, Retention, Store};
 use crate::client::Core;
 use crate::inode::{Guard, State};
 use crate::piece::{CHUNK, piece_of};
-use crate::pool::Pool;
 use crate::{Handle, Result};
 
 pub(crate) const PREFETCH_THREADS: usize = 32;
@@ -65,7 +65,7 @@ pub(crate) struct CachedRead {
 pub(crate) struct DataCache {
     /// Locked after an inode's state, never before.
     shared: Mutex<(Store, HostPattern)>,
-    growers: Arc<Pool>,
+    growers: Arc<ThreadPool>,
 }
 
 /// The cache's part of an inode's state.
@@ -110,7 +110,7 @@ impl DataCache {
         let store = Store::new(read_ahead_bytes, cache_bytes);
         Arc::new(Self {
             shared: Mutex::new((store, HostPattern::default())),
-            growers: Pool::new("cache growth", GROWTH_THREADS),
+            growers: ThreadPool::new("cache growth", GROWTH_THREADS),
         })
     }
 

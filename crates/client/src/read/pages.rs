@@ -16,13 +16,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
+use catena_wire::ThreadPool;
 use catena_wire::meta::LeaseMode;
 use parking_lot::Mutex;
 
 use crate::Client;
 use crate::client::Core;
 use crate::inode::State;
-use crate::pool::Pool;
 
 const THREADS: usize = 16;
 const MAX_SHARED_LAG: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ const MAX_SHARED_LAG: Duration = Duration::from_secs(1);
 pub(crate) struct Invalidator {
     callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
-    pool: Arc<Pool>,
+    pool: Arc<ThreadPool>,
 }
 
 /// The drops of one file that have not finished.
@@ -47,7 +47,7 @@ impl Default for Invalidator {
         Self {
             callback: OnceLock::new(),
             unfinished: Mutex::default(),
-            pool: Pool::new("invalidation", THREADS),
+            pool: ThreadPool::new("invalidation", THREADS),
         }
     }
 }
@@ -76,8 +76,8 @@ impl Invalidator {
     }
 
     /// Dropping a dirty page waits for its write-back, which must not hold up other files.
-    pub fn make_up_for_stuck_jobs(&self) {
-        self.pool.make_up_for_stuck_jobs(THREADS);
+    pub fn grow_for_stuck_jobs(&self) {
+        self.pool.grow_for_stuck_jobs(THREADS);
     }
 }
 

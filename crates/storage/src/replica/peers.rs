@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use catena_chain::{CopyScope, Envelope, Event, Message};
 use catena_chunks::{Error, Pinned};
 use catena_types::{CHUNK_BYTES, ChainVersion, ChunkId, Payload, Version};
-use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service};
+use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service, ThreadPool};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -27,7 +27,6 @@ use crate::link_permits::LinkPermit;
 use crate::retransmissions::Retransmissions;
 use crate::server::Server;
 use crate::target::repair::Salvage;
-use crate::workers::Workers;
 
 /// Each waits on one lane. Fewer than there are budgeted writes would let hops wait for each other.
 const SENDER_THREADS: usize = 8192;
@@ -70,7 +69,7 @@ pub struct Peers {
     pub congestion: Arc<Congestion>,
     endpoint: Endpoint,
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
-    pub senders: Workers,
+    pub senders: Arc<ThreadPool>,
     pub under_way: Mutex<HashSet<SendKey>>,
     pub retransmissions: Retransmissions,
     /// When a transfer to each server was last found to be late.
@@ -84,7 +83,7 @@ impl Peers {
             congestion: congestion.into(),
             endpoint: endpoint.clone(),
             callers: Mutex::default(),
-            senders: Workers::new("send", SENDER_THREADS),
+            senders: ThreadPool::at_default_priority("send", SENDER_THREADS),
             under_way: Mutex::default(),
             retransmissions: Retransmissions::default(),
             late: Mutex::default(),

@@ -19,6 +19,7 @@ use catena_chain::{Envelope, Event, TICK};
 use catena_chunks::{Class, Drive, Error};
 use catena_types::heartbeat::{Grant, TargetReport, low_space_bytes};
 use catena_types::{Chain, ChainId, Moment, Payload, TargetId};
+use catena_wire::{ThreadPool, spawn_at_default_priority};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
@@ -31,7 +32,6 @@ use crate::budget::Budget;
 use crate::replica::ReplicaHandle;
 use crate::replica::inline_work;
 use crate::replica::peers::Peers;
-use crate::workers::{self, Workers};
 
 const MAX_QUEUED_INPUTS: usize = 16_384;
 const INPUTS_BETWEEN_TICKS: usize = 1024;
@@ -65,11 +65,11 @@ pub struct Target {
     /// Its index has sectors beyond repair. While it works from its caches it is better than nothing.
     pub has_lost_index_sectors: AtomicBool,
     /// One pool for each class, so that writes which wait in the drive's queue cannot keep another class out of it.
-    pub disk_workers: [Workers; Class::ALL.len()],
+    pub disk_workers: [Arc<ThreadPool>; Class::ALL.len()],
     /// One for each lane's thread that may be staging a write itself.
     pub inline_work_permits: Arc<Semaphore>,
     /// For copies and discards.
-    pub background_workers: Workers,
+    pub background_workers: Arc<ThreadPool>,
     budgets: Vec<Budget>,
     write_memory_bytes: usize,
     replicas: RwLock<HashMap<ChainId, Arc<ReplicaHandle>>>,
@@ -105,9 +105,9 @@ impl Target {
             shares: Shares::default(),
             hot_read_lock: ().into(),
             tombstones: Tombstones::default(),
-            disk_workers: Class::ALL.map(|_| Workers::new("disk", DISK_THREADS)),
+            disk_workers: Class::ALL.map(|_| ThreadPool::at_default_priority("disk", DISK_THREADS)),
             inline_work_permits: Semaphore::new(inline_work::THREADS_FOR_EACH_DRIVE).into(),
-            background_workers: Workers::new("background", COPY_THREADS),
+            background_workers: ThreadPool::at_default_priority("background", COPY_THREADS),
             budgets: Budget::for_each_hop(write_memory_bytes).into(),
             write_memory_bytes,
             replicas: RwLock::default(),
@@ -120,8 +120,8 @@ impl Target {
             is_damaged: AtomicBool::new(false),
         });
         let (for_mail, for_maintenance) = (target.clone(), target.clone());
-        workers::spawn("target", move || for_mail.process_inputs(&mailbox));
-        workers::spawn("maintenance", move || maintenance::run(&for_maintenance));
+        spawn_at_default_priority("target", move || for_mail.process_inputs(&mailbox));
+        spawn_at_default_priority("maintenance", move || maintenance::run(&for_maintenance));
         target
     }
 

@@ -17,11 +17,10 @@ use catena_chunks::Error;
 use catena_types::heartbeat::{PROBE_BYTES, PROBE_TIMEOUT, Probe, ProbeSubject};
 use catena_types::{Buffer, TargetId};
 use catena_wire::storage::Request;
-use catena_wire::{Endpoint, Lane, LanePool, runtime};
+use catena_wire::{Endpoint, Lane, LanePool, runtime, spawn_at_default_priority};
 
 use crate::server::Server;
 use crate::target::Target;
-use crate::workers;
 
 /// A network probe is spread over this many new connections, so that one lost packet does not decide it.
 const CONNECTIONS: usize = 8;
@@ -92,7 +91,7 @@ impl Run {
     fn start(source: Source, work: impl FnOnce(&Self) -> bool + Send + 'static) -> Arc<Self> {
         let run = Arc::new(Self { began: Instant::now(), source, result: OnceLock::new() });
         let shared = run.clone();
-        workers::spawn("probe", move || {
+        spawn_at_default_priority("probe", move || {
             let result = work(&shared).then(|| Probe { is_finished: true, ..shared.so_far() });
             tracing::debug!(?result, "a probe has ended");
             let _ = shared.result.set(result);

@@ -1,0 +1,111 @@
+//! A pool of threads for work that blocks. Threads start on demand and end when idle.
+//!
+//! The queue has no limit of its own. Each job must stand for something that is already bounded, such as a buffer
+//! within a memory budget or the recall of a lease that the client holds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const STUCK_AFTER: Duration = Duration::from_millis(250);
+const MAX_SPARE_THREADS: usize = 1024;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs blocking jobs on a limited number of threads. Jobs beyond the limit wait, and start in the order given.
+pub struct ThreadPool {
+    name: &'static str,
+    on_thread_start: fn(),
+    state: Mutex<State>,
+    work: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Job>,
+    threads: usize,
+    max_threads: usize,
+    /// When each running job began, earliest first.
+    began: Vec<Instant>,
+}
+
+impl ThreadPool {
+    /// Each thread inherits the priority of the caller whose job caused it to start.
+    pub fn new(name: &'static str, max_threads: usize) -> Arc<Self> {
+        Self::with_start_hook(name, max_threads, || ())
+    }
+
+    /// For a pool that takes jobs from high-priority threads, whose priority its own threads must not inherit.
+    pub fn at_default_priority(name: &'static str, max_threads: usize) -> Arc<Self> {
+        Self::with_start_hook(name, max_threads, crate::reset_priority)
+    }
+
+    fn with_start_hook(name: &'static str, max_threads: usize, on_thread_start: fn()) -> Arc<Self> {
+        let state = State { max_threads, ..State::default() }.into();
+        Arc::new(Self { name, on_thread_start, state, work: Condvar::new() })
+    }
+
+    /// Queues a job and returns at once. Panics if the pool has no thread and the system refuses to start one.
+    pub fn run(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
+        let mut state = self.state.lock();
+        state.queue.push_back(Box::new(job));
+        if !self.work.notify_one() && state.threads < state.max_threads {
+            self.add_thread(&mut state);
+        }
+    }
+
+    /// Changes the limit. Threads above a lowered limit end once the queue is empty.
+    pub fn resize(self: &Arc<Self>, max_threads: usize) {
+        let mut state = self.state.lock();
+        state.max_threads = max_threads;
+        for _ in 0..max_threads.saturating_sub(state.threads).min(state.queue.len()) {
+            self.add_thread(&mut state);
+        }
+    }
+
+    /// Raises the limit while jobs are stuck, so that jobs which wait for one unavailable chain do not delay the rest.
+    /// Call it periodically. It adds two threads for each stuck job, so a few calls get past a long run of such jobs.
+    pub fn grow_for_stuck_jobs(self: &Arc<Self>, default_threads: usize) {
+        let stuck = self.state.lock().began.partition_point(|began| began.elapsed() >= STUCK_AFTER);
+        self.resize(default_threads + MAX_SPARE_THREADS.min(2 * stuck));
+    }
+
+    fn add_thread(self: &Arc<Self>, state: &mut State) {
+        let pool = self.clone();
+        match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
+            Ok(_) => state.threads += 1,
+            Err(error) => assert!(state.threads > 0, "cannot start a {} thread: {error}", self.name),
+        }
+    }
+
+    fn work(&self) {
+        (self.on_thread_start)();
+        let mut state = self.state.lock();
+        loop {
+            if let Some(job) = state.queue.pop_front() {
+                let began = Instant::now();
+                state.began.push(began);
+                MutexGuard::unlocked(&mut state, job);
+                let position = state.began.partition_point(|&earlier| earlier < began);
+                state.began.remove(position);
+            } else if state.threads > state.max_threads
+                || self.work.wait_for(&mut state, IDLE_TIMEOUT).timed_out() && state.queue.is_empty()
+            {
+                state.threads -= 1;
+                return;
+            }
+        }
+    }
+}
+
+/// Starts one thread at the default priority, whatever the caller's is.
+pub fn spawn_at_default_priority(name: &str, work: impl FnOnce() + Send + 'static) {
+    let work = || {
+        crate::reset_priority();
+        work();
+    };
+    std::thread::Builder::new().name(name.into()).spawn(work).expect("the process can start threads");
+}
