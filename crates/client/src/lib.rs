@@ -33,6 +33,7 @@ mod session;
 mod write;
 
 pub use attributes::{AttributeChanges, Attributes, Creator, NewTime};
+pub use budget::{Budget, Credit};
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, VolumeId, XattrMode};
 pub use client::{Client, ClientHealth, Config, Usage};

@@ -70,13 +70,13 @@ impl Adapter {
         outcome
     }
 
-    pub(super) fn read<'memory>(
+    pub(super) fn read(
         &self,
         node: u64,
         request: TransferIn,
         call: &mut Call,
-        memory: &'memory Memory,
-    ) -> Result<Filled<'memory>> {
+        memory: &Memory,
+    ) -> Result<Filled> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
         let mut read = |read_kind| {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();

@@ -50,12 +50,12 @@ pub struct Adapter {
     lock_waiters: AtomicUsize,
 }
 
-pub enum Answer<'memory> {
+pub enum Answer {
     Small(Vec<u8>),
-    Read(Filled<'memory>),
+    Read(Filled),
 }
 
-impl Answer<'_> {
+impl Answer {
     pub fn parts(&self) -> Vec<&[u8]> {
         match self {
             Self::Small(bytes) => vec![bytes],
@@ -91,14 +91,14 @@ impl Adapter {
     }
 
     /// Returns `None` for the requests that take no reply, or have had theirs.
-    pub fn answer<'memory>(
+    pub fn answer(
         &self,
         mut request: Request,
         zero_copy: Option<&ZeroCopyBuffer>,
         call: &mut Call,
-        memory: &'memory Memory,
+        memory: &Memory,
         reply_early: &dyn Fn(&[u8]),
-    ) -> Result<Option<Answer<'memory>>> {
+    ) -> Result<Option<Answer>> {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
         if let Some(file) = forces_update_of(node, &request)? {

@@ -9,19 +9,18 @@
 //! - When reads hold all of their budget and none finishes, they give it back and start over in a small
 //!   budget of their own.
 
-mod budget;
 mod inbox;
 
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use catena_client::ZeroCopyBuffer;
+use catena_client::{Budget, Credit, ZeroCopyBuffer};
 use rustix::io::{Errno, Result};
 
-use self::budget::{Budget, Share};
 pub use self::inbox::Inbox;
 use self::inbox::Inboxes;
 use crate::calls::Call;
@@ -30,20 +29,22 @@ use crate::calls::Call;
 const SMALL_BYTES: usize = 68 << 10;
 const SPARE_INBOX_BYTES: usize = 64 << 20;
 const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
+/// If no read has taken or returned memory for this long, the reads that hold it count as stalled.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// Enough for the longest read and the longest write.
 pub const MIN_MIB: u32 = 48;
 
 pub struct Memory {
     pub inboxes: Arc<Inboxes>,
-    reads: Budget,
-    stalled_reads: Budget,
-    writes: Budget,
+    reads: Arc<Budget>,
+    stalled_reads: Arc<Budget>,
+    writes: Arc<Budget>,
 }
 
 /// A request that has been received.
-pub enum Held<'memory> {
+pub enum Held {
     Copied(Vec<u8>),
-    InPlace { zero_copy: ZeroCopyBuffer, _share: Share<'memory> },
+    InPlace { zero_copy: ZeroCopyBuffer, _credit: Credit },
     Spilled { file: File, length: usize },
 }
 
@@ -52,33 +53,35 @@ impl Memory {
     pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
             inboxes: Inboxes::new(zero_copy_bytes.saturating_add(SPARE_INBOX_BYTES)),
-            reads: Budget::new(bytes / 2),
+            reads: Budget::timed(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             writes: Budget::new(bytes / 2),
         }
     }
 
     /// Keeps the first `length` bytes of `inbox`. Waits only if no temporary file can be written.
-    pub fn hold(&self, mut inbox: Inbox, length: usize) -> Held<'_> {
+    pub fn hold(&self, mut inbox: Inbox, length: usize) -> Held {
         inbox.touched(length);
         if length <= SMALL_BYTES {
             return Held::Copied(inbox[..length].to_vec());
         }
-        let share = self.writes.try_take(inbox.resident_bytes()).or_else(|| {
+        let credit = self.writes.try_take(inbox.resident_bytes()).or_else(|| {
             inbox.shrink_to(length);
             self.writes.try_take(inbox.resident_bytes())
         });
-        let _share = match share {
-            Some(share) => share,
+        let _credit = match credit {
+            Some(credit) => credit,
             None => match spill(&inbox[..length]) {
                 Ok(file) => return Held::Spilled { file, length },
                 Err(error) => {
                     tracing::debug!("cannot set a write aside, so all calls wait behind it: {error}");
-                    self.writes.take(inbox.resident_bytes(), |_| Ok(())).expect("nothing ends this wait")
+                    self.writes
+                        .take_with(inbox.resident_bytes(), |_| Result::Ok(()))
+                        .expect("nothing ends this wait")
                 }
             },
         };
-        Held::InPlace { zero_copy: inbox.give(length), _share }
+        Held::InPlace { zero_copy: inbox.give(length), _credit }
     }
 
     /// Gives `serve` the request's bytes, once there is room for them.
@@ -92,7 +95,8 @@ impl Memory {
             Held::Copied(bytes) => serve(&bytes, None, call),
             Held::InPlace { ref zero_copy, .. } => serve(&zero_copy.bytes, Some(zero_copy), call),
             Held::Spilled { file, length } => {
-                let _share = self.writes.take(Inbox::resident_for(length), |_| heed(call))?;
+                let _credit =
+                    self.writes.take_with(Inbox::resident_for(length), |_| check_interrupt(call))?;
                 let mut inbox = self.inboxes.take()?;
                 inbox.touched(length);
                 inbox.shrink_to(length);
@@ -110,33 +114,33 @@ impl Memory {
         length: usize,
         call: &mut Call,
         fill: impl Fn() -> Result<Vec<Bytes>>,
-    ) -> Result<Filled<'_>> {
-        let fill = |share| Ok(Filled { parts: fill()?, _share: share });
+    ) -> Result<Filled> {
+        let fill = |credit| Ok(Filled { parts: fill()?, _credit: credit });
         if length <= SMALL_BYTES {
             return fill(None);
         }
         let allocated = length.next_power_of_two();
-        let share = self.reads.take(allocated, |stuck| {
-            if stuck {
+        let credit = self.reads.take_with(allocated, |is_first| {
+            if is_first && self.reads.idle_time() > STALLED_AFTER {
                 call.ask_others_to_yield();
             }
-            heed(call)
+            check_interrupt(call)
         })?;
-        call.yielding(|| fill(Some(share))).unwrap_or_else(|| {
-            let share = self.stalled_reads.take(allocated, |_| heed(call))?;
-            call.interrupt.guard(|| fill(Some(share)))
+        call.yielding(|| fill(Some(credit))).unwrap_or_else(|| {
+            let credit = self.stalled_reads.take_with(allocated, |_| check_interrupt(call))?;
+            call.interrupt.guard(|| fill(Some(credit)))
         })
     }
 }
 
 /// Bytes that were read, and their place in the budget.
-pub struct Filled<'memory> {
+pub struct Filled {
     /// Consecutive.
     pub parts: Vec<Bytes>,
-    _share: Option<Share<'memory>>,
+    _credit: Option<Credit>,
 }
 
-impl Filled<'_> {
+impl Filled {
     pub fn length(&self) -> usize {
         self.parts.iter().map(Bytes::len).sum()
     }
@@ -150,7 +154,7 @@ impl Filled<'_> {
     }
 }
 
-fn heed(call: &Call) -> Result<()> {
+fn check_interrupt(call: &Call) -> Result<()> {
     if call.interrupt.is_raised() { Err(Errno::INTR) } else { Ok(()) }
 }
 
@@ -164,7 +168,6 @@ fn spill(bytes: &[u8]) -> std::io::Result<File> {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-    use std::time::Duration;
 
     use super::*;
     use crate::calls::Calls;
