@@ -1,11 +1,10 @@
-//! What the drive holds in memory about its chunks. No I/O.
+//! The catalog: the in-memory state of the chunks for which the index is incomplete or out of date. No I/O.
 //!
 //! Invariants:
-//! - A chunk has a slot while it is claimed, has a staged version, or has a change that the index lacks.
-//!   For any other chunk the index is right.
-//! - A claimed chunk is changed only by the claim's holder, and shows its old entry until the change is
-//!   durable.
-//! - Space that a change gave up is freed only once that change is durable and no pin names the space.
+//! - A chunk has a catalog entry while it is locked, has a staged version, or has a change that the index lacks. For
+//!   any other chunk the index is right.
+//! - A locked chunk is changed only by the lock's holder, and shows its old entry until the change is durable.
+//! - Space that a change gave up is freed only once that change is durable and no pin refers to the space.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -19,6 +18,7 @@ use crate::record::{Change, Entry, Inventory, Key, Record};
 /// Numbers changes in the log's order, from one, within one run of the process.
 pub type Ticket = u64;
 
+/// A chunk's current versions. They override what the index has.
 #[derive(Default)]
 pub struct CatalogEntry {
     pub entry: Entry,
@@ -27,28 +27,33 @@ pub struct CatalogEntry {
 }
 
 impl CatalogEntry {
-    fn is_needed(&self, filed: Ticket) -> bool {
-        self.is_locked || self.entry.staged.is_some() || self.changed > filed
+    fn is_needed(&self, checkpointed: Ticket) -> bool {
+        self.is_locked || self.entry.staged.is_some() || self.changed > checkpointed
     }
 }
 
-struct Retired {
+/// Space that a change no longer needs. It cannot be reused until the change is durable and its readers have finished.
+struct PendingFree {
     key: Key,
     runs: Vec<Run>,
     ticket: Ticket,
 }
 
+/// The recently changed chunks, the readers' pins, and the changes that wait for the log.
 #[derive(Default)]
 pub struct Catalog {
     entries: BTreeMap<Key, CatalogEntry>,
     pins: HashMap<Key, Vec<Arc<Record>>>,
-    retired: Vec<Retired>,
+    pending_free: Vec<PendingFree>,
     pub inventory: Inventory,
     /// Changes that wait for the log.
     pub queue: Vec<(Key, Change)>,
+    /// The last change that has been queued for the log.
     pub submitted: Ticket,
+    /// The last change that is durable in the log.
     pub durable: Ticket,
-    pub filed: Ticket,
+    /// The last change that a checkpoint has moved into the index.
+    pub checkpointed: Ticket,
     /// Whether some thread is writing a batch.
     pub logging: bool,
 }
@@ -66,18 +71,18 @@ impl Catalog {
         self.entries.get(&key)
     }
 
-    /// `entry` must be the chunk's current one, and the chunk unclaimed.
+    /// `entry` must be the chunk's current one, and the chunk must not be locked.
     pub fn lock_chunk(&mut self, key: Key, entry: Entry) {
         let catalog_entry =
             self.entries.entry(key).or_insert(CatalogEntry { entry, ..CatalogEntry::default() });
-        assert!(!catalog_entry.is_locked, "a chunk was claimed twice");
+        assert!(!catalog_entry.is_locked, "a chunk was locked twice");
         catalog_entry.is_locked = true;
     }
 
     pub fn release(&mut self, key: Key) {
         let catalog_entry = self.entries.get_mut(&key).expect("a locked chunk has a catalog entry");
         catalog_entry.is_locked = false;
-        if !catalog_entry.is_needed(self.filed) {
+        if !catalog_entry.is_needed(self.checkpointed) {
             self.entries.remove(&key);
         }
     }
@@ -88,7 +93,7 @@ impl Catalog {
         self.submitted
     }
 
-    /// Makes a submitted change to a claimed chunk visible, and ends the claim.
+    /// Makes a submitted change to a locked chunk visible, and unlocks the chunk.
     pub fn publish(&mut self, key: Key, change: &Change, ticket: Ticket) {
         let catalog_entry = self.entries.get_mut(&key).expect("a locked chunk has a catalog entry");
         let after = catalog_entry.entry.after(change);
@@ -96,21 +101,21 @@ impl Catalog {
         self.inventory.account(key.0, &catalog_entry.entry, &after);
         (catalog_entry.entry, catalog_entry.changed) = (after, ticket);
         if !runs.is_empty() {
-            self.retired.push(Retired { key, runs, ticket });
+            self.pending_free.push(PendingFree { key, runs, ticket });
         }
         self.release(key);
     }
 
-    /// Makes a change to an unclaimed chunk visible at once, and durable with the next batch.
+    /// Makes a change to an unlocked chunk visible at once, and durable with the next batch.
     pub fn change_lazily(&mut self, key: Key, entry: Entry, change: Change) {
         self.lock_chunk(key, entry);
         let ticket = self.submit(key, change.clone());
         self.publish(key, &change, ticket);
     }
 
-    pub fn mark_filed(&mut self, filed: Ticket) {
-        self.filed = filed;
-        self.entries.retain(|_, catalog_entry| catalog_entry.is_needed(filed));
+    pub fn mark_checkpointed(&mut self, checkpointed: Ticket) {
+        self.checkpointed = checkpointed;
+        self.entries.retain(|_, catalog_entry| catalog_entry.is_needed(checkpointed));
     }
 
     pub fn staged(&self) -> impl Iterator<Item = (Key, &ChunkState)> {
@@ -119,7 +124,8 @@ impl Catalog {
             .filter_map(|(&key, catalog_entry)| Some((key, &catalog_entry.entry.staged.as_ref()?.state)))
     }
 
-    /// What overrides the index after `after`, as far as the first `limit` chunks that exist.
+    /// The chain's committed records above `after` that override the index's, up to the first `limit` chunks that
+    /// exist. `None` means that the chunk has no committed version, whatever the index says.
     pub fn overrides(
         &self,
         chain: ChainId,
@@ -148,21 +154,22 @@ impl Catalog {
         }
     }
 
-    pub fn has_retired(&self) -> bool {
-        !self.retired.is_empty()
+    pub fn has_pending_free(&self) -> bool {
+        !self.pending_free.is_empty()
     }
 
-    /// The retired space that nothing needs any more.
+    /// Removes and returns the pending space whose change is durable and that no pin refers to.
     pub fn reclaim(&mut self) -> Vec<Run> {
         let mut freed = Vec::new();
-        self.retired.retain_mut(|retired| {
-            if retired.ticket <= self.durable {
-                let pins = self.pins.get(&retired.key).into_iter().flatten();
-                let free = subtract(retired.runs.clone(), pins.flat_map(|record| record.runs()).collect());
-                retired.runs = subtract(std::mem::take(&mut retired.runs), free.clone());
+        self.pending_free.retain_mut(|pending_free| {
+            if pending_free.ticket <= self.durable {
+                let pins = self.pins.get(&pending_free.key).into_iter().flatten();
+                let free =
+                    subtract(pending_free.runs.clone(), pins.flat_map(|record| record.runs()).collect());
+                pending_free.runs = subtract(std::mem::take(&mut pending_free.runs), free.clone());
                 freed.extend(free);
             }
-            !retired.runs.is_empty()
+            !pending_free.runs.is_empty()
         });
         freed
     }

@@ -11,34 +11,36 @@ use catena_types::{
     Buffer, Chain, ChainId, ChunkId, ChunkState, ClusterId, Patch, Payload, RangeDigest, TargetId, Version,
 };
 
-use crate::cache::{Cache, Place};
+use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
 use crate::disk::directory::{CHAINS_FILE, Directory, LABEL_FILE, Label};
 use crate::disk::faults::FaultyDisk;
-use crate::disk::{Disk, HostDisk};
+use crate::disk::{Disk, RealDisk};
 use crate::engine::{ChunkLock, Engine};
 use crate::log::inline;
 use crate::log::watermark::Watermark;
 use crate::maintenance::Maintenance;
-use crate::patch::{Draft, max_bytes};
+use crate::patch::{NewVersion, max_bytes};
 use crate::queue::{Class, Permit, Queue};
 use crate::record::{Change, Entry, Key, Record, encode};
 use crate::{Error, Pinned, Result};
 
 /// The log takes 8 MiB. The cache holds the index's inner pages; the kernel caches its leaves.
 const SIZES: Sizes = Sizes { log_pages: 2048, index_cache_bytes: 48 << 20 };
-/// Bounds the lazy changes that wait for the log.
+/// Bounds the *lazy* changes that wait for the log: commits and purges, which are visible before they are durable.
 const MAX_QUEUED: usize = 4096;
 /// Chains are numbered from zero, so forgetting this one is a change that changes nothing.
 const NO_CHAIN: ChainId = ChainId(u32::MAX);
 const ON_SYSTEM_DISK: &str = "is on the system disk, so its drive is probably not mounted; mount the drive, or pass \
                               --allow-system-disk if chunks really belong there";
 
+/// Settings for opening a [`Drive`]. None of them is stored on the drive.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// The most that chunks and their index may take. By default, all that the host file system has.
+    /// The most that chunks and their index may take. By default, the size of the file system.
     pub capacity_bytes: Option<u64>,
-    /// Where the drive's mark is noted, off the drive. Without it, [`Drive::continuity_token`] changes at every opening.
+    /// Where the commit watermark is saved. It must not be on the drive. Without it, [`Drive::continuity_token`]
+    /// changes each time the drive is opened.
     pub watermark_directory: Option<PathBuf>,
     /// Obey the files [`FAULT_FILE`](crate::FAULT_FILE) and [`THROTTLE_FILE`](crate::THROTTLE_FILE). For tests only.
     pub inject_faults: bool,
@@ -52,7 +54,7 @@ pub struct Options {
 
 impl Options {
     fn disk(&self, directory: &Path) -> Arc<dyn Disk> {
-        if self.inject_faults { Arc::new(FaultyDisk::new(directory)) } else { Arc::new(HostDisk) }
+        if self.inject_faults { Arc::new(FaultyDisk::new(directory)) } else { Arc::new(RealDisk) }
     }
 }
 
@@ -104,7 +106,7 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.engine.space.lock().withdraw(self.bytes);
+        self.engine.space.lock().release(self.bytes);
     }
 }
 
@@ -152,16 +154,16 @@ impl Drive {
         };
         let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes)?;
         engine.watermark = options.watermark_directory.as_ref().and_then(|directory| {
-            let complain = |error: &std::io::Error| {
+            let warn = |error: &std::io::Error| {
                 let directory = directory.display();
-                tracing::warn!(%directory, %error, "cannot save the commit watermark, so after a restart this drive will not serve alone");
+                tracing::warn!(%directory, %error, "cannot save the commit watermark, so after a restart this drive cannot serve a chain until a second replica is up");
             };
-            Watermark::open(directory, id, engine.commit_sequence()).inspect_err(complain).ok()
+            Watermark::open(directory, id, engine.commit_sequence()).inspect_err(warn).ok()
         });
         let token = engine.watermark.as_ref().map_or_else(rand::random, |watermark| watermark.token);
         if options.preallocate {
-            engine.reserve_log()?;
-            engine.reserve_index()?;
+            engine.preallocate_log()?;
+            engine.preallocate_index()?;
         }
         engine.measure()?;
         let engine = Arc::new(engine);
@@ -190,22 +192,22 @@ impl Drive {
 
     /// What was last given to [`Self::record_chains`], unless it has been damaged since.
     pub fn chains(&self) -> Vec<Chain> {
-        self.engine.directory.note(CHAINS_FILE).unwrap_or_default()
+        self.engine.directory.read_sidecar(CHAINS_FILE).unwrap_or_default()
     }
 
     /// Durable on return. An error leaves the drive in use.
     pub fn record_chains(&self, chains: &[Chain]) -> std::io::Result<()> {
-        self.engine.directory.record_note(CHAINS_FILE, &chains)
+        self.engine.directory.write_sidecar(CHAINS_FILE, &chains)
     }
 
     /// What was last given to [`Self::record_label`], unless it has been damaged since.
     pub fn label(&self) -> Option<Label> {
-        self.engine.directory.note(LABEL_FILE)
+        self.engine.directory.read_sidecar(LABEL_FILE)
     }
 
     /// Durable on return. An error leaves the drive in use.
     pub fn record_label(&self, label: &Label) -> std::io::Result<()> {
-        self.engine.directory.record_note(LABEL_FILE, label)
+        self.engine.directory.write_sidecar(LABEL_FILE, label)
     }
 
     /// Whether some process has the drive in `directory` open.
@@ -218,32 +220,33 @@ impl Drive {
         self.engine.space.lock().usage().is_file_system_full()
     }
 
-    /// Counts durable commits. Only an old copy of the drive opens below a mark that it once had.
+    /// Counts durable group commits. A drive that opens with a lower count than it once had is an old copy.
     pub fn commit_sequence(&self) -> u64 {
         self.engine.commit_sequence()
     }
 
+    /// The commit sequence just after recovery, for comparison with what the drive reported before.
     pub fn commit_sequence_at_open(&self) -> u64 {
         self.commit_sequence_at_open
     }
 
-    /// The same as at the last opening only if the drive is provably as that one left it.
+    /// Equals the previous opening's token only if the drive has provably lost no writes since then.
     pub fn continuity_token(&self) -> u64 {
         self.continuity_token
     }
 
     /// The capacity, and how much of it is free, in bytes.
     pub fn space(&self) -> (u64, u64) {
-        let host_bytes = self.engine.host_bytes().unwrap_or(0);
-        self.engine.space.lock().report(host_bytes)
+        let allocatable_bytes = self.engine.allocatable_bytes().unwrap_or(0);
+        self.engine.space.lock().report(allocatable_bytes)
     }
 
-    /// Why the drive has stopped for good, if it has.
+    /// Why the drive has failed, if it has. It then refuses all work until it is opened again.
     pub fn failure(&self) -> Option<String> {
         self.engine.health().err().map(|error| error.to_string())
     }
 
-    /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is the cure.
+    /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is needed.
     pub fn is_damaged(&self) -> bool {
         matches!(self.engine.health(), Err(Error::Damaged(_)))
     }
@@ -258,7 +261,7 @@ impl Drive {
         self.engine.catalog.lock().inventory.to_vec()
     }
 
-    /// For each chain, the newest version that was committed here, or an older one if that has been removed.
+    /// For each chain, the newest version that was committed here, or an older one if the newest has been removed.
     pub fn newest_committed(&self) -> Vec<(ChainId, Version)> {
         self.engine.catalog.lock().inventory.newest_committed()
     }
@@ -283,10 +286,10 @@ impl Drive {
     pub fn probe(&self, bytes: u32) -> Result<()> {
         let engine = &self.engine;
         engine.health()?;
-        // Some devices make short work of zeros.
+        // Some devices compress or skip zeros, which would make the probe too fast.
         let mut noise = Buffer::new(bytes as usize);
         rand::fill(&mut noise[..]);
-        engine.promise(bytes.into())?;
+        engine.reserve_space(bytes.into())?;
         let runs = engine.space.lock().take(bytes.into());
         engine.write(&runs, &noise, WriteMode::Direct)?;
         engine.catalog.lock().submit((NO_CHAIN, ChunkId::default()), Change::ForgetChain);
@@ -306,7 +309,7 @@ impl Drive {
             .map(|catalog_entry| catalog_entry.entry.committed.clone());
         match recent {
             Some(committed) => Ok(committed.map(|record| record.state.clone())),
-            None => self.engine.vital(self.engine.index.committed((chain, chunk))),
+            None => self.engine.fail_on_error(self.engine.index.committed((chain, chunk))),
         }
     }
 
@@ -330,8 +333,9 @@ impl Drive {
         self.engine.health()?;
         let overrides = self.engine.catalog.lock().overrides(chain, after, limit);
         let absent = overrides.iter().filter(|(_, record)| record.is_none()).count();
-        let filed = self.engine.vital(self.engine.index.list(chain, after, limit.saturating_add(absent)))?;
-        let mut states = BTreeMap::from_iter(filed);
+        let checkpointed =
+            self.engine.fail_on_error(self.engine.index.list(chain, after, limit.saturating_add(absent)))?;
+        let mut states = BTreeMap::from_iter(checkpointed);
         for (chunk, record) in overrides {
             match record {
                 Some(record) => states.insert(chunk, record.state.clone()),
@@ -341,14 +345,20 @@ impl Drive {
         Ok(states.into_iter().take(limit).collect())
     }
 
-    /// Digests of the first `limit` ranges of committed chunks that end above `after`. There may be fewer than the chunks
-    /// would give, but those that are returned are exact.
+    /// Digests of the first `limit` ranges of committed chunks that end above `after`. There may be fewer than the
+    /// chunks would give, but those that are returned are exact.
     pub fn digests(&self, chain: ChainId, after: Option<ChunkId>, limit: usize) -> Result<Vec<RangeDigest>> {
         self.engine.health()?;
         // All of the chain's, since the first range may begin before `after`.
         let overrides = self.engine.catalog.lock().overrides(chain, None, usize::MAX);
-        let unfiled = overrides.into_iter().map(|(chunk, record)| (chunk, record.map(|it| it.state.version)));
-        self.engine.vital(self.engine.index.digests(chain, after, limit, &Vec::from_iter(unfiled)))
+        let uncheckpointed =
+            overrides.into_iter().map(|(chunk, record)| (chunk, record.map(|it| it.state.version)));
+        self.engine.fail_on_error(self.engine.index.digests(
+            chain,
+            after,
+            limit,
+            &Vec::from_iter(uncheckpointed),
+        ))
     }
 
     /// Holds `version` for reading, if it is the committed one or the durably staged one.
@@ -361,7 +371,7 @@ impl Drive {
         }))
     }
 
-    /// Sets aside the space for a patch. One without bytes still needs room in the index.
+    /// Sets aside the space for a patch. Even a patch without bytes still needs room in the index.
     pub fn reserve(&self, chain: ChainId, chunk: ChunkId, patch: Patch) -> Result<Reservation> {
         self.engine.health()?;
         if !patch.fits_chunk() {
@@ -369,7 +379,7 @@ impl Drive {
         }
         self.engine.admit_to_index((chain, chunk), patch)?;
         let bytes = max_bytes(patch);
-        self.engine.promise(bytes)?;
+        self.engine.reserve_space(bytes)?;
         Ok(Reservation {
             engine: self.engine.clone(),
             key: (chain, chunk),
@@ -391,8 +401,8 @@ impl Drive {
         chunk_lock.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
     }
 
-    /// Commits `version` if it is staged, without waiting for I/O. After a crash it may be staged again.
-    /// A `stage`, `abort` or `install` that is already replacing it prevails.
+    /// Commits `version` if it is staged, without waiting for I/O. After a crash it may be staged again. A `stage`,
+    /// `abort` or `install` that is already replacing it takes precedence.
     pub fn commit(&self, chain: ChainId, chunk: ChunkId, version: Version) {
         let key = (chain, chunk);
         let mut catalog = self.engine.catalog.lock();
@@ -402,7 +412,7 @@ impl Drive {
             .map(|catalog_entry| catalog_entry.entry.clone());
         if let Some(entry) = entry.filter(|entry| has_version(&entry.staged, version)) {
             catalog.change_lazily(key, entry, Change::Commit);
-            self.engine.log_alarm.ring();
+            self.engine.log_wakeup.wake();
         }
     }
 
@@ -497,7 +507,7 @@ impl Drive {
         let state = entry.committed.as_ref().map(|record| &record.state);
         if idle && state.is_some_and(|state| state.deleted && state.version == version) {
             catalog.change_lazily(key, entry, Change::Replace(None));
-            self.engine.log_alarm.ring();
+            self.engine.log_wakeup.wake();
         }
         if catalog.queue.len() >= MAX_QUEUED {
             drop(catalog);
@@ -531,7 +541,8 @@ impl Drive {
         self.engine.flush()
     }
 
-    /// Call it before claiming the chunk: a write that has its permit may be waiting for the claim.
+    /// Call this before locking the chunk. Otherwise it could deadlock with a write that has a permit and waits for the
+    /// lock.
     fn enter_to_repair<'a>(&self, payloads: impl IntoIterator<Item = &'a Payload>) -> Permit<'_> {
         self.queue().enter(Class::Repair, payloads.into_iter().map(|it| it.bytes().len() as u64).sum())
     }
@@ -571,32 +582,32 @@ impl Drive {
             return Err(Error::Invalid("the chunk's state is too large"));
         }
         let read_block = |block| self.read_block(reservation.key.1, base, block);
-        let draft = Draft::new(base, reservation.patch, state, payload, read_block)?;
-        reservation.bytes -= draft.bytes.len() as u64;
-        let runs = engine.space.lock().take(draft.bytes.len() as u64);
+        let new_version = NewVersion::new(base, reservation.patch, state, payload, read_block)?;
+        reservation.bytes -= new_version.bytes.len() as u64;
+        let runs = engine.space.lock().take(new_version.bytes.len() as u64);
         let is_small_and_new =
             base.state.length == 0 && reservation.patch.length as usize <= inline::MAX_BYTES / 2;
         let mode = if is_small_and_new { WriteMode::Buffered } else { WriteMode::Direct };
-        engine.write(&runs, &draft.bytes, mode)?;
+        engine.write(&runs, &new_version.bytes, mode)?;
 
-        let (written, bytes) = (draft.written.clone(), draft.bytes.clone());
-        let record = draft.place(&runs);
+        let (written, bytes) = (new_version.written.clone(), new_version.bytes.clone());
+        let record = new_version.place(&runs);
         // Every member needs a small write's blocks again if the next write appends to them.
         let is_wanted = reservation.is_home || reservation.class == Class::SmallWrite;
         engine.data.cache.offer_written(
-            &Place::of_blocks(reservation.key.1, &record, written),
+            &BlockInfo::of_blocks(reservation.key.1, &record, written),
             &bytes,
             is_wanted,
         );
         Ok(Arc::new(record))
     }
 
-    /// The block that a patch changes in part. Nothing, if it is corrupt.
+    /// Reads a block that a patch changes only in part. Returns `None` if the block is corrupt.
     fn read_block(&self, chunk: ChunkId, base: &Record, block: Range<u32>) -> Option<Payload> {
         let data = &self.engine.data;
-        let places = Place::of_blocks(chunk, base, block.clone());
-        data.cache.note_read(&places);
-        let cached = places.first().and_then(|place| data.cache.peek(place)).and_then(|bytes| {
+        let infos = BlockInfo::of_blocks(chunk, base, block.clone());
+        data.cache.count_read(&infos);
+        let cached = infos.first().and_then(|info| data.cache.peek(info)).and_then(|bytes| {
             Payload::verify(block.start, bytes.to_vec().into(), &base.checksums_in(block.clone())).ok()
         });
         cached.or_else(|| data.read(base, block).ok())

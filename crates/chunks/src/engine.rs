@@ -21,18 +21,19 @@ use crate::index::Index;
 use crate::log::inline::{BatchData, PendingInline};
 use crate::log::watermark::Watermark;
 use crate::log::{Log, Position, Replay};
-use crate::maintenance::Alarm;
+use crate::maintenance::Wakeup;
 use crate::record::{Change, Entry, Key};
 use crate::{Error, Options, Result};
 
-/// The part of the log that the index lacks.
-struct Unfiled {
+/// The part of the log that no checkpoint has moved into the index yet.
+struct Uncheckpointed {
     start: Position,
     end: Position,
-    /// Those that no checkpoint has taken yet.
+    /// Its changes, except those that a running checkpoint has taken.
     changes: Vec<(Key, Change)>,
 }
 
+/// One drive's state, shared by [`crate::Drive`], its pins and reservations, and the background threads.
 pub struct Engine {
     pub catalog: Mutex<Catalog>,
     pub space: Mutex<Space>,
@@ -40,17 +41,17 @@ pub struct Engine {
     pub index: Index,
     pub log: Log,
     pending_inline: Mutex<PendingInline>,
-    /// Held while space is allocated in the host.
+    /// Held while space is allocated in the file system.
     pub growing: Mutex<()>,
-    pub log_alarm: Alarm,
-    pub space_alarm: Alarm,
-    /// Asks the background for a checkpoint, however little of the log is unfiled.
+    pub log_wakeup: Wakeup,
+    pub space_wakeup: Wakeup,
+    /// Asks the log's background thread for a checkpoint, however few changes are waiting for one.
     pub is_checkpoint_wanted: AtomicBool,
     batch_written: Condvar,
     chunk_unlocked: Condvar,
-    unfiled: Mutex<Unfiled>,
-    /// Held during a checkpoint. It counts the changes that have been filed.
-    filing: Mutex<Ticket>,
+    uncheckpointed: Mutex<Uncheckpointed>,
+    /// Held during a checkpoint. It counts the changes that have been moved into the index.
+    checkpoint_lock: Mutex<Ticket>,
     commit_sequence: AtomicU64,
     pub watermark: Option<Watermark>,
     pub preallocates: bool,
@@ -71,13 +72,13 @@ impl Engine {
         let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes)?;
         let summary = index.summary()?;
         let log = Log::open(&directory, summary.log_pages)?;
-        let Replay { changes, pieces, end } = log.replay(summary.filed)?;
+        let Replay { changes, pieces, end } = log.replay(summary.checkpointed)?;
         let data = Data::open(&directory, options)?;
-        if end != summary.filed {
+        if end != summary.checkpointed {
             data.restore(&pieces)?;
-            index.file(&changes, end)?;
+            index.checkpoint(&changes, end)?;
         }
-        let capacity = options.capacity_bytes.unwrap_or(directory.host_space()?.0);
+        let capacity = options.capacity_bytes.unwrap_or(directory.file_system_space()?.0);
         Ok(Self {
             catalog: Catalog::new(index.summary()?.inventory, index.staged()?).into(),
             space: load_space(&index, &data, capacity)?.into(),
@@ -86,13 +87,13 @@ impl Engine {
             pending_inline: PendingInline::new(log.change_limit_bytes() / 2).into(),
             log,
             growing: Mutex::default(),
-            log_alarm: Alarm::default(),
-            space_alarm: Alarm::default(),
+            log_wakeup: Wakeup::default(),
+            space_wakeup: Wakeup::default(),
             is_checkpoint_wanted: AtomicBool::new(false),
             batch_written: Condvar::new(),
             chunk_unlocked: Condvar::new(),
-            unfiled: Unfiled { start: end, end, changes: Vec::new() }.into(),
-            filing: Mutex::default(),
+            uncheckpointed: Uncheckpointed { start: end, end, changes: Vec::new() }.into(),
+            checkpoint_lock: Mutex::default(),
             commit_sequence: end.batches.into(),
             watermark: None,
             preallocates: options.preallocate,
@@ -109,8 +110,8 @@ impl Engine {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// Any error that passes through here fails the drive for good.
-    pub fn vital<T>(&self, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
+    /// If `result` is an error, fails the drive until it is opened again, and returns the drive's first failure.
+    pub fn fail_on_error<T>(&self, result: std::result::Result<T, impl Into<Error>>) -> Result<T> {
         result.map_err(|error| {
             let first = self.failure.get_or_init(|| {
                 let error = self.index.write_failure().unwrap_or_else(|| error.into());
@@ -129,17 +130,17 @@ impl Engine {
             if let Some(entry) = catalog.catalog_entry(key).map(|catalog_entry| catalog_entry.entry.clone()) {
                 return Ok((catalog, entry));
             }
-            let filed = catalog.filed;
+            let checkpointed = catalog.checkpointed;
             let look_up = || self.index.committed(key)?.map(|record| self.data.validate(record)).transpose();
-            let committed = MutexGuard::unlocked(&mut catalog, || self.vital(look_up()))?;
-            // A change made meanwhile has a slot, unless a checkpoint has taken it away again.
-            if catalog.filed == filed && catalog.catalog_entry(key).is_none() {
+            let committed = MutexGuard::unlocked(&mut catalog, || self.fail_on_error(look_up()))?;
+            // A change made during the lookup has a catalog entry, unless a checkpoint has removed that entry again.
+            if catalog.checkpointed == checkpointed && catalog.catalog_entry(key).is_none() {
                 return Ok((catalog, Entry { committed, staged: None }));
             }
         }
     }
 
-    /// Waits for the chunk's other changes to end, then claims it if its entry is `wanted`.
+    /// Waits for the chunk's other changes to end, then locks it if its entry is `wanted`.
     pub fn lock_chunk(&self, key: Key, wanted: impl FnOnce(&Entry) -> bool) -> Result<Option<ChunkLock<'_>>> {
         loop {
             let (mut catalog, entry) = self.entry(key)?;
@@ -156,7 +157,7 @@ impl Engine {
 
     /// Spreads `bytes` over `runs`. They are durable once any change that is submitted later is.
     pub fn write(&self, runs: &[Run], bytes: &[u8], mode: WriteMode) -> Result<()> {
-        self.vital(self.data.write(runs, bytes, mode))?;
+        self.fail_on_error(self.data.write(runs, bytes, mode))?;
         self.pending_inline.lock().add(runs, bytes);
         Ok(())
     }
@@ -173,7 +174,8 @@ impl Engine {
             }
             catalog.logging = true;
             let (changes, last) = (mem::take(&mut catalog.queue), catalog.submitted);
-            if MutexGuard::unlocked(&mut catalog, || self.vital(self.write_batches(changes))).is_ok() {
+            if MutexGuard::unlocked(&mut catalog, || self.fail_on_error(self.write_batches(changes))).is_ok()
+            {
                 catalog.durable = last;
             }
             catalog.logging = false;
@@ -182,18 +184,19 @@ impl Engine {
         self.health()
     }
 
+    /// Runs `work` while no checkpoint is running. An error fails the drive.
     pub fn between_checkpoints(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let _filing = self.filing.lock();
-        self.vital(self.health().and_then(|()| work()))
+        let _checkpoint_lock = self.checkpoint_lock.lock();
+        self.fail_on_error(self.health().and_then(|()| work()))
     }
 
     /// Runs `work` while the index has all that the log holds, and neither is being written.
-    pub fn with_log_filed(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn with_log_checkpointed(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         let mut catalog = self.catalog.lock();
         self.batch_written.wait_while(&mut catalog, |catalog| catalog.logging);
         catalog.logging = true;
-        let filed_work = || self.checkpoint_beyond(0).and_then(|()| self.between_checkpoints(work));
-        let outcome = MutexGuard::unlocked(&mut catalog, filed_work);
+        let checkpoint_and_work = || self.checkpoint_beyond(0).and_then(|()| self.between_checkpoints(work));
+        let outcome = MutexGuard::unlocked(&mut catalog, checkpoint_and_work);
         catalog.logging = false;
         self.batch_written.notify_all();
         outcome
@@ -206,17 +209,17 @@ impl Engine {
         }
         while !changes.is_empty() {
             self.checkpoint_beyond(self.log.pages() / 2)?;
-            let end = self.unfiled.lock().end;
+            let end = self.uncheckpointed.lock().end;
             let (count, end) =
                 self.log.append(end, &mem::replace(&mut batch_data, BatchData::EMPTY), &changes)?;
-            let mut unfiled = self.unfiled.lock();
-            unfiled.changes.extend(changes.drain(..count));
-            unfiled.end = end;
+            let mut uncheckpointed = self.uncheckpointed.lock();
+            uncheckpointed.changes.extend(changes.drain(..count));
+            uncheckpointed.end = end;
             self.commit_sequence.store(end.batches, Ordering::Release);
         }
-        self.watermark.iter().try_for_each(|watermark| watermark.note(self.commit_sequence()))?;
-        if self.unfiled_pages() > self.checkpoint_pages() {
-            self.log_alarm.ring();
+        self.watermark.iter().try_for_each(|watermark| watermark.save(self.commit_sequence()))?;
+        if self.uncheckpointed_pages() > self.checkpoint_pages() {
+            self.log_wakeup.wake();
         }
         Ok(())
     }
@@ -226,31 +229,31 @@ impl Engine {
         self.log.pages() / 4
     }
 
-    fn unfiled_pages(&self) -> u64 {
-        let unfiled = self.unfiled.lock();
-        unfiled.end.pages - unfiled.start.pages
+    fn uncheckpointed_pages(&self) -> u64 {
+        let uncheckpointed = self.uncheckpointed.lock();
+        uncheckpointed.end.pages - uncheckpointed.start.pages
     }
 
-    /// Files the log into the index if more than `pages` of it are unfiled.
+    /// Takes a checkpoint if more than `pages` of the log are waiting for one.
     pub fn checkpoint_beyond(&self, pages: u64) -> Result<()> {
-        if self.unfiled_pages() <= pages {
+        if self.uncheckpointed_pages() <= pages {
             return Ok(());
         }
-        let mut filed = self.filing.lock();
+        let mut checkpointed = self.checkpoint_lock.lock();
         self.health()?;
-        if self.unfiled_pages() > pages {
-            let mut unfiled = self.unfiled.lock();
-            let (changes, end) = (mem::take(&mut unfiled.changes), unfiled.end);
-            drop(unfiled);
-            self.vital(self.data.sync())?;
-            self.vital(self.index.file(&changes, end))?;
+        if self.uncheckpointed_pages() > pages {
+            let mut uncheckpointed = self.uncheckpointed.lock();
+            let (changes, end) = (mem::take(&mut uncheckpointed.changes), uncheckpointed.end);
+            drop(uncheckpointed);
+            self.fail_on_error(self.data.sync())?;
+            self.fail_on_error(self.index.checkpoint(&changes, end))?;
             if self.preallocates {
-                self.vital(self.reserve_index())?;
+                self.fail_on_error(self.preallocate_index())?;
             }
             self.measure()?;
-            self.unfiled.lock().start = end;
-            *filed += changes.len() as u64;
-            self.catalog.lock().mark_filed(*filed);
+            self.uncheckpointed.lock().start = end;
+            *checkpointed += changes.len() as u64;
+            self.catalog.lock().mark_checkpointed(*checkpointed);
         }
         Ok(())
     }
@@ -288,7 +291,7 @@ impl ChunkLock<'_> {
         Ok(())
     }
 
-    /// The caller sees to the flush.
+    /// Queues the change without waiting for the log. The caller must flush it.
     pub fn change_lazily(mut self, change: Change) {
         let ticket = self.engine.catalog.lock().submit(self.key, change.clone());
         self.done = Some((change, ticket));
@@ -308,7 +311,7 @@ impl Drop for ChunkLock<'_> {
 
 impl Drop for Engine {
     /// After a failed sync the page cache may hold bytes that never reached the device, and that it will not write
-    /// again. The next opening must not believe them.
+    /// again. Dropping those pages makes the next recovery read what the device really has.
     fn drop(&mut self) {
         if self.health().is_err() {
             for file in [INDEX_FILE, LOG_FILE].iter().filter_map(|name| self.directory.open(name).ok()) {

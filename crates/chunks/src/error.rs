@@ -2,19 +2,24 @@
 
 use std::io;
 
+/// The outcome of a call on a drive.
 pub type Result<T> = std::result::Result<T, Error>;
 
+/// Why a call on a drive failed. `Damaged` and `Failed` stop the whole drive; the others affect only that call.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The directory is missing, in use, or someone else's. It has not been touched.
+    /// The directory is missing, locked by another process, or not a drive that this cluster and release can use. It
+    /// has not been touched.
     #[error("{0}")]
     Refused(String),
-    /// The drive no longer knows what it holds. See [`crate::Drive::reformat`].
-    #[error("the drive's index is damaged ({0}); it must start over and be filled from its peers")]
+    /// The index, the log or a whole file is corrupt or missing, so the drive cannot be used. See
+    /// [`crate::Drive::reformat`].
+    #[error("the drive's index is damaged ({0}); it must be reformatted and refilled from other replicas")]
     Damaged(String),
-    /// After a failed write or sync nobody knows what is on the disk, so the drive stops until it is opened again.
+    /// After a failed write or sync the disk's contents are unknown, so the drive stops until it is opened again.
     #[error("the drive has failed ({0}); its server tries it again, and if it keeps failing, replace it")]
     Failed(String),
+    /// There is no room for the write's bytes, or for its record in the index.
     #[error("the drive is full")]
     NoSpace,
     /// One chunk's bytes are unreadable or wrong. The rest of the drive carries on.

@@ -1,4 +1,6 @@
-//! One drive's chunks: copy-on-write, committed in groups, and checksummed block by block.
+//! The storage engine for one drive: chunks are copy-on-write, committed in groups, and checksummed block by block.
+//!
+//! [`Drive`] is the entry point. A drive is a directory with these files:
 //!
 //! ```text
 //! identity   the cluster and the target that this directory belongs to
@@ -7,19 +9,35 @@
 //! log        a ring of the latest changes, one batch for each group commit
 //! log-mirror a second copy of the log, read only where the log has a bad sector
 //! index      a B-tree of all older changes: records, used space, totals, and digests of ranges of records
-//! scrub      how far the scrubber has come
+//! scrub      the scrubber's position
+//! lineage    the identity and revision of the latest chain table that the drive has served under
+//! chains     the last known version of each of its chains, for rebuilding a lost chain table
 //! ```
 //!
-//! A write puts its bytes in free space, syncs them, and only then logs the record that names them. The
-//! catalog, in memory, answers for what the log holds; a checkpoint files the log into the index. Opening
-//! a drive therefore replays one ring at most, and never reads the records of its chunks.
+//! A write puts its bytes in free space, syncs them, and only then logs the record that points to them. (A small write
+//! is copied into the log instead, which saves the first sync.) The catalog, in memory, answers lookups for the changes
+//! that are still only in the log. A *checkpoint* moves those changes into the index. Opening a drive therefore replays
+//! at most one log's worth of changes, and never scans the records of all its chunks.
+//!
+//! | Module | Responsibility |
+//! |---|---|
+//! | `drive`, `pinned`, `reader` | The public calls: reserve, stage and commit a write; pin a version and read it |
+//! | `engine` | Recovery, group commit and checkpoints |
+//! | `catalog`, `record`, `patch` | In-memory state, the stored description of a chunk, and how a write changes it |
+//! | `log/` | The write-ahead log, its inline data, and the commit watermark |
+//! | `index/` | The B-tree of checkpointed records, and digests of their ranges |
+//! | `disk/` | The files themselves, the allocation of space, and fault injection |
+//! | `queue/` | The order in which reads, writes and repairs reach the device |
+//! | `cache/` | The block cache that all of a server's drives share |
+//! | `maintenance`, `scrub` | The background threads, and checking the log and the index for bad sectors |
 //!
 //! Invariants:
-//! - Bytes that a durable record or a pin names are never overwritten.
+//! - Bytes that a durable record or a pin refers to are never overwritten.
 //! - Changes become durable in the order in which they were made. Only commits and purges are visible
 //!   before they are durable.
-//! - Nothing from the disk is believed before its checksum is. The disk is trusted to write a 512-byte
-//!   sector wholly or not at all, which is what tells a torn write from damage.
+//! - The engine verifies a checksum before it uses anything from the disk. Bytes that a [`Reader`] passes on are
+//!   verified by their receiver.
+//! - The disk must write a 512-byte sector atomically. That is how recovery tells a torn write from corruption.
 
 mod cache;
 mod catalog;
@@ -51,7 +69,7 @@ pub use scrub::{ScrubPlace, Scrubbed};
 /// What `testing/fuzz` needs to tamper with a drive.
 #[cfg(fuzzing)]
 pub mod fuzzing {
-    pub use crate::disk::HostDisk;
+    pub use crate::disk::RealDisk;
     pub use crate::disk::directory::Directory;
     pub use crate::engine::Engine;
     pub use crate::index::Index;

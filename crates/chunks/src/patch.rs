@@ -1,7 +1,7 @@
 //! Works out the next version of a chunk from the last one and a patch.
 //!
-//! Only the blocks that the patch's bytes touch are written anew. A block that is merely cut short or
-//! lengthened with zeros gets a new checksum and keeps its place, so it needs no space.
+//! Only the blocks that the patch's bytes touch are written anew. A block that is only truncated or extended with zeros
+//! gets a new checksum and keeps its place, so it needs no space.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -31,7 +31,7 @@ fn written_range(patch: Patch, chunk_length: u32) -> Range<u32> {
 }
 
 /// A new version that has no addresses yet.
-pub struct Draft {
+pub struct NewVersion {
     record: Record,
     /// The blocks of the chunk that `bytes` hold.
     pub written: Range<u32>,
@@ -39,7 +39,7 @@ pub struct Draft {
     pub bytes: Bytes,
 }
 
-impl Draft {
+impl NewVersion {
     /// `read_block` gives a block of `base`, or `None` if it is corrupt.
     pub fn new(
         base: &Record,
@@ -139,7 +139,8 @@ impl Merge<'_> {
         };
         let survivors = [0..new.start.min(kept), new.end.min(kept)..kept];
         if survivors.iter().any(|range| !range.is_empty()) {
-            // Bytes that were lost must not come back as good ones, so the block gets a checksum that fails.
+            // The old block is corrupt. A new checksum would make its lost bytes look valid, so the block gets a
+            // checksum that fails.
             let Some(old) = read_block(base_block) else { return poison(bytes) };
             survivors.into_iter().for_each(|range| bytes[range.clone()].copy_from_slice(&old.bytes()[range]));
         }

@@ -11,7 +11,7 @@ use crate::queue::{Busy, Class};
 use crate::reader::Reader;
 use crate::record::{Key, Record};
 
-/// One version of a chunk. Its bytes stay where they are while this lives, whatever becomes of the chunk.
+/// One version of a chunk. Its bytes stay in place until this is dropped, even if the chunk is rewritten or deleted.
 pub struct Pinned {
     pub(crate) engine: Arc<Engine>,
     pub(crate) key: Key,
@@ -23,7 +23,7 @@ impl Pinned {
         self.record.state.length
     }
 
-    /// One for each block.
+    /// The stored checksum of each block.
     pub fn checksums(&self) -> Vec<u32> {
         self.record.checksums_in(0..self.length())
     }
@@ -58,7 +58,7 @@ impl Pinned {
         Reader::start(self, self.record.widen(range))
     }
 
-    /// Removes the chunk from the cache, in case it is memory that has damaged its bytes.
+    /// Removes the chunk from the cache, in case its bytes were corrupted in memory and not on the drive.
     pub fn evict(&self) {
         self.record.runs().for_each(|run| self.engine.data.cache.forget(&run));
     }

@@ -16,13 +16,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use catena_types::{BLOCK_BYTES, Buffer, block_pieces};
 
 use crate::Pinned;
-use crate::cache::{Block, Lookup, Place};
+use crate::cache::{Block, BlockInfo, Lookup};
 use crate::disk::data::{Data, stored_bytes};
 use crate::disk::runs::whole_units;
 use crate::queue::{Busy, Class};
 use crate::record::Record;
 
-/// For each drive.
+/// The most memory that one drive's lendable read buffers may take.
 pub const READ_BUFFER_BYTES: usize = 96 << 20;
 const SMALL_BUFFER_BYTES: usize = 128 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -31,11 +31,11 @@ const BLOCK: usize = BLOCK_BYTES as usize;
 const STEP_BYTES: usize = 1 << 20;
 const READS_OF_A_BUSY_DRIVE: usize = 2;
 
-/// Whole blocks of a pinned chunk, in order.
+/// Yields whole blocks of a pinned chunk in order, one [`Part`] at a time, without verifying them.
 pub struct Reader<'a> {
     data: &'a Data,
     record: &'a Record,
-    places: Vec<Place>,
+    infos: Vec<BlockInfo>,
     range: Range<u32>,
     /// Where in the chunk the current part ends.
     reached: u32,
@@ -82,10 +82,10 @@ impl<'a> Reader<'a> {
     /// Has the first part ready when it returns. `range` must be whole blocks.
     pub(crate) fn start(pinned: &'a Pinned, range: Range<u32>) -> Result<Self, Busy> {
         let (data, record) = (&pinned.engine.data, &*pinned.record);
-        let places = Place::of_blocks(pinned.key.1, record, range.clone());
-        data.cache.note_read(&places);
+        let infos = BlockInfo::of_blocks(pinned.key.1, record, range.clone());
+        data.cache.count_read(&infos);
         let (reached, current, loan) = (range.start, Source::Cache(0), Loan::default());
-        let mut reader = Self { data, record, places, range, reached, current, small_buffer: None, loan };
+        let mut reader = Self { data, record, infos, range, reached, current, small_buffer: None, loan };
         if !reader.range.is_empty() {
             reader.load_next()?;
         }
@@ -97,7 +97,7 @@ impl<'a> Reader<'a> {
         self.range.clone()
     }
 
-    /// One for each block.
+    /// The stored checksum of each block, for the receiver to verify.
     pub fn checksums(&self) -> Vec<u32> {
         self.record.checksums_in(self.range())
     }
@@ -107,6 +107,7 @@ impl<'a> Reader<'a> {
         matches!(self.current, Source::Cache(_))
     }
 
+    /// The current part. The first one is ready without a call to [`Self::advance`].
     pub fn part(&self) -> Part<'_> {
         match (&self.current, &self.loan.buffer, &self.small_buffer) {
             (Source::Cache(first), ..) => {
@@ -132,14 +133,15 @@ impl<'a> Reader<'a> {
             && self.load_next().map(|()| true).expect("only the first part is refused")
     }
 
+    /// Ends the read. Keep the loan until the peer has received the bytes, and then repay it.
     pub fn finish(self) -> Loan {
         self.loan
     }
 
     fn load_next(&mut self) -> Result<(), Busy> {
         let (data, start) = (self.data, self.reached);
-        let places = &self.places[(start - self.range.start) as usize / BLOCK..];
-        let blocks = match data.cache.look_up(places, self.step_bytes() / BLOCK) {
+        let infos = &self.infos[(start - self.range.start) as usize / BLOCK..];
+        let blocks = match data.cache.look_up(infos, self.step_bytes() / BLOCK) {
             Lookup::Hit(blocks) => {
                 self.current = Source::Cache(self.loan.blocks.len());
                 let count = blocks.len();
@@ -148,7 +150,7 @@ impl<'a> Reader<'a> {
             }
             Lookup::Miss { blocks, fill } => {
                 let bytes = self.read_from_device(start..self.after(blocks))?;
-                data.cache.note_miss(bytes.len() as u64);
+                data.cache.count_miss(bytes.len() as u64);
                 fill.complete(bytes);
                 bytes.len().div_ceil(BLOCK)
             }
@@ -161,8 +163,8 @@ impl<'a> Reader<'a> {
         self.range.end.min(self.reached + blocks as u32 * BLOCK_BYTES)
     }
 
-    /// On a quiet drive a read goes in steps, so that the client receives one while the device reads the next. On a busy
-    /// one, other reads fill those gaps, and a single request is cheaper.
+    /// On a quiet drive a read goes in steps, so that the client receives one while the device reads the next. On a
+    /// busy one, other reads fill those gaps, and a single request is cheaper.
     fn step_bytes(&self) -> usize {
         if self.loan.buffer.is_none() && !self.data.read_buffers.has_room() {
             SMALL_BUFFER_BYTES
@@ -220,7 +222,8 @@ fn read_around_errors(data: &Data, record: &Record, range: Range<u32>, buffer: &
 }
 
 impl Loan {
-    /// The caller knows that no socket holds any of the memory: it lent none, or the peer has received it all.
+    /// Releases the memory for reuse. The caller must know that no socket holds any of it: either none was lent, or the
+    /// peer has received it all.
     pub fn repay(mut self) {
         self.blocks.clear();
         self.buffer = None;

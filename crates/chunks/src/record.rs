@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
 use crate::disk::runs::{Run, UNIT_BYTES, subtract, whole_units};
 
+/// Identifies a chunk on a drive.
 pub type Key = (ChainId, ChunkId);
 
 /// Bytes of a chunk that lie together on the drive. `offset` and `address` are whole units.
@@ -43,7 +44,7 @@ impl Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub u32);
 
-/// One version of a chunk. One whose parts do not fit together fails to decode.
+/// One version of a chunk. Decoding rejects a record whose length, extents and checksums are inconsistent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "(ChunkState, Vec<Extent>, Vec<Checksum>)")]
 pub struct Record {
@@ -98,17 +99,18 @@ impl Record {
     }
 }
 
+/// One entry of the log: what happens to a chunk's [`Entry`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     Stage(Arc<Record>),
     Commit,
     Abort,
     Replace(Option<Arc<Record>>),
-    /// Drops the holding of a chain that has been emptied. The key's chunk is not affected.
+    /// Drops the inventory of a chain that has been emptied. The key's chunk is not affected.
     ForgetChain,
 }
 
-/// All that is held of a chunk. The two versions share the extents that the staged write left alone.
+/// A chunk's committed and staged versions. The two versions share the extents that the staged write left alone.
 #[derive(Clone, Debug, Default)]
 pub struct Entry {
     pub committed: Option<Arc<Record>>,
@@ -176,7 +178,7 @@ impl Inventory {
         }
     }
 
-    /// A chain that was written while it was being emptied stays.
+    /// Drops a chain's totals, unless it still has chunks because it was written while it was being emptied.
     pub fn forget(&mut self, chain: ChainId) {
         self.totals.retain(|_, chain_inventory| chain_inventory.chain != chain || chain_inventory.chunks > 0);
         self.committed.retain(|chain, _| self.totals.contains_key(chain));
@@ -204,10 +206,10 @@ mod tests {
         let extent = Extent { offset: 0, length: 5000, address: UNIT_BYTES };
         let state = ChunkState { length: 5000, ..ChunkState::default() };
         let checksums = vec![Checksum(1); 5000_u32.div_ceil(BLOCK_BYTES) as usize];
-        let sound = Record { state, extents: vec![extent], checksums };
+        let intact = Record { state, extents: vec![extent], checksums };
         let decoded = |record: &Record| postcard::from_bytes::<Record>(&encode(record)).ok();
-        assert_eq!(decoded(&sound).as_ref(), Some(&sound));
-        assert_eq!(decoded(&Record { checksums: Vec::new(), ..sound.clone() }), None);
+        assert_eq!(decoded(&intact).as_ref(), Some(&intact));
+        assert_eq!(decoded(&Record { checksums: Vec::new(), ..intact.clone() }), None);
         for extents in [
             vec![extent, extent],
             vec![Extent { length: 5001, ..extent }],
@@ -215,7 +217,7 @@ mod tests {
             vec![Extent { address: 1, ..extent }],
             vec![Extent { address: FILE_BYTES, ..extent }],
         ] {
-            assert_eq!(decoded(&Record { extents, ..sound.clone() }), None);
+            assert_eq!(decoded(&Record { extents, ..intact.clone() }), None);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Checks the log and the index as they are on the device, where caches would hide damage until the next start.
 //!
-//! The log is only ever read after a crash, and memory has all that it holds: a checkpoint makes a bad sector
-//! dispensable. A bad sector of the index is rewritten if the page cache still has it, or if one bit is to blame.
-//! A sector is bad if it fails its checksum or cannot be read.
+//! A sector is bad if it fails its checksum or cannot be read. The log is read only when the drive is opened, and its
+//! changes are also in memory, so after a checkpoint a bad page of it can simply be zeroed. A bad sector of the index
+//! is rewritten if the page cache still has a good copy, or if only one bit has flipped.
 
 use catena_types::{Buffer, ChainId, ChunkId};
 use rustix::fs::{SeekFrom, seek};
@@ -18,7 +18,7 @@ use crate::{Drive, Error, Result};
 const STEP_BYTES: usize = 1 << 20;
 const ALIGNMENT: u64 = PAGE_BYTES as u64;
 
-/// Where a scrub of the whole drive goes on. It takes the index, the log, and then each chain in order.
+/// Where a scrub of the whole drive resumes. It checks the index, the log, and then each chain in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScrubPlace {
     /// At this offset of the index.
@@ -45,12 +45,12 @@ pub struct Scrubbed {
 impl Drive {
     /// What was last given to [`Self::record_scrub_place`], or the start.
     pub fn scrub_place(&self) -> ScrubPlace {
-        self.engine.directory.note(SCRUB_FILE).unwrap_or(ScrubPlace::START)
+        self.engine.directory.read_sidecar(SCRUB_FILE).unwrap_or(ScrubPlace::START)
     }
 
     /// Durable on return. An error leaves the drive in use.
     pub fn record_scrub_place(&self, place: ScrubPlace) -> std::io::Result<()> {
-        self.engine.directory.record_note(SCRUB_FILE, &place)
+        self.engine.directory.write_sidecar(SCRUB_FILE, &place)
     }
 
     /// Goes through the index from `index_offset`, and then the log. Calls `after_step` after each MiB until that
@@ -62,17 +62,17 @@ impl Drive {
     ) -> Result<()> {
         let engine = &*self.engine;
         engine.health()?;
-        // Repairing the log takes a checkpoint, which needs a sound index.
+        // Repairing the log takes a checkpoint, which needs an intact index.
         for name in
             [INDEX_FILE, LOG_FILE].into_iter().chain(engine.log.has_mirror().then_some(LOG_MIRROR_FILE))
         {
-            let cached = engine.vital(engine.directory.open(name))?;
-            let file = Records { engine, name, direct: engine.vital(cached.uncached())?, cached };
+            let cached = engine.fail_on_error(engine.directory.open(name))?;
+            let file = Records { engine, name, direct: engine.fail_on_error(cached.uncached())?, cached };
             let mut offset = if name == INDEX_FILE { index_offset } else { 0 };
-            while let Some(start) = engine.vital(file.next_data(offset))? {
+            while let Some(start) = engine.fail_on_error(file.next_data(offset))? {
                 offset = start + STEP_BYTES as u64;
                 index_offset = if name == INDEX_FILE { offset } else { index_offset };
-                if !after_step(Scrubbed { index_offset, ..engine.vital(file.scrub(start))? }) {
+                if !after_step(Scrubbed { index_offset, ..engine.fail_on_error(file.scrub(start))? }) {
                     return Ok(());
                 }
             }
@@ -80,10 +80,11 @@ impl Drive {
         Ok(())
     }
 
-    /// Stops the drive as damaged, so that it starts over.
+    /// Stops the drive as damaged, so that its server reformats it and refills it from other replicas.
     pub fn mark_damaged(&self) {
-        let _ =
-            self.engine.vital::<()>(Err(Error::Damaged("the scrubber found sectors beyond repair".into())));
+        let _ = self
+            .engine
+            .fail_on_error::<()>(Err(Error::Damaged("the scrubber found sectors beyond repair".into())));
     }
 }
 
@@ -102,7 +103,8 @@ impl Records<'_> {
         }
     }
 
-    /// Writers are shut out only for a second look, as what seemed bad may have been on its way to the device.
+    /// Checks one step without a lock. If sectors seem bad, it checks them again with writers blocked, since a write to
+    /// them may have been in flight.
     fn scrub(&self, offset: u64) -> Result<Scrubbed> {
         let (bytes, bad) = self.bad_sectors(offset)?;
         let mut scrubbed = Scrubbed { bytes, ..Scrubbed::default() };
@@ -116,17 +118,17 @@ impl Records<'_> {
         match self.name {
             _ if bad.is_empty() => {}
             INDEX_FILE => self.engine.between_checkpoints(repair_all)?,
-            _ => self.engine.with_log_filed(repair_all)?,
+            _ => self.engine.with_log_checkpointed(repair_all)?,
         }
         Ok(scrubbed)
     }
 
-    /// With the number of bytes that the file has there.
+    /// The number of bytes in the step at `offset`, and the numbers of its bad sectors.
     fn bad_sectors(&self, offset: u64) -> Result<(u32, Vec<u64>)> {
         let mut buffer = Buffer::new(STEP_BYTES);
         let length = self.direct.read_past_errors(offset, &mut buffer)?;
         let sectors = (offset / SECTOR_BYTES as u64..).zip(buffer[..length].chunks_exact(SECTOR_BYTES));
-        let bad = sectors.filter(|&(number, bytes)| !sector::is_sound(number, bytes));
+        let bad = sectors.filter(|&(number, bytes)| !sector::is_intact(number, bytes));
         Ok((length as u32, bad.map(|(number, _)| number).collect()))
     }
 

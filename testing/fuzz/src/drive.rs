@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, HostDisk, Index, Key, Log, Record};
+use catena_chunks::fuzzing::{BatchData, Change, Directory, Engine, RealDisk, Index, Key, Log, Record};
 use catena_chunks::{Drive, Options};
 use catena_types::heartbeat::Lineage;
 use catena_types::*;
@@ -37,17 +37,17 @@ struct Template {
 static TEMPLATE: LazyLock<Template> = LazyLock::new(|| {
     let path = scratch("template");
     fs::create_dir(&path).unwrap();
-    let directory = Directory::lock(Arc::new(HostDisk), &path).unwrap();
+    let directory = Directory::lock(Arc::new(RealDisk), &path).unwrap();
     directory.format(CLUSTER, || Engine::format(&directory, LOG_PAGES)).unwrap();
     drop(directory);
     let drive = open(&path).unwrap();
     (0..3).for_each(|index| write(&drive, chunk(index), 5000 * index as u32).unwrap());
     drive.record_lineage(Lineage::default()).and_then(|()| drive.record_chains(&[Chain::default()])).unwrap();
     drop(drive);
-    // This files the log.
+    // This checkpoints the log into the index.
     drop(open(&path).unwrap());
     let index =
-        Index::open(Directory::lock(Arc::new(HostDisk), &path).unwrap().open("index").unwrap(), 0).unwrap();
+        Index::open(Directory::lock(Arc::new(RealDisk), &path).unwrap().open("index").unwrap(), 0).unwrap();
     let record = |number| index.committed::<Record>((CHAIN, chunk(number))).unwrap().unwrap();
     let mut rows = Vec::from_iter((0..3).map(|number| postcard::to_stdvec(&record(number)).unwrap()));
     rows.push(postcard::to_stdvec(&index.summary().unwrap()).unwrap());
@@ -89,7 +89,7 @@ pub fn run(input: &[u8]) {
 }
 
 fn append_batches(path: &Path, steps: &[Step]) {
-    let directory = Directory::lock(Arc::new(HostDisk), path).unwrap();
+    let directory = Directory::lock(Arc::new(RealDisk), path).unwrap();
     let log = Log::open(&directory, LOG_PAGES).unwrap();
     // The summary begins with the place that the index has reached.
     let mut end = postcard::from_bytes(&TEMPLATE.rows[3]).unwrap();

@@ -9,21 +9,22 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use catena_types::ChunkId;
 
 const PAGE_COUNTERS: usize = 4096;
-/// For each block that the cache can hold. The table takes 0.4% of the cache's size.
+/// Counters for each block that the cache can hold. The table takes 0.4% of the cache's size.
 const COUNTERS_FOR_EACH_BLOCK: usize = 128;
-/// Each read of a block ages this many counters, so all are halved once in 32 times the cache's size of reads.
+/// Each read of a block halves this many counters on average. So all counters are halved once while 32 times the
+/// cache's size is read.
 const AGED_FOR_EACH_READ: usize = 4;
 const MIN_PAGES: usize = 16;
 
-/// Names a block of a chunk. Every version has the same name, so a block stays popular when it is rewritten.
+/// Identifies a block of a chunk across all its versions, so that a block stays popular when it is rewritten.
 #[derive(Clone, Copy)]
-pub struct Name {
+pub struct BlockId {
     chunk_hash: u64,
     block: u32,
 }
 
-impl Name {
-    /// Gives the names of a chunk's blocks, by their numbers.
+impl BlockId {
+    /// Returns a function from a block's number in `chunk` to its identifier.
     pub fn of_blocks(chunk: ChunkId) -> impl Fn(u32) -> Self {
         let mut hasher = DefaultHasher::new();
         chunk.hash(&mut hasher);
@@ -32,6 +33,7 @@ impl Name {
     }
 }
 
+/// The sketch: a table of 8-bit counters of recent reads.
 pub struct Frequencies {
     counters: Vec<u8>,
     reads_since_aging: usize,
@@ -44,14 +46,14 @@ impl Frequencies {
         Self { counters: vec![0; pages * PAGE_COUNTERS], reads_since_aging: 0, next_to_age: 0 }
     }
 
-    pub fn estimate(&self, name: Name) -> u8 {
-        self.least(self.positions(name))
+    pub fn estimate(&self, block_id: BlockId) -> u8 {
+        self.min_count(self.positions(block_id))
     }
 
-    pub fn note_read(&mut self, name: Name) {
-        let positions = self.positions(name);
+    pub fn count_read(&mut self, block_id: BlockId) {
+        let positions = self.positions(block_id);
         // Raising only the smallest counters adds the least to other blocks' estimates.
-        let raised = self.least(positions).saturating_add(1);
+        let raised = self.min_count(positions).saturating_add(1);
         for position in positions {
             self.counters[position] = self.counters[position].max(raised);
         }
@@ -63,12 +65,12 @@ impl Frequencies {
         }
     }
 
-    fn least(&self, positions: [usize; 4]) -> u8 {
-        positions.into_iter().fold(u8::MAX, |least, position| least.min(self.counters[position]))
+    fn min_count(&self, positions: [usize; 4]) -> u8 {
+        positions.into_iter().fold(u8::MAX, |min_count, position| min_count.min(self.counters[position]))
     }
 
-    /// All in one page, so that they are halved together.
-    fn positions(&self, Name { chunk_hash, block }: Name) -> [usize; 4] {
+    /// The block's four counters. They are in one page, so that they are halved together.
+    fn positions(&self, BlockId { chunk_hash, block }: BlockId) -> [usize; 4] {
         let pages = self.counters.len() / PAGE_COUNTERS;
         let page = ((u128::from(chunk_hash) * pages as u128) >> 64) as usize;
         let offset = |shift: u32| ((chunk_hash >> shift) as usize).wrapping_add(block as usize);

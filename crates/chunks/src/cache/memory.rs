@@ -1,7 +1,7 @@
 //! The memory that cached blocks live in.
 //!
-//! Whole blocks lie in slots cut from huge pages, which a socket borrows far more cheaply than 4 KiB pages. The short
-//! last block of a chunk is on the heap, so that a small file takes no more than its size, and it is never lent.
+//! Whole blocks lie in fixed-size slots in huge pages, which cost far less to lend to a socket than 4 KiB pages do. The
+//! short last block of a chunk is on the heap, so that a small file takes no more than its size, and it is never lent.
 //!
 //! Invariants:
 //! - The blocks that exist, and the free slots that still have pages, never take more than the limit. A block counts
@@ -23,6 +23,7 @@ const REGION_BYTES: usize = 64 << 20;
 /// What the allocator and the cache's map take for a short block, beyond its bytes.
 const OVERHEAD_BYTES: usize = 256;
 
+/// Allocates [`Block`]s up to a limit in bytes.
 pub struct Memory {
     limit_bytes: usize,
     state: Mutex<State>,
@@ -75,7 +76,7 @@ impl Memory {
         self.state.lock().used_bytes
     }
 
-    /// Nothing, if the block would pass the limit or the kernel refuses more address space.
+    /// Returns `None` if the block would exceed the limit or the kernel refuses more address space.
     pub fn allocate(self: &Arc<Self>, length: usize) -> Option<Block> {
         let mut state = self.state.lock();
         let room = self.limit_bytes.checked_sub(state.used_bytes + footprint(length))?;
@@ -138,7 +139,7 @@ impl Block {
         matches!(self.storage, Storage::Slot(_))
     }
 
-    /// Notes that a socket has borrowed the block's pages and may hold them for any length of time.
+    /// Records that a socket has borrowed the block's pages and may hold them for any length of time.
     pub fn abandon_to_socket(&self) {
         self.is_abandoned.store(true, Relaxed);
     }

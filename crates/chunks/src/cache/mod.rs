@@ -6,7 +6,8 @@
 //!
 //! A written block is cached if its earlier versions were popular, so readers of a hot chunk need no device however
 //! often it is rewritten. Otherwise a write may take free room, which lets a newly loaded data set be read from memory.
-//! Until it has been read, any reader can evict it. So a checkpoint neither evicts nor keeps out anything.
+//! Such a block is the first to be evicted until someone reads it. So a training job's checkpoint neither evicts blocks
+//! that are in use nor keeps new ones out.
 //!
 //! Blocks are found by their address on the drive. Versions of a chunk share the blocks that they have in common, and
 //! the chain alone decides which version a reader gets.
@@ -29,7 +30,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use catena_types::{BLOCK_BYTES, ChunkId, checksum};
-use frequency::{Frequencies, Name};
+use frequency::{BlockId, Frequencies};
 pub use memory::Block;
 use memory::{Memory, footprint};
 use parking_lot::{Condvar, Mutex};
@@ -53,11 +54,11 @@ pub struct Cache(Arc<Shared>);
 pub struct CacheStatistics {
     pub capacity_bytes: u64,
     pub used_bytes: u64,
-    /// Given to readers from memory.
+    /// Bytes served to readers from memory.
     pub hit_bytes: u64,
-    /// Given to readers from a drive.
+    /// Bytes served to readers from a drive.
     pub miss_bytes: u64,
-    /// Copied into the cache, after a read or a write.
+    /// Bytes copied into the cache, after a read or a write.
     pub admitted_bytes: u64,
 }
 
@@ -82,10 +83,10 @@ struct State {
 }
 
 struct Entry {
-    /// Nothing while a [`Fill`] is loading it.
+    /// `None` while a [`Fill`] is loading it.
     block: Option<Arc<Block>>,
     shape: Shape,
-    name: Name,
+    block_id: BlockId,
     is_unread: bool,
 }
 
@@ -98,26 +99,26 @@ struct Shape {
 
 /// Describes one block of one version of a chunk.
 #[derive(Clone, Copy)]
-pub struct Place {
-    /// Of its first stored byte. A hole has none, and is never cached.
+pub struct BlockInfo {
+    /// The address of its first stored byte. A hole has none, and is never cached.
     address: Option<u64>,
     shape: Shape,
-    name: Name,
+    block_id: BlockId,
     checksum: u32,
 }
 
-impl Place {
-    /// One for each block of `range`, which must be whole blocks of the record.
+impl BlockInfo {
+    /// Describes each block of `range`, which must be whole blocks of the record.
     pub fn of_blocks(chunk: ChunkId, record: &Record, range: Range<u32>) -> Vec<Self> {
-        let name = Name::of_blocks(chunk);
-        let place = |start: u32| {
+        let block_id = BlockId::of_blocks(chunk);
+        let info = |start: u32| {
             let (end, number) = (range.end.min(start + BLOCK_BYTES), start / BLOCK_BYTES);
             let mut extents = record.extents_in(start..end).peekable();
             let address = extents.peek().map(|extent| extent.address);
             let shape = Shape { length: end - start, stored_bytes: extents.map(|it| it.length).sum() };
-            Self { address, shape, name: name(number), checksum: record.checksums[number as usize].0 }
+            Self { address, shape, block_id: block_id(number), checksum: record.checksums[number as usize].0 }
         };
-        range.clone().step_by(BLOCK_BYTES as usize).map(place).collect()
+        range.clone().step_by(BLOCK_BYTES as usize).map(info).collect()
     }
 }
 
@@ -163,7 +164,7 @@ impl fmt::Debug for Cache {
     }
 }
 
-/// One opening of one drive's view of the cache. Dropping it removes the drive's blocks.
+/// One open drive's handle on the shared cache. Dropping it removes the drive's blocks.
 pub struct DriveCache {
     shared: Arc<Shared>,
     drive: u64,
@@ -172,7 +173,7 @@ pub struct DriveCache {
 /// What the cache has of the first blocks that a reader wants.
 pub enum Lookup<'a> {
     Hit(Vec<Arc<Block>>),
-    /// The reader must get so many blocks from the device, and pass them to the fill.
+    /// The reader must read this many blocks from the device, and pass them to the fill.
     Miss {
         blocks: usize,
         fill: Fill<'a>,
@@ -181,46 +182,47 @@ pub enum Lookup<'a> {
 
 impl DriveCache {
     /// Counts a read towards its blocks' frequencies.
-    pub fn note_read(&self, places: &[Place]) {
+    pub fn count_read(&self, infos: &[BlockInfo]) {
         let frequencies = &mut self.shared.state.lock().frequencies;
-        places.iter().for_each(|place| frequencies.note_read(place.name));
+        infos.iter().for_each(|info| frequencies.count_read(info.block_id));
     }
 
-    /// The cached blocks at the start of `places`, or else up to `max_missing` that are not cached. If another reader
-    /// is loading the first block, this waits for it, so that a crowd costs the device one read.
-    pub fn look_up(&self, places: &[Place], max_missing: usize) -> Lookup<'_> {
+    /// The cached blocks at the start of `infos`, or else up to `max_missing` that are not cached. If another reader
+    /// is loading the first block, this waits for it, so that concurrent readers of a block cause only one device read.
+    pub fn look_up(&self, infos: &[BlockInfo], max_missing: usize) -> Lookup<'_> {
         let mut state = self.shared.state.lock();
         let is_loading =
-            |state: &mut State| self.entry(state, &places[0]).is_some_and(|it| it.block.is_none());
+            |state: &mut State| self.entry(state, &infos[0]).is_some_and(|it| it.block.is_none());
         if is_loading(&mut state) {
             self.shared.loaded.wait_while_until(&mut state, is_loading, Instant::now() + MAX_WAIT);
         }
-        let found = self.leading_blocks(&mut state, places);
+        let found = self.leading_blocks(&mut state, infos);
         if !found.is_empty() {
-            self.shared.hit_bytes.fetch_add(length_of(&places[..found.len()]), Relaxed);
+            self.shared.hit_bytes.fetch_add(length_of(&infos[..found.len()]), Relaxed);
             return Lookup::Hit(found);
         }
-        let later = places.iter().take(max_missing).skip(1);
-        let missing = &places[..1 + later.take_while(|it| self.entry(&mut state, it).is_none()).count()];
-        let frequency = state.least_frequency(missing).max(1);
+        let later = infos.iter().take(max_missing).skip(1);
+        let missing = &infos[..1 + later.take_while(|it| self.entry(&mut state, it).is_none()).count()];
+        let frequency = state.min_frequency(missing).max(1);
         Lookup::Miss { blocks: missing.len(), fill: self.admit(&mut state, missing, frequency) }
     }
 
-    pub fn note_miss(&self, bytes: u64) {
+    pub fn count_miss(&self, bytes: u64) {
         self.shared.miss_bytes.fetch_add(bytes, Relaxed);
     }
 
     /// The block, if it is cached. This is not counted as a read.
-    pub fn peek(&self, place: &Place) -> Option<Arc<Block>> {
-        self.entry(&mut self.shared.state.lock(), place)?.block.clone()
+    pub fn peek(&self, info: &BlockInfo) -> Option<Arc<Block>> {
+        self.entry(&mut self.shared.state.lock(), info)?.block.clone()
     }
 
-    /// Offers blocks that have just been written. Unless they are popular, they are cached only if `may_take_free_room`.
-    pub fn offer_written(&self, places: &[Place], bytes: &[u8], may_take_free_room: bool) {
+    /// Offers blocks that have just been written. Unless they are popular, they are cached only if
+    /// `may_take_free_room`.
+    pub fn offer_written(&self, infos: &[BlockInfo], bytes: &[u8], may_take_free_room: bool) {
         let mut state = self.shared.state.lock();
-        let frequency = Some(state.least_frequency(places)).filter(|&reads| reads >= POPULAR_READS);
+        let frequency = Some(state.min_frequency(infos)).filter(|&reads| reads >= POPULAR_READS);
         if frequency.is_some() || may_take_free_room {
-            let fill = self.admit(&mut state, places, frequency.unwrap_or(0));
+            let fill = self.admit(&mut state, infos, frequency.unwrap_or(0));
             drop(state);
             fill.complete(bytes);
         }
@@ -236,39 +238,40 @@ impl DriveCache {
         drop(state);
     }
 
-    fn key(&self, place: &Place) -> Option<Key> {
-        Some((self.drive, place.address?))
+    fn key(&self, info: &BlockInfo) -> Option<Key> {
+        Some((self.drive, info.address?))
     }
 
-    fn entry<'a>(&self, state: &'a mut State, place: &Place) -> Option<&'a mut Entry> {
-        state.entries.get_mut(&self.key(place)?).filter(|entry| entry.shape == place.shape)
+    fn entry<'a>(&self, state: &'a mut State, info: &BlockInfo) -> Option<&'a mut Entry> {
+        state.entries.get_mut(&self.key(info)?).filter(|entry| entry.shape == info.shape)
     }
 
-    fn leading_blocks(&self, state: &mut State, places: &[Place]) -> Vec<Arc<Block>> {
-        let take = |place| {
-            let entry = self.entry(state, place)?;
+    fn leading_blocks(&self, state: &mut State, infos: &[BlockInfo]) -> Vec<Arc<Block>> {
+        let take = |info| {
+            let entry = self.entry(state, info)?;
             entry.is_unread = false;
             entry.block.clone()
         };
-        places.iter().map_while(take).collect()
+        infos.iter().map_while(take).collect()
     }
 
-    /// Sets memory aside for the blocks, if they deserve it. A frequency of zero evicts nothing.
-    fn admit(&self, state: &mut State, places: &[Place], frequency: u8) -> Fill<'_> {
+    /// Sets memory aside for the blocks, if there is free room or colder blocks can be evicted. A frequency of zero
+    /// evicts nothing.
+    fn admit(&self, state: &mut State, infos: &[BlockInfo], frequency: u8) -> Fill<'_> {
         let memory = &self.shared.memory;
-        let stored = places.iter().enumerate().filter_map(|(index, it)| Some((index, self.key(it)?, it)));
-        let needed: usize = stored.clone().map(|(.., place)| footprint(place.shape.length as usize)).sum();
+        let stored = infos.iter().enumerate().filter_map(|(index, it)| Some((index, self.key(it)?, it)));
+        let needed: usize = stored.clone().map(|(.., info)| footprint(info.shape.length as usize)).sum();
         let shortage = (memory.used_bytes() + needed).saturating_sub(memory.limit_bytes());
         let mut fill = Fill { shared: &self.shared, pending: Vec::new() };
-        if shortage > 0 && !state.evict(shortage, frequency, MIN_SEARCHED + 2 * places.len()) {
+        if shortage > 0 && !state.evict(shortage, frequency, MIN_SEARCHED + 2 * infos.len()) {
             return fill;
         }
-        for (index, key, &Place { shape, name, checksum, .. }) in stored {
+        for (index, key, &BlockInfo { shape, block_id, checksum, .. }) in stored {
             if state.entries.get(&key).is_some_and(|entry| entry.block.is_none()) {
                 continue;
             }
             let Some(block) = memory.allocate(shape.length as usize) else { break };
-            state.entries.insert(key, Entry { block: None, shape, name, is_unread: frequency == 0 });
+            state.entries.insert(key, Entry { block: None, shape, block_id, is_unread: frequency == 0 });
             fill.pending.push(Pending { key, index, checksum, block, is_filled: false });
         }
         fill
@@ -282,8 +285,8 @@ impl Drop for DriveCache {
 }
 
 impl State {
-    fn least_frequency(&self, places: &[Place]) -> u8 {
-        places.iter().map(|place| self.frequencies.estimate(place.name)).min().unwrap_or(0)
+    fn min_frequency(&self, infos: &[BlockInfo]) -> u8 {
+        infos.iter().map(|info| self.frequencies.estimate(info.block_id)).min().unwrap_or(0)
     }
 
     /// Frees `bytes` for blocks of this frequency, or evicts nothing and returns false.
@@ -297,7 +300,7 @@ impl State {
             self.hand = (key.0, key.1 + 1);
             let Some(block) = &entry.block else { continue };
             let is_colder =
-                entry.is_unread || is_clearly_above(frequency, self.frequencies.estimate(entry.name));
+                entry.is_unread || is_clearly_above(frequency, self.frequencies.estimate(entry.block_id));
             // A block that is being sent would not give its memory back yet.
             if is_colder && Arc::strong_count(block) == 1 {
                 victims.push(key);
@@ -317,8 +320,8 @@ fn is_clearly_above(candidate: u8, resident: u8) -> bool {
     u16::from(candidate) > u16::from(resident) + u16::from(resident) / 4 + 1
 }
 
-fn length_of(places: &[Place]) -> u64 {
-    places.iter().map(|place| u64::from(place.shape.length)).sum()
+fn length_of(infos: &[BlockInfo]) -> u64 {
+    infos.iter().map(|info| u64::from(info.shape.length)).sum()
 }
 
 /// Blocks that have been admitted and not loaded yet, if any. Other readers wait for them until it is dropped.

@@ -26,15 +26,15 @@ impl Corpus {
         Self { drive: cache.add_drive(), cache, random: SmallRng::seed_from_u64(1), checksum }
     }
 
-    fn places(&self, item: u64) -> Vec<Place> {
-        let name = Name::of_blocks(ChunkId { index: item, ..ChunkId::default() });
+    fn places(&self, item: u64) -> Vec<BlockInfo> {
+        let block_id = BlockId::of_blocks(ChunkId { index: item, ..ChunkId::default() });
         // Popularity has nothing to do with addresses.
         let start = (item.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24) << 16;
         let shape = Shape { length: BLOCK_BYTES, stored_bytes: BLOCK_BYTES };
-        let place = |block| Place {
+        let place = |block| BlockInfo {
             address: Some(start + u64::from(block * BLOCK_BYTES)),
             shape,
-            name: name(block),
+            block_id: block_id(block),
             checksum: self.checksum,
         };
         (0..ITEM_BLOCKS).map(place).collect()
@@ -43,7 +43,7 @@ impl Corpus {
     /// Whether it was all cached.
     fn read(&self, item: u64) -> bool {
         let places = self.places(item);
-        self.drive.note_read(&places);
+        self.drive.count_read(&places);
         match self.drive.look_up(&places, places.len()) {
             Lookup::Hit(blocks) if blocks.len() == places.len() => return true,
             Lookup::Hit(blocks) => self.load(&places[blocks.len()..]),
@@ -52,7 +52,7 @@ impl Corpus {
         false
     }
 
-    fn load(&self, places: &[Place]) {
+    fn load(&self, places: &[BlockInfo]) {
         if let Lookup::Miss { fill, .. } = self.drive.look_up(places, places.len()) {
             fill.complete(&ZEROS);
         }

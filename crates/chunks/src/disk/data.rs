@@ -1,7 +1,7 @@
 //! The files that hold chunks' bytes, behind one space of addresses.
 //!
-//! Reads and writes go around the page cache, where the host's file system allows it. The exception is a write that is
-//! small enough for the log to carry: it is buffered, so that its writer does not wait for the device twice.
+//! Reads and writes use direct I/O, where the file system allows it. The exception is a write that is small enough to
+//! be copied into the log as inline data: it is buffered, so that its writer does not wait for the device twice.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -41,11 +41,12 @@ struct DataFile {
     direct: DiskFile,
 }
 
+/// One drive's data files, with the queue, the cache and the buffers through which they are accessed.
 pub struct Data {
     files: RwLock<BTreeMap<u64, Arc<DataFile>>>,
     /// The bytes written to each file since it was last synced.
     unsynced: Mutex<BTreeMap<u64, u64>>,
-    /// Held until the outcome is known: the kernel reports a failed write-back to only one of those who sync.
+    /// Held until the outcome is known: the kernel reports a failed write-back to only one caller of `fdatasync`.
     sync_has_failed: Mutex<bool>,
     moved_bytes: AtomicU64,
     pub queue: Queue,
@@ -69,13 +70,13 @@ impl Data {
         };
         for name in directory.names()? {
             if let Some(number) = data_file_number(&name) {
-                data.adopt(number, directory.open(&name)?)?;
+                data.add_file(number, directory.open(&name)?)?;
             }
         }
         Ok(data)
     }
 
-    fn adopt(&self, number: u64, cached: DiskFile) -> io::Result<()> {
+    fn add_file(&self, number: u64, cached: DiskFile) -> io::Result<()> {
         // For file systems without direct I/O. What follows a chunk is another chunk, so read-ahead is all waste.
         let _ = fadvise(cached.handle(), 0, None, Advice::Random);
         let file = DataFile { direct: cached.uncached()?, cached };
@@ -87,11 +88,11 @@ impl Data {
         self.files.read().iter().map(|(&number, file)| Ok((number, file.cached.length()?))).collect()
     }
 
-    /// Returns false if the host has no room. One caller at a time.
+    /// Allocates `run` in the file system, and returns false if that is full. Calls must not overlap.
     pub fn allocate(&self, directory: &Directory, run: &Run) -> Result<bool> {
         let number = run.start / FILE_STRIDE;
         if !self.files.read().contains_key(&number) {
-            self.adopt(number, directory.create(&format!("{DATA_PREFIX}{number}"))?)?;
+            self.add_file(number, directory.create(&format!("{DATA_PREFIX}{number}"))?)?;
         }
         let (file, offset) = self.locate(run.start);
         Ok(unless_full(file.cached.allocate(offset..offset + length(run)))?)
@@ -117,7 +118,7 @@ impl Data {
         Ok(())
     }
 
-    /// Durably writes again what the log carried.
+    /// For recovery: writes the log's inline data to the data files again, and syncs them.
     pub fn restore(&self, pieces: &[Piece]) -> Result<()> {
         for Piece { address, bytes } in pieces {
             self.check_file_of(*address)?;
@@ -141,7 +142,8 @@ impl Data {
         Ok(())
     }
 
-    /// A write counts once it is synced: until then it may only have reached a cache.
+    /// The bytes read from or written to the device. A write counts once it is synced: until then it may only have
+    /// reached a cache.
     pub fn moved_bytes(&self) -> u64 {
         self.moved_bytes.load(Relaxed)
     }
@@ -157,7 +159,8 @@ impl Data {
         Payload::verify(range.start, buffer.freeze(), &record.checksums_in(range)).map_err(|_| Error::Corrupt)
     }
 
-    /// Reads whole blocks of a chunk into the start of `buffer`, which must be page-aligned and have room for whole units.
+    /// Reads whole blocks of a chunk into the start of `buffer`, which must be page-aligned and have room for whole
+    /// units.
     pub fn read_unverified(&self, record: &Record, range: Range<u32>, buffer: &mut [u8]) -> io::Result<()> {
         let _transfer = self.throttle.admit(stored_bytes(record, range.clone()));
         let mut filled = 0;
@@ -173,7 +176,7 @@ impl Data {
         Ok(())
     }
 
-    /// Lets a record from the index through only if its bytes are in files that exist.
+    /// Returns a record from the index, or [`Error::Damaged`] if it refers to a data file that does not exist.
     pub fn validate(&self, record: Arc<Record>) -> Result<Arc<Record>> {
         record.extents.iter().try_for_each(|extent| self.check_file_of(extent.address)).map(|()| record)
     }
@@ -187,7 +190,7 @@ impl Data {
 
     fn locate(&self, address: u64) -> (Arc<DataFile>, u64) {
         let file = self.files.read().get(&(address / FILE_STRIDE)).cloned();
-        (file.expect("used and spare addresses lie in open files"), address % FILE_STRIDE)
+        (file.expect("used and preallocated addresses lie in open files"), address % FILE_STRIDE)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A drive's directory: its lock, its identity, and formatting.
 //!
-//! The identity is written under a temporary name before anything else, and renamed after everything
-//! else. While that name exists the other files mean nothing, so a format can crash at any point.
+//! The identity is written under a temporary name before anything else, and renamed after everything else. While the
+//! temporary name exists, the directory counts as unformatted, so a format can crash at any point.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -31,16 +31,20 @@ const LINEAGE_FILE: &str = "lineage";
 pub const CHAINS_FILE: &str = "chains";
 pub const LABEL_FILE: &str = "label";
 pub const SCRUB_FILE: &str = "scrub";
-const NOTE_FILES: [&str; 3] = [CHAINS_FILE, LABEL_FILE, SCRUB_FILE];
+/// Small checksummed files beside the log and the index, each of which is replaced whole.
+const SIDECAR_FILES: [&str; 3] = [CHAINS_FILE, LABEL_FILE, SCRUB_FILE];
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
 
 /// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
+    /// The operator's name for the server.
     pub server: String,
+    /// The drive's number in that server.
     pub number: u16,
 }
 
+/// A drive's directory, locked against other processes for as long as this value exists.
 pub struct Directory {
     disk: Arc<dyn Disk>,
     path: PathBuf,
@@ -80,7 +84,7 @@ impl Directory {
         self.read_errors.load(Relaxed)
     }
 
-    /// The target that lives here, or `None` if the directory is ours to format.
+    /// The target that lives here, or `None` if the directory is empty or only partly formatted.
     pub fn identify(&self, cluster: ClusterId) -> Result<Option<TargetId>> {
         let names = self.names()?;
         let has = |wanted| names.iter().any(|name| name == wanted);
@@ -88,14 +92,14 @@ impl Directory {
             return Ok(None);
         }
         self.check_format()?;
-        let stranger = names.iter().find(|name| !is_ours(name));
-        if !(has(IDENTITY_FILE) && (has(INDEX_FILE) || stranger.is_none())) {
-            if stranger.is_none() && has(INDEX_FILE) && has(LOG_FILE) {
+        let foreign = names.iter().find(|name| !is_ours(name));
+        if !(has(IDENTITY_FILE) && (has(INDEX_FILE) || foreign.is_none())) {
+            if foreign.is_none() && has(INDEX_FILE) && has(LOG_FILE) {
                 return Err(Error::Damaged(format!("{} has lost its identity", self.path.display())));
             }
-            let name = stranger.unwrap_or(&names[0]);
+            let name = foreign.unwrap_or(&names[0]);
             return Err(
-                self.refuse(format!("holds {name:?} but is no Catena drive; name an empty directory"))
+                self.refuse(format!("holds {name:?} but is not a Catena drive; name an empty directory"))
             );
         }
         let path = self.path.join(IDENTITY_FILE);
@@ -111,8 +115,8 @@ impl Directory {
         Ok(Some(TargetId(target)))
     }
 
-    /// Comes before all else, since a later release's files may look damaged, and a damaged drive is emptied.
-    /// Every format must keep the first and the last line of the identity.
+    /// Must run before any other check: a later release's files may look damaged, and a damaged drive is reformatted.
+    /// Every format must keep the first and the last line of the identity file.
     fn check_format(&self) -> Result<()> {
         let text = fs::read_to_string(self.path.join(IDENTITY_FILE)).unwrap_or_default();
         let body = text.rfind("checksum ").map(|end| &text[..end]).filter(|body| with_checksum(body) == text);
@@ -142,21 +146,23 @@ impl Directory {
         Ok(target)
     }
 
-    /// Made of what no copy can keep. A tool that overwrites files changes the identity's time, and one that skips
-    /// those that look the same replaces the log.
+    /// A value that changes if the directory is replaced with a copy: it combines the identity file's ctime with the
+    /// log's inode number. A tool that overwrites every file changes the ctime. One that skips unchanged files, such as
+    /// rsync, replaces the log.
     pub fn continuity_token(&self) -> io::Result<u64> {
         let metadata = |name| fs::metadata(self.path.join(name)).map_err(at(&self.path));
         let (identity, log) = (metadata(IDENTITY_FILE)?, metadata(LOG_FILE)?);
         Ok((identity.ctime() << 30 ^ identity.ctime_nsec()) as u64 ^ log.ino())
     }
 
-    /// It is only ever evidence against a manager, so one that is damaged counts as none.
+    /// The chain table's lineage, as last recorded. It only serves to detect a manager with the wrong store, so a
+    /// damaged file counts as absent.
     pub fn lineage(&self) -> Option<Lineage> {
         let [lineage_id, revision] = parse(&fs::read(self.path.join(LINEAGE_FILE)).ok()?, lineage_text)?;
         Some(Lineage { lineage_id, revision })
     }
 
-    /// In place: the text has a fixed length, within one sector.
+    /// Overwrites the file in place. That is atomic, since the text has a fixed length, within one sector.
     pub fn record_lineage(&self, lineage: Lineage) -> io::Result<()> {
         let file =
             self.open(LINEAGE_FILE).or_else(|_| self.create(LINEAGE_FILE)).map_err(io::Error::other)?;
@@ -164,22 +170,23 @@ impl Directory {
         file.sync()
     }
 
-    /// What was last given to [`Self::record_note`]. No note is vital, so one that is damaged counts as none.
-    pub fn note<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+    /// Reads one of the [`SIDECAR_FILES`]. The drive works without any of them, so a damaged one counts as absent.
+    pub fn read_sidecar<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         let bytes = fs::read(self.path.join(name)).ok()?;
         let (sum, body) = bytes.split_first_chunk()?;
         (u32::from_le_bytes(*sum) == checksum(body)).then(|| postcard::from_bytes(body).ok())?
     }
 
-    /// Atomically and durably replaces one of the [`NOTE_FILES`].
-    pub fn record_note(&self, name: &str, note: &impl Serialize) -> io::Result<()> {
-        let (body, draft) = (postcard::to_stdvec(note).map_err(io::Error::other)?, format!("{name}.new"));
-        // A crash may have left one.
-        let _ = self.apply(&draft, Mutation::Remove);
-        let file = self.create(&draft).map_err(io::Error::other)?;
+    /// Atomically and durably replaces one of the [`SIDECAR_FILES`].
+    pub fn write_sidecar(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let (body, temporary) =
+            (postcard::to_stdvec(value).map_err(io::Error::other)?, format!("{name}.new"));
+        // A crash may have left the temporary file behind.
+        let _ = self.apply(&temporary, Mutation::Remove);
+        let file = self.create(&temporary).map_err(io::Error::other)?;
         file.write(0, &[&checksum(&body).to_le_bytes()[..], &body].concat())?;
         file.sync()?;
-        self.apply(&draft, Mutation::Rename { to: &self.path.join(name) })?;
+        self.apply(&temporary, Mutation::Rename { to: &self.path.join(name) })?;
         self.sync()
     }
 
@@ -208,14 +215,17 @@ impl Directory {
         self.apply("", Mutation::SyncDirectory)
     }
 
-    /// The size of the host file system, and how much of it is left, in bytes.
-    pub fn host_space(&self) -> io::Result<(u64, u64)> {
-        let host = fstatvfs(&self.lock)?;
-        let available = if self.disk.is_full() { 0 } else { host.f_bavail };
-        Ok((host.f_blocks.saturating_mul(host.f_frsize), available.saturating_mul(host.f_frsize)))
+    /// The size of the file system, and how much of it is left, in bytes.
+    pub fn file_system_space(&self) -> io::Result<(u64, u64)> {
+        let statistics = fstatvfs(&self.lock)?;
+        let available = if self.disk.is_full() { 0 } else { statistics.f_bavail };
+        Ok((
+            statistics.f_blocks.saturating_mul(statistics.f_frsize),
+            available.saturating_mul(statistics.f_frsize),
+        ))
     }
 
-    /// What the directory holds, apart from what an empty drive may hold too.
+    /// The names in the directory, except those that an unformatted drive may have too.
     pub fn names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path).map_err(at(&self.path))? {
@@ -241,7 +251,7 @@ pub fn data_file_number(name: &str) -> Option<u64> {
 
 fn is_ours(name: &str) -> bool {
     [IDENTITY_FILE, FORMATTING_FILE, LINEAGE_FILE, INDEX_FILE, LOG_FILE, LOG_MIRROR_FILE].contains(&name)
-        || NOTE_FILES.contains(&name.strip_suffix(".new").unwrap_or(name))
+        || SIDECAR_FILES.contains(&name.strip_suffix(".new").unwrap_or(name))
         || data_file_number(name).is_some()
 }
 

@@ -20,7 +20,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustix::io::Errno;
 
 use super::directory::DATA_PREFIX;
-use crate::disk::{Disk, HostDisk, Mutation};
+use crate::disk::{Disk, Mutation, RealDisk};
 
 /// The file in a drive's directory that names the fault to inject.
 pub const FAULT_FILE: &str = "fault";
@@ -50,7 +50,7 @@ impl Fault {
     }
 }
 
-/// The host's disk, with the fault that the drive's directory names.
+/// The real disk, with the fault that the drive's directory names.
 #[derive(Debug)]
 pub struct FaultyDisk {
     path: PathBuf,
@@ -96,7 +96,7 @@ impl Disk for FaultyDisk {
             }
             _ => {}
         }
-        HostDisk.apply(path, mutation)
+        RealDisk.apply(path, mutation)
     }
 
     fn admit_read(&self, path: &Path, read: Range<u64>) -> io::Result<()> {

@@ -1,10 +1,18 @@
-//! Every change to a drive's directory passes through one function, so that a test can record it, fail
-//! it, or lose it in a crash.
+//! The drive's files, and the space in them.
+//!
+//! - [`directory`] locks, identifies and formats the drive's directory. [`data`] reads and writes chunks' bytes.
+//! - [`space`] allocates addresses, which it keeps as [`runs`].
+//! - [`preallocate`] and [`slack`] keep the log and the index writable when the file system fills up.
+//! - [`sector`] adds a checksum to each sector of the log and the index.
+//! - [`faults`] and [`throttle`] make a drive fail or slow down, for tests.
+//!
+//! This file has the layer beneath them all. Every change to a drive's directory passes through [`Disk::apply`], so
+//! that a test can record it, fail it, or lose it in a simulated crash.
 
 pub(crate) mod data;
 pub(crate) mod directory;
 pub(crate) mod faults;
-pub(crate) mod reserve;
+pub(crate) mod preallocate;
 pub(crate) mod runs;
 pub(crate) mod sector;
 pub(crate) mod slack;
@@ -27,6 +35,7 @@ use rustix::io::{Errno, retry_on_intr};
 /// A device fails reads in units of this size or less, and direct reads are aligned to it.
 pub const PAGE_BYTES: usize = 4096;
 
+/// One system call that changes a drive's directory or makes it durable.
 #[derive(Clone, Debug)]
 pub enum Mutation<'a> {
     Create,
@@ -62,6 +71,7 @@ pub enum Mutation<'a> {
     },
 }
 
+/// Performs a drive's changes to the file system. Tests substitute their own implementations.
 pub trait Disk: Send + Sync + std::fmt::Debug {
     fn apply(&self, path: &Path, mutation: Mutation<'_>) -> io::Result<()>;
 
@@ -76,10 +86,11 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
     }
 }
 
+/// Makes the real system calls, and nothing else.
 #[derive(Debug)]
-pub struct HostDisk;
+pub struct RealDisk;
 
-impl Disk for HostDisk {
+impl Disk for RealDisk {
     fn apply(&self, path: &Path, mutation: Mutation<'_>) -> io::Result<()> {
         match mutation {
             Mutation::Create => File::options().append(true).create(true).mode(0o600).open(path).map(drop),
@@ -121,6 +132,7 @@ pub fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
+/// An open file whose changes go through a [`Disk`], and whose errors name its path.
 #[derive(Clone, Debug)]
 pub struct DiskFile {
     disk: Arc<dyn Disk>,
@@ -180,7 +192,7 @@ impl DiskFile {
         self.counting_errors(offset, bytes.len(), || self.file.read_exact_at(bytes, offset))
     }
 
-    /// Fewer bytes than asked for at the end of the file.
+    /// Returns fewer bytes than asked for at the end of the file.
     pub fn read_some(&self, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
         self.counting_errors(offset, bytes.len(), || self.file.read_at(bytes, offset))
     }

@@ -9,6 +9,7 @@ const CLASSES: usize = 11;
 /// How many runs that may be too short are tried before a longer one is split.
 const NEAR_FITS: usize = 8;
 
+/// Consecutive addresses on the drive.
 pub type Run = Range<u64>;
 
 pub fn whole_units(bytes: u32) -> u64 {
@@ -131,7 +132,7 @@ impl Pool {
     }
 }
 
-/// The whole multiples of `grain` within a run; perhaps none.
+/// The part of a run that starts and ends on multiples of `grain`. It may be empty.
 pub fn interior(run: &Run, grain: u64) -> Run {
     run.start.next_multiple_of(grain)..run.end / grain * grain
 }

@@ -1,14 +1,14 @@
 //! Decides whether the index has room for another change. No I/O.
 //!
-//! Every write adds to the index, whether or not it has bytes, and a checkpoint that finds the file system full
-//! fails the drive. So data stops short of the end, and leaves some *slack*. The index may use the slack only in
-//! steps: new chunks are refused first, then fences and tombstones, and a deletion that frees data never is.
+//! Every write adds to the index, whether or not it has bytes, and a checkpoint that finds the file system full fails
+//! the drive. So chunk data always leaves some of the file system free: the *slack*. The index may use the slack only
+//! in steps: new chunks are refused first, then fences and tombstones, and a deletion that frees data never is.
 
 use catena_types::Patch;
 
 use crate::record::Record;
 
-/// The least is enough for a lab's dozen drives on one small file system.
+/// The bounds of the slack. The minimum is enough for a lab's dozen drives on one small file system.
 const MAX_SLACK_BYTES: u64 = 1 << 30;
 const MIN_SLACK_BYTES: u64 = 160 << 20;
 /// A checkpoint copies one stored page of the index for each change, and may split it.
@@ -42,7 +42,7 @@ impl Priority {
         }
     }
 
-    /// Whether it is taken when `spent` bytes of the `slack` are gone.
+    /// Whether such a change is accepted when `spent` bytes of the `slack` are gone.
     pub fn is_allowed(self, spent: u64, slack: u64) -> bool {
         match self {
             Self::Write => spent <= slack / 4,
@@ -52,26 +52,28 @@ impl Priority {
     }
 }
 
-/// The host file system and the index, as they were last measured.
+/// The file system and the index, as they were last measured.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    pub host_size: u64,
-    pub host_available: u64,
+    pub file_system_bytes: u64,
+    pub available_bytes: u64,
     pub index_bytes: u64,
-    /// The index holds a [reserve](super::reserve) in which it can double.
-    pub has_reserve: bool,
+    /// The index has enough [preallocated space](super::preallocate) to double.
+    pub is_index_preallocated: bool,
 }
 
 impl Usage {
-    /// Whether the host has room for such a change, beside `unfiled` changes that the index has yet to take.
-    pub fn allows(self, priority: Priority, unfiled: u64) -> bool {
-        let growth = (unfiled * GROWTH_PER_CHANGE_BYTES).min(self.index_bytes + NEW_RECORDS_BYTES);
-        let slack = slack_bytes(self.host_size);
-        priority.is_allowed((slack + growth).saturating_sub(self.host_available), slack)
-            || priority == Priority::Bookkeeping && self.has_reserve
+    /// Whether the file system has room for such a change, in addition to `uncheckpointed` changes that are only in the
+    /// log.
+    pub fn allows(self, priority: Priority, uncheckpointed: u64) -> bool {
+        let growth = (uncheckpointed * GROWTH_PER_CHANGE_BYTES).min(self.index_bytes + NEW_RECORDS_BYTES);
+        let slack = slack_bytes(self.file_system_bytes);
+        priority.is_allowed((slack + growth).saturating_sub(self.available_bytes), slack)
+            || priority == Priority::Bookkeeping && self.is_index_preallocated
     }
 
-    /// Even the slack is going, which the drive's own data never takes.
+    /// Whether more than a quarter of the slack is gone. Chunk data never takes the slack, so another program probably
+    /// has.
     pub fn is_file_system_full(self) -> bool {
         !self.allows(Priority::Write, 0)
     }

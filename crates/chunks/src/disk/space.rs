@@ -1,44 +1,47 @@
-//! Which addresses are free, and when to take space from the host file system or give it back. No I/O.
+//! Which addresses are free, and when to take space from the file system or give it back. No I/O.
 //!
-//! An address is *used*, *spare* (free, and allocated in the host), a *hole* (free, and not allocated),
-//! or with a caller who is changing that. A reservation is a promise of spare bytes, not of addresses,
-//! so a write that needs less than it feared leaves no gap behind.
+//! An address is *used*, *preallocated* (free, and allocated in the file system), a *hole* (free, and not allocated),
+//! or with a caller that is allocating or punching it. A reservation is for a number of preallocated bytes, not for
+//! particular addresses, so a write that needs less than it reserved leaves no gap behind.
 //!
-//! Invariant: `promised <= spare.bytes()`, so a promised write cannot run out of space.
+//! Invariant: `reserved <= preallocated.bytes()`, so a write that has a reservation cannot run out of space.
 
 use super::data::{FILE_BYTES, FILE_COUNT, FILE_STRIDE};
 use super::runs::{Pool, Run, interior, length};
 use super::slack::{Priority, Usage, slack_bytes};
 
-/// Space is taken from the host and given back in multiples of this.
+/// Space is taken from the file system and given back in multiples of this.
 pub const GRAIN_BYTES: u64 = 1 << 20;
-/// Longer writes are not scattered over shorter runs than this while the host has room.
+/// Longer writes are not scattered over shorter runs than this while the file system has room.
 const LONG_RUN_BYTES: u64 = 256 << 10;
 const MAX_HEADROOM_BYTES: u64 = 128 << 20;
 /// Like the log, an index of up to this size is a fixed overhead, and does not count against the capacity.
 const UNCOUNTED_INDEX_BYTES: u64 = 4 << 20;
 
+/// Why a reservation was refused.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shortage {
     /// The drive has reached its capacity.
     Capacity,
-    /// More must be allocated in the host.
-    Spare,
+    /// More must be allocated in the file system.
+    Preallocation,
 }
 
+/// One drive's allocator of addresses. It starts from the used runs that the index lists.
 #[derive(Default)]
 pub struct Space {
     capacity: u64,
     used: u64,
-    promised: u64,
+    reserved: u64,
     usage: Usage,
-    spare: Pool,
+    preallocated: Pool,
     holes: Pool,
-    /// Free when the drive was opened. The host may or may not still hold it.
-    unswept: Vec<Run>,
-    /// Bytes promised in this period.
+    /// Free when the drive was opened. The file system may still have it allocated, so it is punched before it counts
+    /// as a hole.
+    unpunched: Vec<Run>,
+    /// Bytes reserved since [`Self::end_interval`] was last called.
     demand: u64,
-    /// The least that was spare and unpromised in this period.
+    /// The minimum of preallocated, unreserved bytes over the same interval.
     untouched: u64,
     /// While loading: where the last used run ended.
     loaded_to: u64,
@@ -64,23 +67,26 @@ impl Space {
     fn load_free(&mut self, free: Run, file_end: u64) {
         let inside = interior(&free, GRAIN_BYTES);
         if inside.is_empty() {
-            return self.spare.insert(free);
+            return self.preallocated.insert(free);
         }
         // A grain that is partly used was allocated whole.
-        self.spare.insert(free.start..inside.start);
-        self.spare.insert(inside.end..free.end);
+        self.preallocated.insert(free.start..inside.start);
+        self.preallocated.insert(inside.end..free.end);
         let split = file_end.clamp(inside.start, inside.end);
-        self.unswept.extend(Some(inside.start..split).filter(|run| !run.is_empty()));
+        self.unpunched.extend(Some(inside.start..split).filter(|run| !run.is_empty()));
         self.holes.insert(split..inside.end);
     }
 
-    /// The capacity, and what is left of it if the host can give `host_bytes` more.
-    pub fn report(&self, host_bytes: u64) -> (u64, u64) {
+    /// The capacity, and what is left of it if the file system can give `allocatable_bytes` more.
+    pub fn report(&self, allocatable_bytes: u64) -> (u64, u64) {
         if !self.index_has_room(Priority::Write, 0) {
             return (self.capacity, 0);
         }
         let allowed = self.capacity.saturating_sub(self.taken());
-        (self.capacity, allowed.min(host_bytes.saturating_add(self.spare.bytes() - self.promised)))
+        (
+            self.capacity,
+            allowed.min(allocatable_bytes.saturating_add(self.preallocated.bytes() - self.reserved)),
+        )
     }
 
     pub fn usage(&self) -> Usage {
@@ -91,43 +97,44 @@ impl Space {
         self.usage = usage;
     }
 
-    /// Whether both the host and the capacity allow such a change, after `unfiled` earlier ones.
-    pub fn index_has_room(&self, priority: Priority, unfiled: u64) -> bool {
+    /// Whether both the file system and the capacity allow such a change, after `uncheckpointed` earlier ones.
+    pub fn index_has_room(&self, priority: Priority, uncheckpointed: u64) -> bool {
         let excess = self.taken().saturating_sub(self.capacity);
-        self.usage.allows(priority, unfiled) && priority.is_allowed(excess, slack_bytes(self.capacity))
+        self.usage.allows(priority, uncheckpointed) && priority.is_allowed(excess, slack_bytes(self.capacity))
     }
 
     /// What counts against the capacity.
     fn taken(&self) -> u64 {
-        self.used + self.promised + self.usage.index_bytes.saturating_sub(UNCOUNTED_INDEX_BYTES)
+        self.used + self.reserved + self.usage.index_bytes.saturating_sub(UNCOUNTED_INDEX_BYTES)
     }
 
-    pub fn promise(&mut self, bytes: u64, may_scatter: bool) -> Result<(), Shortage> {
+    /// Reserves preallocated bytes. Unless `may_scatter`, a long write counts only the bytes in long runs.
+    pub fn reserve_space(&mut self, bytes: u64, may_scatter: bool) -> Result<(), Shortage> {
         if self.taken() + bytes > self.capacity {
             return Err(Shortage::Capacity);
         }
         let long = bytes >= LONG_RUN_BYTES;
-        let usable = if long && !may_scatter { self.long_spare() } else { self.spare.bytes() };
-        if usable < self.promised + bytes {
-            return Err(Shortage::Spare);
+        let usable = if long && !may_scatter { self.long_preallocated() } else { self.preallocated.bytes() };
+        if usable < self.reserved + bytes {
+            return Err(Shortage::Preallocation);
         }
-        self.promised += bytes;
+        self.reserved += bytes;
         self.demand += bytes;
-        self.untouched = self.untouched.min(self.spare.bytes() - self.promised);
+        self.untouched = self.untouched.min(self.preallocated.bytes() - self.reserved);
         Ok(())
     }
 
-    pub fn withdraw(&mut self, promised_bytes: u64) {
-        self.promised -= promised_bytes;
+    pub fn release(&mut self, reserved_bytes: u64) {
+        self.reserved -= reserved_bytes;
     }
 
-    /// Turns promised bytes into addresses.
+    /// Turns reserved bytes into addresses.
     pub fn take(&mut self, mut bytes: u64) -> Vec<Run> {
-        self.promised -= bytes;
+        self.reserved -= bytes;
         self.used += bytes;
         let mut runs = Vec::new();
         while bytes > 0 {
-            let run = self.spare.take_fit(bytes).expect("promised bytes are spare");
+            let run = self.preallocated.take_fit(bytes).expect("reserved bytes are preallocated");
             bytes -= length(&run);
             runs.push(run);
         }
@@ -136,54 +143,56 @@ impl Space {
 
     pub fn free(&mut self, run: Run) {
         self.used -= length(&run);
-        self.spare.insert(run);
+        self.preallocated.insert(run);
     }
 
     /// How much to allocate now so that the coming writes need not wait for it.
     pub fn wanted_ahead(&self) -> u64 {
-        let wanted = (self.promised + self.headroom()).min(self.capacity.saturating_sub(self.used));
-        let short = wanted.saturating_sub(self.long_spare());
+        let wanted = (self.reserved + self.headroom()).min(self.capacity.saturating_sub(self.used));
+        let short = wanted.saturating_sub(self.long_preallocated());
         if short > self.headroom() / 2 && self.demand > 0 { short } else { 0 }
     }
 
-    /// A hole for the caller to allocate, and then to hand to `add_spare` or back to `add_hole`.
+    /// A hole for the caller to allocate, and then to hand to `add_preallocated` or back to `add_hole`.
     pub fn take_hole(&mut self, bytes: u64) -> Option<Run> {
         self.holes.take_lowest(bytes.next_multiple_of(GRAIN_BYTES))
     }
 
-    pub fn add_spare(&mut self, run: Run) {
-        self.spare.insert(run);
+    pub fn add_preallocated(&mut self, run: Run) {
+        self.preallocated.insert(run);
     }
 
     pub fn add_hole(&mut self, run: Run) {
         self.holes.insert(run);
     }
 
-    /// Starts a new period, and returns how many spare bytes the last one had no use for.
-    pub fn end_period(&mut self) -> u64 {
+    /// Starts a new interval, and returns how many preallocated bytes were not needed during the last one.
+    pub fn end_interval(&mut self) -> u64 {
         let surplus = self.untouched.saturating_sub(self.headroom());
-        self.untouched = self.spare.bytes() - self.promised;
+        self.untouched = self.preallocated.bytes() - self.reserved;
         self.demand = 0;
         surplus
     }
 
     /// Up to `bytes` for the caller to punch, and then to hand to `add_hole`.
     pub fn take_surplus(&mut self, bytes: u64) -> Option<Run> {
-        let run = self.spare.take_aligned(bytes.min(self.spare.bytes() - self.promised), GRAIN_BYTES)?;
+        let run = self
+            .preallocated
+            .take_aligned(bytes.min(self.preallocated.bytes() - self.reserved), GRAIN_BYTES)?;
         self.untouched = self.untouched.saturating_sub(length(&run));
         Some(run)
     }
 
-    /// As `take_surplus`.
-    pub fn take_unswept(&mut self) -> Option<Run> {
-        self.unswept.pop()
+    /// A run that was free when the drive was opened, for the caller to punch and then to hand to `add_hole`.
+    pub fn take_unpunched(&mut self) -> Option<Run> {
+        self.unpunched.pop()
     }
 
     fn headroom(&self) -> u64 {
         self.demand.min(MAX_HEADROOM_BYTES)
     }
 
-    fn long_spare(&self) -> u64 {
-        self.spare.bytes_in_runs_of(LONG_RUN_BYTES)
+    fn long_preallocated(&self) -> u64 {
+        self.preallocated.bytes_in_runs_of(LONG_RUN_BYTES)
     }
 }

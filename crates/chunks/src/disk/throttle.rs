@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 pub const THROTTLE_FILE: &str = "throttle";
 const REREAD_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Delays a drive's transfers to the rate in its [`THROTTLE_FILE`], in the order of their arrival.
 pub struct Throttle {
     path: Option<PathBuf>,
     depth: AtomicUsize,

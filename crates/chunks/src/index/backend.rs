@@ -1,7 +1,7 @@
 //! Puts a checksum under every byte that the B-tree reads.
 //!
-//! redb checks its pages only when it repairs itself. On an ordinary read, a flipped bit gives a wrong
-//! answer or a panic. Here each of its pages is spread over nine sealed sectors, so it gets an I/O error.
+//! redb checks its pages only when it repairs itself. On an ordinary read, a flipped bit gives a wrong answer or a
+//! panic. Here each of its pages is spread over nine checksummed sectors, so corruption reaches redb as an I/O error.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use redb::{BackendError, StorageBackend};
 
-use crate::disk::reserve::index_reserve_bytes;
+use crate::disk::preallocate::index_preallocation_bytes;
 use crate::disk::sector::{self, SECTOR_BYTES};
 use crate::disk::{DiskFile, unless_full};
 
@@ -19,8 +19,9 @@ const STORED_PAGE_BYTES: u64 = PAGE_SECTORS * SECTOR_BYTES as u64;
 /// What one sector holds of a page. The tree's header, which it overwrites in place, fits in one.
 const SHARE_BYTES: u64 = PAGE_BYTES.div_ceil(PAGE_SECTORS);
 
+/// The index's file, as redb's storage backend.
 #[derive(Debug)]
-pub struct SealedFile {
+pub struct ChecksummedFile {
     file: DiskFile,
     /// redb ignores a write that fails while it trims its cache. Remembering it fails the commit.
     failure: Arc<OnceLock<String>>,
@@ -28,7 +29,7 @@ pub struct SealedFile {
     length: Arc<AtomicU64>,
 }
 
-impl SealedFile {
+impl ChecksummedFile {
     pub fn new(file: DiskFile, failure: Arc<OnceLock<String>>, length: Arc<AtomicU64>) -> Self {
         Self { file, failure, length }
     }
@@ -41,10 +42,11 @@ impl SealedFile {
     }
 }
 
-/// Truncating a file gives up its [reserve](crate::disk::reserve), which another program could take. So a file that has one
-/// stays too long until it holds twice what it needs. The tree accepts that, as after a crash before a truncation.
+/// Truncating a file gives up its [preallocated space](crate::disk::preallocate), which another program could take. So
+/// a preallocated file is not truncated until it holds twice what it needs. The tree accepts that, as after a crash
+/// before a truncation.
 fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
-    let (before, stored, reserve) = (file.length()?, file.stored_bytes()?, index_reserve_bytes(length));
+    let (before, stored, reserve) = (file.length()?, file.stored_bytes()?, index_preallocation_bytes(length));
     if length > before || stored < reserve {
         return file.set_length(length);
     }
@@ -61,7 +63,7 @@ fn sector_of(offset: u64) -> u64 {
     offset / PAGE_BYTES * PAGE_SECTORS + offset % PAGE_BYTES / SHARE_BYTES
 }
 
-impl StorageBackend for SealedFile {
+impl StorageBackend for ChecksummedFile {
     fn len(&self) -> Result<u64, BackendError> {
         Ok(self.length.load(Relaxed) / STORED_PAGE_BYTES * PAGE_BYTES)
     }
@@ -76,7 +78,7 @@ impl StorageBackend for SealedFile {
             let length = (SHARE_BYTES - skip).min(PAGE_BYTES - offset % PAGE_BYTES).min(out.len() as u64);
             let piece;
             (piece, out) = out.split_at_mut(length as usize);
-            piece.copy_from_slice(&sector::unseal("index", number, sector)?[skip as usize..][..piece.len()]);
+            piece.copy_from_slice(&sector::decode("index", number, sector)?[skip as usize..][..piece.len()]);
             offset += length;
         }
         Ok(())
@@ -104,7 +106,7 @@ impl StorageBackend for SealedFile {
         let shares = bytes.chunks(PAGE_BYTES as usize).flat_map(|page| page.chunks(SHARE_BYTES as usize));
         let mut sectors =
             Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES as usize) * STORED_PAGE_BYTES as usize);
-        (first..).zip(shares).for_each(|(number, share)| sector::seal(number, share, &mut sectors));
+        (first..).zip(shares).for_each(|(number, share)| sector::encode(number, share, &mut sectors));
         self.mutate(|file| file.write(first * SECTOR_BYTES as u64, &sectors))
     }
 }

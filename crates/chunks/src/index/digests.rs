@@ -1,8 +1,8 @@
 //! Keeps a [`RangeDigest`] for each range of committed chunks, in the same transactions as the chunks' records.
 //!
 //! Invariant: each committed boundary that the build has reached has a row, which holds the sum since the chain's
-//! previous row. An index that an earlier release wrote has no rows, or outdated ones. It is summed afresh, a step at a
-//! time, and meanwhile its replicas are compared by listing, which is only slower.
+//! previous row. An index that an earlier release wrote has no rows, or outdated ones. The *build* then recomputes them
+//! in the background, a step at a time. Meanwhile its replicas are compared by listing, which is only slower.
 
 use std::ops::Bound;
 
@@ -30,24 +30,26 @@ enum Built {
 #[derive(Serialize, Deserialize)]
 struct Progress {
     /// The rows are current only if the index has taken no more of the log since.
-    filed: Position,
+    checkpointed: Position,
     built: Built,
 }
 
-fn built(table: &impl ReadableTable<(), &'static [u8]>, filed: Position) -> Result<Built> {
+fn built(table: &impl ReadableTable<(), &'static [u8]>, checkpointed: Position) -> Result<Built> {
     let progress: Option<Progress> = table.get(())?.map(|row| decode(row.value())).transpose()?;
-    Ok(progress.filter(|progress| progress.filed == filed).map_or(Built::Nothing, |progress| progress.built))
+    Ok(progress
+        .filter(|progress| progress.checkpointed == checkpointed)
+        .map_or(Built::Nothing, |progress| progress.built))
 }
 
-fn built_as_of(transaction: &ReadTransaction, filed: Position) -> Result<Built> {
+fn built_as_of(transaction: &ReadTransaction, checkpointed: Position) -> Result<Built> {
     match transaction.open_table(PROGRESS) {
         Err(TableError::TableDoesNotExist(_)) => Ok(Built::Nothing),
-        table => built(&table?, filed),
+        table => built(&table?, checkpointed),
     }
 }
 
-pub fn is_complete(transaction: &ReadTransaction, filed: Position) -> Result<bool> {
-    Ok(built_as_of(transaction, filed)? == Built::Everything)
+pub fn is_complete(transaction: &ReadTransaction, checkpointed: Position) -> Result<bool> {
+    Ok(built_as_of(transaction, checkpointed)? == Built::Everything)
 }
 
 /// The digests, open for change.
@@ -58,24 +60,24 @@ pub struct Digests<'a> {
 }
 
 impl<'a> Digests<'a> {
-    /// `filed` is how much of the log the index had before this transaction.
-    pub fn open(transaction: &'a WriteTransaction, filed: Position) -> Result<Self> {
-        let built = built(&transaction.open_table(PROGRESS)?, filed)?;
+    /// `checkpointed` is how much of the log the index had before this transaction.
+    pub fn open(transaction: &'a WriteTransaction, checkpointed: Position) -> Result<Self> {
+        let built = built(&transaction.open_table(PROGRESS)?, checkpointed)?;
         if built == Built::Nothing {
             transaction.delete_table(SUMS)?;
         }
         Ok(Self { transaction, sums: transaction.open_table(SUMS)?, built })
     }
 
-    pub fn close(self, filed: Position) -> Result<()> {
+    pub fn close(self, checkpointed: Position) -> Result<()> {
         self.transaction
             .open_table(PROGRESS)?
-            .insert((), &encode(&Progress { filed, built: self.built })[..])?;
+            .insert((), &encode(&Progress { checkpointed, built: self.built })[..])?;
         Ok(())
     }
 
     /// Call it right after each change to `committed`.
-    pub fn note(
+    pub fn update(
         &mut self,
         committed: &Records<'_>,
         key: Key,
@@ -142,15 +144,15 @@ fn previous_row(sums: &impl ReadableTable<StoredKey, u128>, key: Key) -> Result<
     Ok(row.map(|(key, _)| key_of(key.value()).1))
 }
 
-/// The first `limit` ranges that end above `after`, as they will be once the index has the `unfiled` versions.
+/// The first `limit` ranges that end above `after`, with the `uncheckpointed` versions applied.
 pub fn read(
     transaction: &ReadTransaction,
-    filed: Position,
+    checkpointed: Position,
     (chain, after): (ChainId, Option<ChunkId>),
     limit: usize,
-    unfiled: &[(ChunkId, Option<Version>)],
+    uncheckpointed: &[(ChunkId, Option<Version>)],
 ) -> Result<Vec<RangeDigest>> {
-    if built_as_of(transaction, filed)? == Built::Nothing {
+    if built_as_of(transaction, checkpointed)? == Built::Nothing {
         return Ok(Vec::new());
     }
     let (sums, committed) = (transaction.open_table(SUMS)?, transaction.open_table(COMMITTED)?);
@@ -160,7 +162,7 @@ pub fn read(
         let after = ranges.last().map_or_else(|| previous_row(&sums, key), |range| Ok(Some(range.last)))?;
         ranges.push(RangeDigest { after, last: key.1, sum });
     }
-    for &(chunk, version) in unfiled {
+    for &(chunk, version) in uncheckpointed {
         let position = ranges.partition_point(|range| range.last < chunk);
         if let Some(range) = ranges.get_mut(position).filter(|range| range.contains(chunk)) {
             let old = get::<ChunkState>(&committed, (chain, chunk))?.map(|state| state.version);

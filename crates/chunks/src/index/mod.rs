@@ -1,4 +1,6 @@
-//! The B-tree that holds everything up to the last checkpoint.
+//! The index: a B-tree (redb) with every chunk's record, the used space and each chain's totals, as of the last
+//! checkpoint. [`backend`] puts checksums under the tree's pages, and [`digests`] summarises ranges of records for
+//! resyncs.
 //!
 //! Each checkpoint is one transaction that also saves the tree's own allocator, so that opening after a
 //! crash neither walks the tree nor has a choice of commits to fall back on.
@@ -33,14 +35,16 @@ const STAGED: TableDefinition<StoredKey, &[u8]> = TableDefinition::new("staged")
 const USED: TableDefinition<u64, u64> = TableDefinition::new("used");
 const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 
+/// The index's one row about the whole drive. Every checkpoint rewrites it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Summary {
     /// The log's changes before this are in the index.
-    pub filed: Position,
+    pub checkpointed: Position,
     pub log_pages: u64,
     pub inventory: Inventory,
 }
 
+/// The open B-tree. Any thread may read it, but the caller must run only one change at a time.
 pub struct Index {
     tree: Database,
     file: DiskFile,
@@ -68,12 +72,12 @@ impl Index {
 
     fn attach(file: DiskFile, cache_bytes: usize) -> Result<Self> {
         let (write_failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
-        let sealed = backend::SealedFile::new(file.clone(), Arc::clone(&write_failure), length.clone());
-        let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(sealed)?;
+        let storage = backend::ChecksummedFile::new(file.clone(), Arc::clone(&write_failure), length.clone());
+        let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(storage)?;
         Ok(Self { tree, file, length, write_failure })
     }
 
-    /// What the index takes in the host file system. The file is sparse, so its length says little.
+    /// What the index takes in the file system. The file is sparse, so its length says little.
     pub fn stored_bytes(&self) -> std::io::Result<u64> {
         self.file.stored_bytes()
     }
@@ -95,24 +99,31 @@ impl Index {
         summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
     }
 
-    /// The first `limit` ranges that end above `after`. `unfiled` are the chain's versions that override the index's.
+    /// The first `limit` ranges that end above `after`. `uncheckpointed` are the chain's versions that override the
+    /// index's.
     pub fn digests(
         &self,
         chain: ChainId,
         after: Option<ChunkId>,
         limit: usize,
-        unfiled: &[(ChunkId, Option<Version>)],
+        uncheckpointed: &[(ChunkId, Option<Version>)],
     ) -> Result<Vec<RangeDigest>> {
         let transaction = self.tree.begin_read()?;
-        digests::read(&transaction, filed_position(&transaction)?, (chain, after), limit, unfiled)
+        digests::read(
+            &transaction,
+            checkpointed_position(&transaction)?,
+            (chain, after),
+            limit,
+            uncheckpointed,
+        )
     }
 
     pub fn has_all_digests(&self) -> Result<bool> {
         let transaction = self.tree.begin_read()?;
-        digests::is_complete(&transaction, filed_position(&transaction)?)
+        digests::is_complete(&transaction, checkpointed_position(&transaction)?)
     }
 
-    /// Must not run beside a checkpoint.
+    /// Computes one step of the missing digests. It must not run during a checkpoint.
     pub fn build_some_digests(&self) -> Result<()> {
         self.transact(self.summary()?, |_, _, digests| digests.build_some())
     }
@@ -165,9 +176,9 @@ impl Index {
     }
 
     /// Durably applies the log's changes from the last checkpoint up to `end`.
-    pub fn file(&self, changes: &[(Key, Change)], end: Position) -> Result<()> {
+    pub fn checkpoint(&self, changes: &[(Key, Change)], end: Position) -> Result<()> {
         self.transact(self.summary()?, |transaction, summary, digests| {
-            summary.filed = end;
+            summary.checkpointed = end;
             apply(transaction, &mut summary.inventory, digests, changes)
         })
     }
@@ -179,16 +190,16 @@ impl Index {
     ) -> Result<()> {
         let mut transaction = self.tree.begin_write()?;
         transaction.set_quick_repair(true);
-        let mut digests = Digests::open(&transaction, summary.filed)?;
+        let mut digests = Digests::open(&transaction, summary.checkpointed)?;
         change(&transaction, &mut summary, &mut digests)?;
-        digests.close(summary.filed)?;
+        digests.close(summary.checkpointed)?;
         transaction.open_table(SUMMARY)?.insert((), &encode(&summary)[..])?;
         Ok(transaction.commit()?)
     }
 }
 
 /// Decodes only the start of the summary.
-fn filed_position(transaction: &ReadTransaction) -> Result<Position> {
+fn checkpointed_position(transaction: &ReadTransaction) -> Result<Position> {
     let summary = transaction.open_table(SUMMARY)?.get(())?.map(|row| decode(row.value()));
     summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
 }
@@ -224,7 +235,7 @@ fn apply(
         put(&mut committed, key, &before.committed, &after.committed)?;
         let versions =
             [before, after].map(|entry| entry.committed.as_ref().map(|record| record.state.version));
-        digests.note(&committed, key, versions)?;
+        digests.update(&committed, key, versions)?;
         put(&mut staged, key, &before.staged, &after.staged)?;
         before.runs_beyond(after).into_iter().try_for_each(|run| mark_free(&mut used, run))?;
     }

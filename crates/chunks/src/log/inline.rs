@@ -1,9 +1,9 @@
-//! Small writes ride in the log, so that their batch needs one sync and not two.
+//! Inline data: small writes are copied into the log, so that their batch needs one sync and not two.
 //!
-//! Every write goes to the data files at once. A batch then vouches for all the writes that have ended since
-//! the batch before it: it either carries copies of them, or follows a sync of the data files. Recovery writes
-//! again what was carried after the last such sync. It must not go further back, as that space may have been
-//! reused. A checkpoint syncs the data files before it lets go of any batch.
+//! Every write goes to the data files at once. The next batch of the log makes durable all the writes that have ended
+//! since the previous batch: it either contains copies of them, or follows a sync of the data files. Recovery rewrites
+//! the inline data that was logged after the last such sync. It must not go further back, since that space may have
+//! been reused. A checkpoint syncs the data files before it frees any batch.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,17 +12,19 @@ use crate::disk::runs::{Run, length};
 /// Past this, writing the bytes twice and checkpointing more often cost more than a sync.
 pub const MAX_BYTES: usize = 32 << 10;
 
+/// A copy of bytes that were written at an address of the data files.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub address: u64,
     pub bytes: bytes::Bytes,
 }
 
-/// What a batch says of the data files.
+/// How a batch makes the preceding writes to the data files durable.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum BatchData {
-    /// They were synced just before it.
+    /// The data files were synced just before the batch.
     Synced,
+    /// The batch contains copies of the writes.
     Inline(Vec<Piece>),
 }
 
@@ -30,7 +32,7 @@ impl BatchData {
     pub const EMPTY: Self = Self::Inline(Vec::new());
 }
 
-/// The writes that no batch has vouched for yet.
+/// The writes that no batch has made durable yet.
 pub struct PendingInline {
     limit_bytes: usize,
     bytes: usize,
@@ -38,12 +40,12 @@ pub struct PendingInline {
 }
 
 impl PendingInline {
-    /// `spare_bytes` is the most that the log could spare.
-    pub fn new(spare_bytes: usize) -> Self {
-        Self { limit_bytes: MAX_BYTES.min(spare_bytes), bytes: 0, pieces: Vec::new() }
+    /// `room_bytes` is the most inline data that fits in a batch of this log.
+    pub fn new(room_bytes: usize) -> Self {
+        Self { limit_bytes: MAX_BYTES.min(room_bytes), bytes: 0, pieces: Vec::new() }
     }
 
-    /// For a write that has ended.
+    /// Records a write to the data files. Call it only after the write has returned.
     pub fn add(&mut self, runs: &[Run], mut bytes: &[u8]) {
         self.bytes = self.bytes.saturating_add(bytes.len());
         if self.bytes <= self.limit_bytes {
@@ -54,7 +56,7 @@ impl PendingInline {
         }
     }
 
-    /// After [`BatchData::Synced`], the caller must make that true.
+    /// What the next batch must say. If that is [`BatchData::Synced`], the caller must sync the data files first.
     pub fn take(&mut self) -> BatchData {
         let (bytes, pieces) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.pieces));
         if bytes <= self.limit_bytes { BatchData::Inline(pieces) } else { BatchData::Synced }

@@ -1,13 +1,14 @@
-//! The ring of recent changes.
+//! The write-ahead log: a ring of the changes since the last checkpoint, with one *batch* for each group commit.
+//! [`inline`] copies small writes into it, and [`watermark`] detects a drive whose log has gone back in time.
 //!
-//! A batch starts on a page, so it never rewrites a page of an earlier one, and is synced before the
-//! next is written. Only the last batch can be torn, and nobody was told that it was durable.
+//! A batch starts on a page, so it never rewrites a page of an earlier one, and is synced before the next is written.
+//! Only the last batch can be torn, and a torn batch was never acknowledged.
 //!
 //! Each batch is then copied to the same place in a mirror file, so that one bad sector loses nothing. Writers do not
 //! wait for the mirror to be synced. After the death of the process it is complete; after a power cut it may lack the
 //! last second. If the log has a bad sector where the mirror has no batch, recovery takes that for the end of the log.
-//! The drive's [commit watermark](watermark) then decides whether the drive can prove that it has lost nothing, and a drive
-//! that cannot is never believed alone.
+//! The drive's [commit watermark](watermark) then decides whether the drive can prove that it has lost nothing, and a
+//! drive that cannot prove it serves a chain only after a comparison with another replica, or after `catena trust`.
 
 pub(crate) mod inline;
 pub(crate) mod watermark;
@@ -31,7 +32,8 @@ const PAGE_SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
 const PAGE_CONTENT_BYTES: usize = PAGE_SECTORS * CONTENT_BYTES;
 /// The number of batches before this one, the length of its body, and the body's checksum.
 const HEADER_BYTES: usize = 16;
-/// The ring starts as a hole. Filling it a step ahead spares most syncs the host's own records of space.
+/// The log file starts sparse, and is filled with zeros this many pages ahead. Most syncs then need not wait for the
+/// file system to record an allocation.
 const FILL_PAGES: u64 = 64;
 /// How far the mirror on the device may lag behind the log.
 pub const MIRROR_LAG: Duration = Duration::from_secs(1);
@@ -51,6 +53,7 @@ pub struct Replay {
     pub end: Position,
 }
 
+/// The log file and its mirror. The engine keeps track of the ring's start and end.
 pub struct Log {
     file: DiskFile,
     /// Absent if the drive had none, and no room to make one.
@@ -77,7 +80,7 @@ impl Log {
             Ok(mirror)
         });
         let mirror = match mirror {
-            Err(_) if directory.host_space()?.1 == 0 => None,
+            Err(_) if directory.file_system_space()?.1 == 0 => None,
             mirror => Some(mirror?),
         };
         Ok(Self { file, mirror, mirror_unsynced_since: Mutex::default(), pages })
@@ -111,7 +114,7 @@ impl Log {
             [&end.batches.to_le_bytes()[..], &length, &checksum(&body).to_le_bytes(), &body].concat();
         let pages = pages_for(body.len());
         batch.resize(pages as usize * PAGE_CONTENT_BYTES, 0);
-        let mut sealed = Vec::new();
+        let mut encoded = Vec::new();
         for (page, content) in (end.pages..).zip(batch.chunks(PAGE_CONTENT_BYTES)) {
             if page < self.pages && page.is_multiple_of(FILL_PAGES) {
                 // Page by page: one write would leave a large folio, which is written back whole when dirty.
@@ -119,12 +122,12 @@ impl Log {
                     self.file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES])?;
                 }
             }
-            let (offset, sectors) = seal_page(page % self.pages, content);
+            let (offset, sectors) = encode_page(page % self.pages, content);
             self.file.write(offset, &sectors)?;
-            sealed.push((offset, sectors));
+            encoded.push((offset, sectors));
         }
         self.file.sync()?;
-        self.write_mirror(&sealed)?;
+        self.write_mirror(&encoded)?;
         Ok((count, Position { batches: end.batches + 1, pages: end.pages + pages }))
     }
 
@@ -153,6 +156,7 @@ impl Log {
         Ok(ring)
     }
 
+    /// Reads every complete batch from `start` on. A missing batch that has successors is [`Error::Damaged`].
     pub fn replay(&self, start: Position) -> Result<Replay> {
         let ring = self.read_ring(Some(&self.file))?;
         let mirror = LazyCell::new(|| self.read_ring(self.mirror.as_ref()));
@@ -176,7 +180,7 @@ impl Log {
             }
             end = Position { batches: end.batches + 1, pages: end.pages + pages_for(body.len()) };
         }
-        // A write that the disk lost or zeroed looks like the end, but for the batches that follow it.
+        // A write that the disk lost or zeroed looks like the end of the log. Only a later batch reveals it.
         match (0..self.pages).find_map(|page| ring.batch(page, |number| number > end.batches).ok()?) {
             Some((later, _)) => {
                 Err(Error::Damaged(format!("the log has batch {later} but not {}", end.batches)))
@@ -187,10 +191,10 @@ impl Log {
 }
 
 /// The page's offset in the file, and its sectors.
-fn seal_page(page: u64, content: &[u8]) -> (u64, Vec<u8>) {
+fn encode_page(page: u64, content: &[u8]) -> (u64, Vec<u8>) {
     let mut sectors = Vec::with_capacity(PAGE_BYTES);
     for (number, content) in (page * PAGE_SECTORS as u64..).zip(content.chunks(CONTENT_BYTES)) {
-        sector::seal(number, content, &mut sectors);
+        sector::encode(number, content, &mut sectors);
     }
     (page * PAGE_BYTES as u64, sectors)
 }
@@ -224,6 +228,6 @@ impl Ring {
         let number = sector % (self.0.len() / SECTOR_BYTES) as u64;
         let sector = &self.0[number as usize * SECTOR_BYTES..][..SECTOR_BYTES];
         let never_written = sector == [0; SECTOR_BYTES];
-        Ok(if never_written { &sector[..CONTENT_BYTES] } else { sector::unseal("log", number, sector)? })
+        Ok(if never_written { &sector[..CONTENT_BYTES] } else { sector::decode("log", number, sector)? })
     }
 }

@@ -1,8 +1,9 @@
-//! The drive's latest mark, noted off the drive, where no snapshot of the device can take it back.
+//! The commit watermark: the drive's latest commit sequence, saved outside the drive, where restoring a snapshot of the
+//! device cannot roll it back.
 //!
-//! A mark is noted before the commit that it counts is acknowledged. So a drive that opens at or above its commit watermark has
-//! lost nothing, and keeps its *token*. In every other case it gets a new one, which tells the manager that nothing
-//! vouches for it. The note is never synced, and so counts only until the machine restarts.
+//! The sequence is saved before the commit that it counts is acknowledged. So a drive that opens at or above its
+//! watermark has lost nothing, and keeps its *token*. In every other case it gets a new token, which tells the manager
+//! that the drive may have lost writes. The file is never synced, so it is valid only until the machine reboots.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,7 +14,7 @@ use catena_types::TargetId;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The file holds the mark, the token and the machine's boot, in that order.
+/// The file holds the commit sequence, the token and the kernel's boot ID, in that order.
 pub struct Watermark {
     file: File,
     pub token: u64,
@@ -32,22 +33,23 @@ impl Watermark {
     ) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let path = directory.join(format!("{:016x}", target.0));
-        let kept = fs::read(&path).ok().and_then(|note| token_if_current(&note, commit_sequence, boot));
-        let token = kept.unwrap_or_else(rand::random);
-        let file = File::options().write(true).create(true).truncate(kept.is_none()).open(path)?;
+        let surviving_token =
+            fs::read(&path).ok().and_then(|saved| token_if_current(&saved, commit_sequence, boot));
+        let token = surviving_token.unwrap_or_else(rand::random);
+        let file = File::options().write(true).create(true).truncate(surviving_token.is_none()).open(path)?;
         file.write_all_at(&[&commit_sequence.to_le_bytes(), &token.to_le_bytes(), boot].concat(), 0)?;
         Ok(Self { file, token })
     }
 
-    pub fn note(&self, commit_sequence: u64) -> io::Result<()> {
+    pub fn save(&self, commit_sequence: u64) -> io::Result<()> {
         self.file.write_all_at(&commit_sequence.to_le_bytes(), 0)
     }
 }
 
-fn token_if_current(note: &[u8], commit_sequence: u64, boot: &[u8]) -> Option<u64> {
-    let (saved_sequence, rest) = note.split_first_chunk()?;
-    let (token, noted_boot) = rest.split_first_chunk()?;
-    (noted_boot == boot && commit_sequence >= u64::from_le_bytes(*saved_sequence))
+fn token_if_current(saved: &[u8], commit_sequence: u64, boot: &[u8]) -> Option<u64> {
+    let (saved_sequence, rest) = saved.split_first_chunk()?;
+    let (token, saved_boot) = rest.split_first_chunk()?;
+    (saved_boot == boot && commit_sequence >= u64::from_le_bytes(*saved_sequence))
         .then(|| u64::from_le_bytes(*token))
 }
 
@@ -62,7 +64,7 @@ mod tests {
             Watermark::open_in_boot(directory.path(), TargetId(1), commit_sequence, boot).unwrap()
         };
         let first = open(5, b"one");
-        first.note(7).unwrap();
+        first.save(7).unwrap();
         assert_eq!([open(7, b"one").token, open(8, b"one").token], [first.token; 2]);
         let behind = open(7, b"one").token;
         assert_ne!(behind, first.token);

@@ -32,7 +32,7 @@ pub enum Class {
     Read,
     /// An append or another small write, whose caller is usually waiting for it.
     SmallWrite,
-    /// A checkpoint's write.
+    /// A larger write, such as a piece of a training job's checkpoint.
     LargeWrite,
     /// Copying to or from another replica, and scrubbing.
     Repair,
@@ -48,7 +48,7 @@ impl Class {
         if bytes <= Self::SMALL_WRITE_BYTES { Self::SmallWrite } else { Self::LargeWrite }
     }
 
-    /// As it appears in metrics.
+    /// The class's label in metrics.
     pub fn name(self) -> &'static str {
         ["read", "small_write", "large_write", "repair"][self as usize]
     }
@@ -88,7 +88,7 @@ struct ClassState<Waiter> {
     virtual_time: u64,
 }
 
-/// `Waiter` is whatever the caller needs to wake a request's thread.
+/// The waiting and the started requests of one drive. `Waiter` is whatever the caller needs to wake a request's thread.
 pub struct Schedule<Waiter> {
     classes: [ClassState<Waiter>; Class::ALL.len()],
     /// The requests at the device, in the order of their tickets.
@@ -155,7 +155,7 @@ impl<Waiter> Schedule<Waiter> {
         self.measure(request.cost_bytes, now);
     }
 
-    /// Starts the waiting request whose turn it is, if there is room for one.
+    /// Starts the next waiting request by fair queueing, if there is room for one.
     pub fn start_next(&mut self) -> Option<Waiter> {
         let ready = Class::ALL.into_iter().filter(|&it| self.waiting(it) > 0 && self.has_room_for(it));
         let class = ready.min_by_key(|&class| self.classes[class as usize].virtual_time)?;
@@ -219,7 +219,8 @@ impl<Waiter> Schedule<Waiter> {
         self.sample_bytes += finished_bytes;
         if self.sample_time >= SAMPLE {
             let fitting_bytes = self.sample_bytes as f64 * TARGET_LATENCY.div_duration_f64(self.sample_time);
-            // It at most doubles: a rested device may take a burst far faster than it can go on.
+            // The window at most doubles: a device that has been idle may absorb a burst far faster than its sustained
+            // rate.
             self.window_bytes = (fitting_bytes as u64).clamp(MIN_WINDOW_BYTES, 2 * self.window_bytes);
             (self.sample_time, self.sample_bytes) = (Duration::ZERO, 0);
         }

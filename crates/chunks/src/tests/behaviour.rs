@@ -22,7 +22,7 @@ fn used_bytes(drive: &Drive) -> u64 {
 }
 
 #[test]
-fn a_drive_that_is_rolled_back_in_place_by_one_commit_loses_its_stamp() {
+fn a_drive_that_is_rolled_back_in_place_by_one_commit_loses_its_continuity_token() {
     let (directory, memory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let options = Options { watermark_directory: Some(memory.path().into()), ..Options::default() };
     let open = || Drive::open(directory.path(), CLUSTER, options.clone()).unwrap();
@@ -42,7 +42,7 @@ fn the_drive_follows_the_model_and_leaks_no_space() {
         let options = Options { capacity_bytes: Some(64 << 20), ..Options::default() };
         let mut workload = Workload::new(3, 5);
         let reopen =
-            || Drive::open_on(Arc::new(HostDisk), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
+            || Drive::open_on(Arc::new(RealDisk), directory.path(), CLUSTER, &options, sizes(64)).unwrap();
         for _ in 0..4 {
             let drive = reopen();
             for _ in 0..200 {
@@ -161,7 +161,7 @@ fn a_pin_holds_its_bytes_through_later_versions_and_holds_nothing_else() {
 }
 
 #[test]
-fn space_goes_back_to_the_host_even_across_a_restart() {
+fn space_goes_back_to_the_file_system_even_across_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let allocated = || fs::metadata(directory.path().join("data-0")).unwrap().blocks() * 512;
     let fill_and_discard = || {
@@ -215,7 +215,7 @@ fn readers_see_whole_versions_in_order_while_writers_reuse_space() {
     const CHUNKS: u64 = 6;
     const WRITES: u64 = 400;
     let directory = scratch();
-    let drive = &open_on(Arc::new(HostDisk), directory.path()).unwrap();
+    let drive = &open_on(Arc::new(RealDisk), directory.path()).unwrap();
     let length = |sequence: u64| (sequence * 7919 % 70_000) as u32;
     let writing = &AtomicUsize::new(CHUNKS as usize);
     let writer = |index| {

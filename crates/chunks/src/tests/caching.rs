@@ -89,7 +89,7 @@ fn a_new_chunk_is_cached_at_its_home_and_leaves_when_it_is_replaced() {
 }
 
 #[test]
-fn a_crowd_costs_the_device_one_read() {
+fn concurrent_readers_of_a_block_cause_one_device_read() {
     let directory = scratch();
     write(&open(directory.path()).unwrap(), 0, 1, Patch::replace(MIB)).unwrap();
     fs::write(directory.path().join(THROTTLE_FILE), "20\n").unwrap();

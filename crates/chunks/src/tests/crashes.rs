@@ -11,7 +11,7 @@ use super::power::{Event, Image, Recorder};
 use super::{CLUSTER, LOG_PAGES, chunk, open_on, payload, scratch, sizes, state};
 use crate::{Drive, Error, Options};
 
-/// The usual log of the tests is too short to carry any bytes.
+/// The tests' default log is too short for inline data.
 const CARRYING_LOG_PAGES: u64 = 72;
 
 /// What a drive must be after a crash.
@@ -76,7 +76,7 @@ fn crash_everywhere(seed: u64, steps: usize, log_pages: u64) -> usize {
         Drive::open_on(disk.clone(), directory.path(), CLUSTER, &Options::default(), sizes(log_pages))
             .unwrap();
     let (id, mut workload) = (drive.id(), Workload::new(seed, 3));
-    // After each call: the events so far, the mark, and the changes promised and made.
+    // After each call: the events so far, the commit sequence, and the changes promised and made.
     let mut returns = vec![(disk.events.lock().len(), 0, 0, 0)];
     for _ in 0..steps {
         workload.step(&drive).unwrap();
@@ -119,7 +119,7 @@ fn a_crash_at_any_point_keeps_what_was_promised() {
 }
 
 #[test]
-fn a_crash_at_any_point_keeps_the_writes_that_the_log_carried() {
+fn a_crash_at_any_point_keeps_inline_writes() {
     assert!(crash_everywhere(1, 40, CARRYING_LOG_PAGES) > 100);
 }
 

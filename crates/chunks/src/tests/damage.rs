@@ -119,7 +119,7 @@ fn damage_found_while_running_fails_the_drive_and_it_can_start_over() {
     let id = drive.id();
     drop(drive);
     // With no cache, so that reads meet what is in the file.
-    let drive = open_on(Arc::new(HostDisk), directory.path()).unwrap();
+    let drive = open_on(Arc::new(RealDisk), directory.path()).unwrap();
     let index = writable(&directory.path().join("index"));
     (0..index.metadata().unwrap().len()).step_by(SECTOR_BYTES).for_each(|offset| flip(&index, offset, 0));
     assert!(matches!(Contents::of(&drive), Err(Error::Damaged(_))));
@@ -232,7 +232,7 @@ fn the_scrubber_repairs_a_log_and_an_index_whose_damage_the_caches_hide() {
 #[test]
 fn the_scrubber_finds_nothing_in_records_that_are_being_written() {
     let directory = tempfile::tempdir().unwrap();
-    let drive = open_on(Arc::new(HostDisk), directory.path()).unwrap();
+    let drive = open_on(Arc::new(RealDisk), directory.path()).unwrap();
     std::thread::scope(|scope| {
         let writer =
             scope.spawn(|| (0..30).for_each(|index| write(&drive, index, 1, Patch::replace(10)).unwrap()));

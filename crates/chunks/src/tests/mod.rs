@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::disk::{Disk, HostDisk};
+use crate::disk::{Disk, RealDisk};
 use crate::drive::Sizes;
 use crate::{Drive, Options, Result};
 

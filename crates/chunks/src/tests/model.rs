@@ -87,7 +87,7 @@ impl Contents {
     }
 }
 
-/// What a client makes of a read. Nothing, if it fails its checksums.
+/// The bytes that a client would accept from a read, or `None` if it fails its checksums.
 pub fn follow(pinned: &Pinned, range: Range<u32>) -> Option<Payload> {
     let (mut reader, mut bytes) = (pinned.reader(range).unwrap(), Vec::new());
     loop {

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use crate::disk::sector::SECTOR_BYTES;
-use crate::disk::{Disk, HostDisk, Mutation};
+use crate::disk::{Disk, Mutation, RealDisk};
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -63,7 +63,7 @@ impl Disk for Recorder {
             return Err(io::Error::other("injected"));
         }
         if !matches!(event, Event::Sync(_) | Event::SyncDirectory) {
-            HostDisk.apply(path, mutation)?;
+            RealDisk.apply(path, mutation)?;
         }
         events.push(event);
         Ok(())

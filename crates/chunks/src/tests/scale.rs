@@ -53,7 +53,7 @@ fn record(number: u64) -> Record {
 fn fill(path: &Path, chunks: u64) {
     fs::create_dir(path).unwrap();
     drop(open(path).unwrap());
-    let directory = Directory::lock(Arc::new(HostDisk), path).unwrap();
+    let directory = Directory::lock(Arc::new(RealDisk), path).unwrap();
     for file in 0..=record(chunks).extents[0].address / FILE_STRIDE {
         directory.create(&format!("{DATA_PREFIX}{file}")).unwrap().set_length(FILE_BYTES).unwrap();
     }
@@ -67,7 +67,7 @@ fn fill(path: &Path, chunks: u64) {
     for first in (0..chunks).step_by(100_000) {
         let change = |number| (key(number), Change::Replace(Some(Arc::new(record(number)))));
         let changes: Vec<_> = (first..chunks.min(first + 100_000)).map(change).collect();
-        index.file(&changes, Position::default()).unwrap();
+        index.checkpoint(&changes, Position::default()).unwrap();
     }
     // Never closed, and out of the page cache, as after a power cut.
     std::mem::forget(index);
