@@ -68,10 +68,10 @@ every record, to offer them to meta. A mount now offers the same chains for half
 
 ## How it works
 
-1. `OrderDirect` puts an entry with only a length into the file's backlog, the same queue that [orders small records](ordered-appends.md).
+1. `OrderDirectAppend` puts an entry with only a length into the file's backlog, the same queue that [orders small records](ordered-appends.md).
    The `write` call returns. From here on, whoever asks for the file's size waits for the record, and the host keeps it and lists it
    for a new leader, exactly as it does a small one.
-2. A thread calls `PlaceDirect` for the record's *placement*: its offset and its chunks' chains. Neighbouring records share a chunk, so meta
+2. A thread calls `PlaceDirectAppend` for the record's *placement*: its offset and its chunks' chains. Neighbouring records share a chunk, so meta
    names the chain of each new chunk, and whichever writer comes first creates it. Placements are kept only in the leader's memory.
 3. The thread writes the pieces and reports them. When the record reaches the front of the backlog, meta binds its chunks, grows the file
    and stores the call's outcome in one commit. If the placement was cancelled, the answer is a new one.

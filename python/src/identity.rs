@@ -65,8 +65,8 @@ impl Identity {
     pub fn requester(&self) -> Requester {
         Requester {
             groups: Some(self.groups.iter().copied().chain([self.gid]).collect()),
-            owns_all: self.has(CapabilitySet::FOWNER),
-            writes_all: self.has(CapabilitySet::DAC_OVERRIDE),
+            has_cap_fowner: self.has(CapabilitySet::FOWNER),
+            has_cap_dac_override: self.has(CapabilitySet::DAC_OVERRIDE),
             ..Requester::user(self.uid)
         }
     }

@@ -33,7 +33,7 @@ impl ChunkClient {
                 chunk,
                 offset: 0,
                 length: 0,
-                known: None,
+                cached_version: None,
                 verify: false,
                 is_hot: false,
             })

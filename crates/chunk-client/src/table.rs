@@ -91,7 +91,7 @@ impl View {
         self.receive(page.chains);
         self.revision = page.revision;
         self.fetched = Some(Instant::now());
-        self.whole |= !page.more && page.chain_count > 0;
+        self.whole |= !page.has_more && page.chain_count > 0;
         self.avoid = page.avoid.into_iter().collect();
         self.slow = page.slow.into_iter().collect();
         self.space = page.space;
@@ -243,7 +243,7 @@ impl Follower {
         let request = Request::Table { since: self.view.read().revision };
         match self.ask(&request).await {
             Ok(Response::Table(page)) => {
-                let more = page.more;
+                let more = page.has_more;
                 self.view.write().apply(page);
                 return more;
             }

@@ -185,7 +185,8 @@ impl Writing<'_> {
     /// Asks with an empty read, so that megabytes are not sent only to be refused.
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
-        let read = Read { route, chunk, offset: 0, length: 0, known: None, verify: false, is_hot: false };
+        let read =
+            Read { route, chunk, offset: 0, length: 0, cached_version: None, verify: false, is_hot: false };
         Ok(match self.ask_head(head, head, Request::Read(read), &[])? {
             CallOutcome::Answered(Response::Refused(Refusal::NewerChain(newer))) => {
                 self.shared.table.learn(*newer);

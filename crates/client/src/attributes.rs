@@ -202,7 +202,7 @@ impl Client {
 
     pub fn setxattr(&self, inode: InodeId, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
         let (name, value) = (name.to_vec(), Bytes::copy_from_slice(value));
-        self.change_xattrs(inode, Operation::SetXattr { inode, name, value, how: mode })
+        self.change_xattrs(inode, Operation::SetXattr { inode, name, value, mode })
     }
 
     pub fn removexattr(&self, inode: InodeId, name: &[u8]) -> Result<()> {

@@ -139,7 +139,7 @@ impl Client {
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
         loop {
-            let new = NewInode { own: options.write, ..creator.new_inode(Kind::File) };
+            let new = NewInode { wants_ownership: options.write, ..creator.new_inode(Kind::File) };
             match self.core.create(parent, name, new) {
                 Ok((inode, attributes)) => {
                     let options = OpenOptions { truncate: false, ..options };

@@ -25,7 +25,7 @@ impl Metrics {
         use Operation::*;
         let Request::Call(call) = request else { return None };
         let kind = match call.operation {
-            Lock { .. } | TestLock { .. } | Release | Report { .. } | Leave => return None,
+            Lock { .. } | TestLock { .. } | Release | ReportSize { .. } | Leave => return None,
             Lookup { .. }
             | LookupWithPrefetch { .. }
             | Acquire { .. }
@@ -33,8 +33,12 @@ impl Metrics {
             | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
-            Commit(_) | Propose { .. } | RequestQuota { .. } | Reserve { .. } | Wrote { .. } => 2,
-            Append { .. } | Order { .. } | OrderDirect { .. } | PlaceDirect { .. } | AwaitAppends { .. } => 3,
+            Commit(_) | Propose { .. } | RequestQuota { .. } | Reserve { .. } | FinishWrite { .. } => 2,
+            Append { .. }
+            | OrderAppend { .. }
+            | OrderDirectAppend { .. }
+            | PlaceDirectAppend { .. }
+            | AwaitAppends { .. } => 3,
             _ => 1,
         };
         Some(self.calls[kind].time())

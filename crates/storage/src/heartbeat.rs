@@ -139,11 +139,11 @@ impl<'a> HeartbeatState<'a> {
                 }
             }
             // Only a process that has never served may claim the name: two must not take turns.
-            Ok(Response::Incumbent(incarnation)) if !has_served => {
+            Ok(Response::NameInUse(incarnation)) if !has_served => {
                 heartbeat.replaces = Some(incarnation);
                 server.heartbeat_trigger.send();
             }
-            Ok(Response::Incumbent(_)) => anyhow::bail!(
+            Ok(Response::NameInUse(_)) => anyhow::bail!(
                 "another process has taken the name {}; give each server its own --name",
                 heartbeat.server
             ),

@@ -46,7 +46,7 @@ impl LaneHandler for Server {
             Request::Ack => Ok(()),
             Request::Ping => lane.send(&Response::Pong),
             Request::Peer if role == Role::Server => self.receive_peer_data(lane),
-            Request::Probe { asker } if role == Role::Server => {
+            Request::Probe { sender: asker } if role == Role::Server => {
                 crate::target::probe::answer(self, lane, asker)
             }
             Request::List { route, after, limit } if role != Role::Client => lane.send(
@@ -130,7 +130,7 @@ impl Server {
             Answer::Refused(refusal) => return self.refuse(lane, refusal).map(|()| None),
             Answer::Written(_) => unreachable!("a read is not answered like a write"),
         };
-        let is_known = read.known == Some(version) && !read.verify;
+        let is_known = read.cached_version == Some(version) && !read.verify;
         let (offset, length) = read.span(pinned.length());
         let needs_reader = !is_known && length > 0 && !read.verify;
         let Ok(reader) = needs_reader.then(|| pinned.reader(offset..offset + length)).transpose() else {

@@ -54,7 +54,7 @@ impl Elected for Manager {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Servers only. Answered by `Grant`, `Incumbent`, `NotYet` or `Refused`.
+    /// Servers only. Answered by `Grant`, `NameInUse`, `NotYet` or `Refused`.
     Heartbeat(Heartbeat),
     /// The chains that changed after this revision of the table; zero asks for all. Answered by `Table`.
     Table { since: u64 },
@@ -92,7 +92,7 @@ pub enum Request {
 pub enum Response {
     Grant(Box<Grant>),
     /// Another incarnation holds the server's name. Send this one as `Heartbeat::replaces` from now on.
-    Incumbent(u64),
+    NameInUse(u64),
     Table(Table),
     /// Leaders first, the latest term first. Empty for a moment after the manager's own failover.
     Metas(Vec<MetaServer>),
@@ -208,7 +208,7 @@ pub struct Table {
     /// What to send as `since` next. Revisions hold across managers.
     pub revision: u64,
     /// Further pages are waiting.
-    pub more: bool,
+    pub has_more: bool,
     /// Chains are numbered from zero up to this, and never go away. Zero until the cluster has formed.
     pub chain_count: u32,
     pub chains: Vec<PackedChain>,

@@ -42,7 +42,7 @@ pub enum Request {
     /// From servers only, to measure the network. Fixed amounts of filler follow in both directions.
     Probe {
         /// The address at which the sender listens.
-        asker: SocketAddr,
+        sender: SocketAddr,
     },
     /// The sender has taken all the bytes of the last answer out of its socket: see [`Data::wants_ack`]. Not answered.
     Ack,
@@ -55,7 +55,7 @@ pub struct Read {
     pub offset: u32,
     pub length: u32,
     /// The reader holds this version, and wants no bytes if it is still the current one.
-    pub known: Option<Version>,
+    pub cached_version: Option<Version>,
     /// Bytes from this replica failed their checksums. It must check its copy before it sends any, and if
     /// that is damaged, refuse with `Corrupt` and repair it.
     pub verify: bool,
@@ -85,7 +85,7 @@ pub enum Response {
 pub struct Inspection {
     pub copies: Vec<ChunkCopy>,
     /// Where to go on. Nothing at the end.
-    pub reached: Option<ChunkId>,
+    pub continue_after: Option<ChunkId>,
 }
 
 /// One member's committed version of a chunk.

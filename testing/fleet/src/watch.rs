@@ -39,7 +39,7 @@ impl Watch {
             };
             self.revision = page.revision;
             page.chains.iter().filter_map(PackedChain::unpack).for_each(|chain| self.learn(chain));
-            if !page.more {
+            if !page.has_more {
                 return Ok(());
             }
         }

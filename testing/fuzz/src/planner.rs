@@ -139,7 +139,7 @@ impl Rig {
         self.now = self.now + Duration::from_millis(300);
         for (_, server) in self.servers.iter_mut().enumerate().filter(|(bit, _)| heard >> bit & 1 == 1) {
             match self.planner.heartbeat(server, self.now, self.now) {
-                Response::Incumbent(incarnation) => server.replaces = Some(incarnation),
+                Response::NameInUse(incarnation) => server.replaces = Some(incarnation),
                 Response::Grant(grant) => {
                     server.applied = Some(grant.id);
                     grant.chains.iter().for_each(|chain| source.learn("ChainVersion", chain.version.0));

@@ -106,19 +106,22 @@ impl Peer {
     /// Keeps what the later steps of a direct append or a range lease must repeat.
     fn follow(&mut self, call: Call, response: &Response) {
         match (call.operation, response) {
-            (Operation::OrderDirect { inode, length, .. }, Ok(Reply::OrderedDirect { ordered, .. })) => {
+            (
+                Operation::OrderDirectAppend { inode, length, .. },
+                Ok(Reply::OrderedDirect { ordered, .. }),
+            ) => {
                 let (sequence, serial, bytes) = (call.sequence, ordered.serial, Default::default());
                 self.direct.push((
                     PendingAppend { inode, sequence, serial, bytes, direct_length: Some(length) },
                     None,
                 ));
             }
-            (Operation::PlaceDirect { ordered_by, .. }, Ok(Reply::Placed(placement))) => {
+            (Operation::PlaceDirectAppend { ordered_by, .. }, Ok(Reply::Placed(placement))) => {
                 let record = self.direct.iter_mut().find(|(record, _)| record.sequence == ordered_by);
                 record.into_iter().for_each(|(_, newest)| *newest = Some(placement.id));
             }
-            (Operation::PlaceDirect { .. }, Err(Error::Rejoin { .. })) => {}
-            (Operation::PlaceDirect { ordered_by, .. }, _) => {
+            (Operation::PlaceDirectAppend { .. }, Err(Error::Rejoin { .. })) => {}
+            (Operation::PlaceDirectAppend { ordered_by, .. }, _) => {
                 self.direct.retain(|(record, _)| record.sequence != ordered_by);
             }
             (Operation::LeaseRange { inode, epoch, .. }, Ok(Reply::Leased(leased)))
@@ -137,8 +140,13 @@ impl Rig<'_> {
         self.source.learn("InodeId", parent.0);
         for client in 0..CLIENTS {
             let kind = if client == 0 { Kind::Directory } else { Kind::File };
-            let join =
-                Join { client: identity(client), floor: None, claims: vec![], appends: vec![], last: true };
+            let join = Join {
+                client: identity(client),
+                floor: None,
+                claims: vec![],
+                appends: vec![],
+                is_last_page: true,
+            };
             self.post(Some(client), Request::Join(join));
             self.settle();
             let own = kind == Kind::File;
@@ -149,7 +157,7 @@ impl Rig<'_> {
                 gid: 0,
                 device: 0,
                 target: None,
-                own,
+                wants_ownership: own,
                 renew_parent: false,
             };
             self.call(client, None, vec![], Operation::Create { parent, name: vec![client + 1], inode });
@@ -172,13 +180,19 @@ impl Rig<'_> {
                 let run = Run { indexes: indexes(&bytes), generation: epoch.0, stripe: stripe() };
                 let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
                 let (size, modified, discarded) = (bytes.end, None, vec![]);
-                let commit = Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, then };
+                let commit =
+                    Commit { inode, epoch, size, gaps_end: 0, modified, bound, discarded, after: then };
                 self.call(client, None, vec![], Operation::Commit(commit));
             }
             Step::OrderDirect(client, inode, length) => {
                 let oldest = self.peer(client).direct.first().map(|(record, _)| record.serial);
                 let length = (u64::from(length) << 16) + 1;
-                self.call(client, None, vec![], Operation::OrderDirect { inode, length, oldest });
+                self.call(
+                    client,
+                    None,
+                    vec![],
+                    Operation::OrderDirectAppend { inode, length, oldest_pending: oldest },
+                );
                 self.oblige_all();
             }
             Step::PlaceDirect(client, filled) => self.place_direct(client, filled),
@@ -231,7 +245,14 @@ impl Rig<'_> {
         let peer = self.peer(client);
         peer.sequence += 1;
         let (joined, sequence) = (peer.joined, sequence.unwrap_or(peer.sequence));
-        let call = Call { client: identity(client), joined, sequence, settled: 0, releases, operation };
+        let call = Call {
+            client: identity(client),
+            join_serial: joined,
+            sequence,
+            oldest_in_flight: 0,
+            releases,
+            operation,
+        };
         self.post(Some(client), Request::Call(call));
     }
 
@@ -251,7 +272,7 @@ impl Rig<'_> {
             client,
             None,
             vec![],
-            Operation::PlaceDirect { inode, ordered_by, stripe: stripe(), report },
+            Operation::PlaceDirectAppend { inode, ordered_by, stripe: stripe(), last_outcome: report },
         );
     }
 
@@ -278,7 +299,7 @@ impl Rig<'_> {
         self.call(client, None, vec![], Operation::Release);
         self.settle();
         let floor = Some(self.peer(client).joined);
-        let join = Join { client: identity(client), floor, claims, appends, last: true };
+        let join = Join { client: identity(client), floor, claims, appends, is_last_page: true };
         self.post(Some(client), Request::Join(join));
     }
 
@@ -290,7 +311,8 @@ impl Rig<'_> {
     }
 
     fn oblige(&mut self, client: u8) {
-        let poll = Poll { client: identity(client), joined: self.peer(client).joined, received: Serial(0) };
+        let poll =
+            Poll { client: identity(client), join_serial: self.peer(client).joined, received: Serial(0) };
         self.post(Some(client), Request::Poll(poll));
         self.settle();
         for notice in std::mem::take(&mut self.peer(client).notices) {
@@ -353,7 +375,8 @@ impl Rig<'_> {
 
     fn hear(&mut self, client: u8, response: &Response) {
         match response {
-            &Ok(Reply::Joined(Joined { joined, .. })) | &Err(Error::Rejoin { floor: joined }) => {
+            &Ok(Reply::Joined(Joined { join_serial: joined, .. }))
+            | &Err(Error::Rejoin { floor: joined }) => {
                 self.peer(client).joined = joined;
             }
             Ok(Reply::InodeInfo(info)) => self.learn_node(client, info),

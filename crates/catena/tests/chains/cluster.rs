@@ -154,7 +154,7 @@ pub fn whole_chunk(route: Route, chunk: ChunkId) -> Request {
         chunk,
         offset: 0,
         length: CHUNK_BYTES,
-        known: None,
+        cached_version: None,
         verify: false,
         is_hot: false,
     })

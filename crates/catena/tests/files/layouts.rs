@@ -14,10 +14,17 @@ fn layout_of(cluster: &Cluster, inode: InodeId) -> (Layout, usize) {
     let meta = cluster.plan().address(cluster.leader(Kind::Meta).unwrap());
     let (caller, client) = (Caller::<Meta>::new(&cluster.endpoint(Role::Client).unwrap(), meta), ClientId(1));
     let ask = |request| caller.call_blocking(&request, Duration::from_secs(60)).unwrap().unwrap();
-    let join = Join { client, floor: None, appends: Vec::new(), claims: vec![], last: true };
+    let join = Join { client, floor: None, appends: Vec::new(), claims: vec![], is_last_page: true };
     let Reply::Joined(joined) = ask(Request::Join(join)) else { panic!("not joined") };
     let operation = Operation::Acquire { inode, want: Want::Read };
-    let call = Call { client, joined: joined.joined, sequence: 1, settled: 0, releases: vec![], operation };
+    let call = Call {
+        client,
+        join_serial: joined.join_serial,
+        sequence: 1,
+        oldest_in_flight: 0,
+        releases: vec![],
+        operation,
+    };
     let Reply::InodeInfo(node) = ask(Request::Call(call)) else { panic!("no node") };
     let (_, layout) = node.grant.unwrap();
     let bytes = postcard::to_stdvec(&layout).unwrap().len();

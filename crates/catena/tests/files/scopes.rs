@@ -114,9 +114,9 @@ impl Raw {
         let server = self.metas().into_iter().find(|meta| meta.volume == u32::from(volume.0)).unwrap();
         let (caller, client) = (Caller::new(&self.endpoint, server.address), ClientId(rand::random()));
         let mut session = Session { caller, client, joined: Serial(0), sequence: 0 };
-        let join = meta::Join { client, floor: None, claims: vec![], appends: vec![], last: true };
+        let join = meta::Join { client, floor: None, claims: vec![], appends: vec![], is_last_page: true };
         let Ok(Reply::Joined(joined)) = session.ask(meta::Request::Join(join)) else { panic!() };
-        session.joined = joined.joined;
+        session.joined = joined.join_serial;
         session
     }
 
@@ -138,9 +138,9 @@ impl Session {
         let Self { client, joined, sequence, .. } = *self;
         self.ask(meta::Request::Call(meta::Call {
             client,
-            joined,
+            join_serial: joined,
             sequence,
-            settled: 0,
+            oldest_in_flight: 0,
             releases: vec![],
             operation,
         }))
@@ -160,7 +160,7 @@ fn is_allowed(lane: &mut Lane, request: &storage::Request, bytes: &[u8]) -> std:
 }
 
 fn whole(route: storage::Route, chunk: ChunkId) -> storage::Read {
-    storage::Read { route, chunk, offset: 0, length: 100, known: None, verify: false, is_hot: false }
+    storage::Read { route, chunk, offset: 0, length: 100, cached_version: None, verify: false, is_hot: false }
 }
 
 /// Sends the header of a write that replaces `chunk` with `payload`.
@@ -273,7 +273,16 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
 fn changes(inode: InodeId) -> Vec<Operation> {
     let (parent, name, epoch) = (VolumeId::of(inode).root(), || b"file".to_vec(), Epoch(1));
     let (kind, target, own, renew_parent) = (meta::Kind::File, None, true, false);
-    let new = meta::NewInode { kind, permissions: 0, uid: 0, gid: 0, device: 0, target, own, renew_parent };
+    let new = meta::NewInode {
+        kind,
+        permissions: 0,
+        uid: 0,
+        gid: 0,
+        device: 0,
+        target,
+        wants_ownership: own,
+        renew_parent,
+    };
     let (bound, discarded, then) = (Default::default(), vec![], meta::AfterCommit::Abandon);
     vec![
         Operation::Acquire { inode, want: Want::Own },
@@ -286,22 +295,22 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             name: name(),
             directory: false,
             renew_parent: false,
-            by: meta::Requester::ROOT,
+            requester: meta::Requester::ROOT,
         },
         Operation::Rename {
             parent,
             name: name(),
             new_parent: parent,
             new_name: b"new".into(),
-            how: meta::RenameMode::Replace,
-            by: meta::Requester::ROOT,
+            mode: meta::RenameMode::Replace,
+            requester: meta::Requester::ROOT,
         },
         Operation::Graft { parent, name: b"new".into(), volume: VolumeId(9) },
         Operation::SetAttributes {
             inode,
             changes: meta::AttributeChanges { size: Some(0), ..Default::default() },
         },
-        Operation::SetXattr { inode, name: name(), value: "x".into(), how: meta::XattrMode::Any },
+        Operation::SetXattr { inode, name: name(), value: "x".into(), mode: meta::XattrMode::Any },
         Operation::RemoveXattr { inode, name: name() },
         Operation::Commit(meta::Commit {
             inode,
@@ -311,13 +320,13 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             modified: None,
             bound,
             discarded,
-            then,
+            after: then,
         }),
         Operation::RequestQuota { inode, epoch, allocated_bytes: 9 },
         Operation::Reserve { inode, epoch, bytes: 0..9 },
-        Operation::Wrote { inode, reserved: None },
+        Operation::FinishWrite { inode, reserved: None },
         Operation::Append { inode, bytes: "x".into() },
-        Operation::Order { inode, bytes: "x".into(), oldest: None },
+        Operation::OrderAppend { inode, bytes: "x".into(), oldest_pending: None },
     ]
 }
 
@@ -345,7 +354,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
             floor: Some(session.joined),
             claims: vec![],
             appends,
-            last: true,
+            is_last_page: true,
         };
         assert_eq!(session.ask(meta::Request::Join(join)), Err(Error::Forbidden));
         assert_eq!(session.ask(meta::Request::Backup { from: 0 }), Err(Error::NeedsAdmin));
@@ -379,7 +388,7 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
     let walk = Operation::LookupWithPrefetch {
         parent: ROOT,
         name: b"teams".into(),
-        expected: listing.entries[2].cookie,
+        expected_cookie: listing.entries[2].cookie,
         ahead: 9,
         scan_cursor: Some(0),
     };

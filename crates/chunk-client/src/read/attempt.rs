@@ -93,7 +93,9 @@ impl<'a> Attempt<'a> {
 
     fn without_bytes(&self, response: Response) -> Verdict {
         match response {
-            Response::Unchanged if self.read.known.is_some() => Verdict::Answered(Outcome::Unchanged),
+            Response::Unchanged if self.read.cached_version.is_some() => {
+                Verdict::Answered(Outcome::Unchanged)
+            }
             Response::Refused(Refusal::Absent) => Verdict::Answered(Outcome::Absent),
             Response::Refused(refusal) => Verdict::Refused(refusal),
             Response::Overloaded(readers) => Verdict::Overloaded(readers),
@@ -165,7 +167,7 @@ mod tests {
                 chunk,
                 offset: 0,
                 length: bytes as u32,
-                known: None,
+                cached_version: None,
                 verify: false,
                 is_hot: false,
             };

@@ -140,7 +140,15 @@ mod tests {
         let route =
             Route { chain: Default::default(), version: Default::default(), target: Default::default() };
         let (offset, length) = (offset as u32, length as u32);
-        Read { route, chunk: ChunkId::default(), offset, length, known: None, verify: false, is_hot: false }
+        Read {
+            route,
+            chunk: ChunkId::default(),
+            offset,
+            length,
+            cached_version: None,
+            verify: false,
+            is_hot: false,
+        }
     }
 
     fn answer(chunk: &[u8], read: &Read) -> (Data, Vec<u8>) {

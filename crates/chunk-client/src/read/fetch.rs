@@ -295,6 +295,14 @@ impl<'a, 'p> Fetch<'a, 'p> {
         let length = self.piece.into.len().min(CHUNK_BYTES.saturating_sub(offset) as usize) as u32;
         let verify = self.suspected.contains(&member);
         let known = known.filter(|_| !verify);
-        Read { route: route(&self.chain, member), chunk, offset, length, known, verify, is_hot }
+        Read {
+            route: route(&self.chain, member),
+            chunk,
+            offset,
+            length,
+            cached_version: known,
+            verify,
+            is_hot,
+        }
     }
 }

@@ -162,7 +162,7 @@ impl Handler<Manager> for Node {
         world.chains_sent += page.len();
         manager::Response::Table(manager::Table {
             revision,
-            more: revision < world.published.len() as u64,
+            has_more: revision < world.published.len() as u64,
             chain_count: world.chains.len() as u32,
             chains: page.into_iter().map(|(_, chain)| manager::PackedChain::new(&chain)).collect(),
             avoid: world.avoid.clone(),
@@ -240,7 +240,9 @@ impl Node {
         match (refusal, found) {
             (Some(refusal), _) => lane.send(&Response::Refused(refusal)),
             (None, None) => lane.send(&Response::Refused(Refusal::Absent)),
-            (None, Some((version, _))) if read.known == Some(version) => lane.send(&Response::Unchanged),
+            (None, Some((version, _))) if read.cached_version == Some(version) => {
+                lane.send(&Response::Unchanged)
+            }
             (None, Some((version, chunk))) => self.send_data(lane, read, version, chunk.bytes(), mood),
         }
     }

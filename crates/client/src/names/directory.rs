@@ -35,7 +35,7 @@ impl Page {
             return Err(Error::unexpected_reply());
         };
         if let Some(last_cookie) = last_cookie {
-            listing.end |= listing.entries.last().is_some_and(|entry| entry.cookie >= last_cookie);
+            listing.is_last_page |= listing.entries.last().is_some_and(|entry| entry.cookie >= last_cookie);
             listing.entries.retain(|entry| entry.cookie <= last_cookie);
             listing.newest_cookie = last_cookie;
         }
@@ -54,7 +54,7 @@ impl Page {
     fn entries_after(&self, offset: u64) -> Option<&[Entry]> {
         let entries = &self.listing.entries;
         let rest = &entries[entries.partition_point(|entry| entry.cookie <= offset)..];
-        (offset >= self.after && (self.listing.end || !rest.is_empty())).then_some(rest)
+        (offset >= self.after && (self.listing.is_last_page || !rest.is_empty())).then_some(rest)
     }
 }
 
@@ -92,7 +92,7 @@ impl Client {
                     return Ok(());
                 }
             }
-            if page.listing.end {
+            if page.listing.is_last_page {
                 return Ok(());
             }
         }

@@ -42,7 +42,7 @@ impl NameFilters {
         created: &Created,
     ) {
         let earlier = self.position(directory).and_then(|position| self.directories.remove(position));
-        let mut filter = match (earlier, created.newest_other) {
+        let mut filter = match (earlier, created.newest_other_cookie) {
             (_, None) => vec![0; FILTER_BITS / 64],
             (Some(earlier), Some(other)) if other <= earlier.newest => earlier.filter,
             _ => return,
@@ -54,7 +54,7 @@ impl NameFilters {
         self.directories.push_back(NameFilter {
             directory: directory.clone(),
             lease_generation,
-            newest: created.newest,
+            newest: created.newest_cookie,
             filter,
         });
     }

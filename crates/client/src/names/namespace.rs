@@ -120,8 +120,13 @@ impl Client {
         let session = self.core.session(VolumeId::of(parent))?;
         let (doomed, offer) = (self.core.offer_doomed(parent, name), self.core.offer_directory(parent));
         // The kernel checks the directory's permissions again before the next removal.
-        let operation =
-            Operation::Remove { parent, name: name.to_vec(), directory, renew_parent: offer.is_some(), by };
+        let operation = Operation::Remove {
+            parent,
+            name: name.to_vec(),
+            directory,
+            renew_parent: offer.is_some(),
+            requester: by,
+        };
         if let (Reply::InodeInfo(info), ticket) =
             session.call_releasing(doomed.into_iter().chain(offer).collect(), operation)?
         {
@@ -162,7 +167,7 @@ impl Client {
         });
         releases.extend([parent, new_parent].into_iter().filter_map(|parent| core.offer_directory(parent)));
         let (name, new_name) = (name.to_vec(), new_name.to_vec());
-        let operation = Operation::Rename { parent, name, new_parent, new_name, how: mode, by };
+        let operation = Operation::Rename { parent, name, new_parent, new_name, mode, requester: by };
         core.session(VolumeId::of(parent))?.call_releasing(releases, operation).map(drop)
     }
 
@@ -176,7 +181,16 @@ impl Client {
 impl Creator {
     pub(crate) fn new_inode(self, kind: Kind) -> NewInode {
         let Self { uid, gid, permissions } = self;
-        NewInode { kind, permissions, uid, gid, device: 0, target: None, own: false, renew_parent: false }
+        NewInode {
+            kind,
+            permissions,
+            uid,
+            gid,
+            device: 0,
+            target: None,
+            wants_ownership: false,
+            renew_parent: false,
+        }
     }
 }
 

@@ -39,7 +39,7 @@ impl Prefetcher {
         Operation::LookupWithPrefetch {
             parent,
             name: name.to_vec(),
-            expected: self.expected,
+            expected_cookie: self.expected,
             ahead,
             scan_cursor,
         }

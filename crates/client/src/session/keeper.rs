@@ -133,10 +133,10 @@ impl Keeper {
             self.core.void(&inode, joined.unlocked.contains(&inode.id));
         }
         if floor.is_none() {
-            self.session.floor.store(joined.joined.0, Ordering::Release);
+            self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
-        self.renew(joined.joined, sent);
-        Ok(Step::Poll(joined.joined))
+        self.renew(joined.join_serial, sent);
+        Ok(Step::Poll(joined.join_serial))
     }
 
     fn send_claims(
@@ -156,7 +156,7 @@ impl Keeper {
                 floor,
                 claims: claim_page.to_vec(),
                 appends: append_page.to_vec(),
-                last,
+                is_last_page: last,
             };
             let Reply::Joined(joined) = self.send(&Request::Join(join), JOIN_LIMIT)? else {
                 return Err(meta::Error::Invalid);
@@ -171,7 +171,7 @@ impl Keeper {
 
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
-        let poll = Poll { client: self.client, joined, received: self.received };
+        let poll = Poll { client: self.client, join_serial: joined, received: self.received };
         let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_LIMIT)? else {
             return Err(meta::Error::Invalid);
         };

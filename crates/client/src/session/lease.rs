@@ -140,7 +140,7 @@ impl Core {
 
     pub fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
         let (Notice::Recall(Recall { inode, .. })
-        | Notice::Query { inode, .. }
+        | Notice::QuerySize { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.cache.get_or_insert(inode, session));
         self.recalls.run(move || match notice {
@@ -148,13 +148,17 @@ impl Core {
             Notice::RecallRange { first, end, .. } => {
                 _ = core.publish(&inode, &mut inode.state.lock(), first..end)
             }
-            Notice::Query { serial, .. } => {
+            Notice::QuerySize { serial, .. } => {
                 let state = inode.state.lock();
                 let is_newer =
                     state.owner.as_ref().is_some_and(|owner| !owner.has_failed) || state.leaving.is_some();
                 let status = is_newer.then(|| (state.attributes.size, state.attributes.modified));
                 drop(state);
-                let _ = inode.session.call(Operation::Report { inode: inode.id, query: serial, status });
+                let _ = inode.session.call(Operation::ReportSize {
+                    inode: inode.id,
+                    query: serial,
+                    size_and_time: status,
+                });
             }
         });
     }

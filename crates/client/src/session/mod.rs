@@ -153,9 +153,9 @@ impl Session {
             let (sequence, settled) = (self.ticket().sequence, self.settled());
             let call = Call {
                 client,
-                joined,
+                join_serial: joined,
                 sequence,
-                settled: settled.min(sequence),
+                oldest_in_flight: settled.min(sequence),
                 releases: Vec::new(),
                 operation: Operation::Leave,
             };
@@ -188,7 +188,14 @@ impl Session {
         believe: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
         let (client, joined) = Default::default();
-        let call = Call { client, joined, sequence: ticket.sequence, settled: 0, releases, operation };
+        let call = Call {
+            client,
+            join_serial: joined,
+            sequence: ticket.sequence,
+            oldest_in_flight: 0,
+            releases,
+            operation,
+        };
         runtime().block_on(self.deliver(call, believe))
     }
 
@@ -231,7 +238,8 @@ impl Session {
             if in_doubt && joined.client != call.client {
                 return Err(meta::Error::SessionEnded.into());
             }
-            (call.client, call.joined, call.settled) = (joined.client, joined.serial, self.settled());
+            (call.client, call.join_serial, call.oldest_in_flight) =
+                (joined.client, joined.serial, self.settled());
             in_doubt = !changes_nothing;
             if let Some(response) =
                 attempt(&joined, &Request::Call(call.clone()), &mut links, may_abandon).await?

@@ -118,7 +118,7 @@ impl Core {
                 Reply::Ordered(ordered) => self.keep(inode, &record, ordered, ordered.serial, oldest),
                 _ => true,
             };
-            let operation = Operation::Order { inode: inode.id, bytes, oldest };
+            let operation = Operation::OrderAppend { inode: inode.id, bytes, oldest_pending: oldest };
             inode.session.call_until(&record.ticket, Vec::new(), operation, keep).map(drop)
         })
     }
@@ -150,7 +150,7 @@ impl Core {
         else {
             return Ok(());
         };
-        let operation = Operation::AwaitAppends { inode: inode.id, oldest };
+        let operation = Operation::AwaitAppends { inode: inode.id, oldest_pending: oldest };
         match Guard::unlocked(state, || inode.session.call(operation)) {
             Ok(_) => state.pending_appends.forget(oldest..=newest),
             Err(error) if error.is_errno(Errno::INTR) => return Err(error),

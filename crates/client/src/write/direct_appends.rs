@@ -124,7 +124,7 @@ impl DirectAppend {
     fn order(&self) -> Result<Serial> {
         let Self { core, inode, record, oldest, .. } = self;
         let length = record.bytes.len() as u64;
-        let operation = Operation::OrderDirect { inode: inode.id, length, oldest: *oldest };
+        let operation = Operation::OrderDirectAppend { inode: inode.id, length, oldest_pending: *oldest };
         let keep = |reply: &Reply| match *reply {
             Reply::OrderedDirect { ordered, as_of, .. } => core.keep(inode, record, ordered, as_of, *oldest),
             _ => true,
@@ -145,7 +145,12 @@ impl DirectAppend {
         let (mut report, mut refusals) = (None, 0);
         loop {
             let stripe = self.offer_stripe(refusals > 0)?;
-            match self.inode.session.call(Operation::PlaceDirect { inode, ordered_by, stripe, report })? {
+            match self.inode.session.call(Operation::PlaceDirectAppend {
+                inode,
+                ordered_by,
+                stripe,
+                last_outcome: report,
+            })? {
                 Reply::Placed(placement) => {
                     report = Some((placement.id, self.fill(&placement, &mut refusals)))
                 }
@@ -168,7 +173,7 @@ impl DirectAppend {
         let is_refusal = !error.is_errno(Errno::INTR) && !error.is_refusal(&Refusal::Fenced);
         *refusals += u32::from(is_refusal);
         if !is_refusal || *refusals < MAX_REFUSALS {
-            return PlacementOutcome::GivenUp;
+            return PlacementOutcome::Retry;
         }
         tracing::warn!(inode = %self.inode.id, %error, "cannot write an appended record");
         PlacementOutcome::Refused { is_full: error.is_errno(Errno::NOSPC) }

@@ -107,7 +107,7 @@ impl Owner {
                 modified: None,
                 bound,
                 discarded,
-                then: AfterCommit::Abandon,
+                after: AfterCommit::Abandon,
             };
         }
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
@@ -119,7 +119,7 @@ impl Owner {
             modified,
             bound,
             discarded,
-            then,
+            after: then,
         }
     }
 }
@@ -332,7 +332,7 @@ impl Core {
             let owner = state.owner.as_mut().expect("drained");
             let (has_writes_at_risk, commit) =
                 (owner.has_writes_at_risk(), owner.seal(inode, &attributes, then));
-            let then = commit.then;
+            let then = commit.after;
             state.leaving = Some(commit.epoch);
             let (layout, lease_generation) = (state.end_mode(), state.lease_generation);
             match send_commit(inode, state, commit) {

@@ -92,7 +92,7 @@ impl Core {
             state.shared.overwritten = true;
             return Ok(());
         }
-        let wrote = Operation::Wrote { inode: inode.id, reserved: Some(range.clone()) };
+        let wrote = Operation::FinishWrite { inode: inode.id, reserved: Some(range.clone()) };
         Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(wrote)))?;
         if state.mode == LeaseMode::SharedWrite(epoch) {
             state.attributes.size = state.attributes.size.max(range.end);
@@ -126,7 +126,7 @@ impl Core {
     /// Has meta set the modification time, which overwrites alone do not.
     pub fn report_overwrites(&self, inode: &Inode, state: &mut Guard<'_>) {
         if std::mem::take(&mut state.shared.overwritten) {
-            let wrote = Operation::Wrote { inode: inode.id, reserved: None };
+            let wrote = Operation::FinishWrite { inode: inode.id, reserved: None };
             // The bytes are durable whatever becomes of this.
             let _ = Guard::unlocked(state, || inode.session.call(wrote));
         }

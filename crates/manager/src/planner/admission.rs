@@ -60,7 +60,7 @@ impl Planner {
         }
         match holder.map(|server| server.record.incarnation) {
             Some(incumbent) if !is_incumbent && heartbeat.replaces != Some(incumbent) => {
-                Err(Response::Incumbent(incumbent))
+                Err(Response::NameInUse(incumbent))
             }
             _ => Err(self.register(heartbeat)),
         }

@@ -220,7 +220,7 @@ impl Planner {
         self
     }
 
-    /// Answers with `Grant`, `Incumbent`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived, and the
+    /// Answers with `Grant`, `NameInUse`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived, and the
     /// lease ends no later than a whole one that began at `anchor`.
     pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment, anchor: Moment) -> Response {
         self.advance(now);

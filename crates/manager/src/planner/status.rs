@@ -43,7 +43,7 @@ impl Planner {
         let revision = page.last().map_or(self.table.revision(), |&(revision, _)| revision);
         Table {
             revision,
-            more: revision < self.table.revision(),
+            has_more: revision < self.table.revision(),
             chain_count: self.table.len() as u32,
             chains: page.into_iter().map(|(_, chain)| chain.clone()).collect(),
             avoid: self.overview.avoid.clone(),

@@ -42,7 +42,7 @@ impl Inspector<'_> {
             let pages = self.chunks.inspect(chain, after, self.reads_data, Deadline::within(deadline))?;
             scan.note_conditions(&pages);
             // Every member has been heard up to here.
-            after = pages.iter().filter_map(|(_, page)| page.reached).min();
+            after = pages.iter().filter_map(|(_, page)| page.continue_after).min();
             for (chunk, copies) in align(&pages, after) {
                 if !chunk.is_fence() {
                     see(chunk);

@@ -85,7 +85,12 @@ impl Volume {
                 let entries = later.map(|(&(_, cookie), &link)| entry((cookie, link))).collect();
                 let parent = self.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
                 let newest_cookie = within(directory).next_back().map_or(0, |(&(_, cookie), _)| cookie);
-                return Ok(Some(Reply::Listing(Listing { parent, entries, end: true, newest_cookie })));
+                return Ok(Some(Reply::Listing(Listing {
+                    parent,
+                    entries,
+                    is_last_page: true,
+                    newest_cookie,
+                })));
             }
             _ => false,
         };
@@ -125,7 +130,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }
         | Operation::ListXattrs { .. }
-        | Operation::Report { .. }
+        | Operation::ReportSize { .. }
         | Operation::TestLock { .. } => Ok(()),
         // Even a shared lock would keep out, for ever, a writer that wants an exclusive one.
         Operation::Lock { .. } => Err(Error::MayNotLock),

@@ -132,7 +132,7 @@ impl Volume {
         self.admit_append(client, inode, bytes.len() as u64)?;
         let serial = self.next_record_serial(inode);
         let is_promised =
-            matches!(waiter.operation, Operation::Order { .. }) && !self.is_end_overwritable(inode);
+            matches!(waiter.operation, Operation::OrderAppend { .. }) && !self.is_end_overwritable(inode);
         let bytes = bytes.clone();
         self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised, direct_length: None });
         self.unwritten.insert(inode);

@@ -50,7 +50,8 @@ impl Waiter {
 
 impl Volume {
     pub(super) fn call(&mut self, ticket: Ticket, call: Call) {
-        let Call { client, joined, sequence, settled, releases, operation } = call;
+        let Call { client, join_serial: joined, sequence, oldest_in_flight: settled, releases, operation } =
+            call;
         if let Err(error) = self.admit(client, joined) {
             return self.reply_when_durable(ticket, Err(error));
         }
@@ -61,7 +62,7 @@ impl Volume {
         match operation {
             // These unblock others, so they are never turned away.
             Operation::Release => self.reply(ticket, Ok(Reply::Done)),
-            Operation::Report { inode, query, status } => {
+            Operation::ReportSize { inode, query, size_and_time: status } => {
                 self.report(client, inode, query, status);
                 self.reply(ticket, Ok(Reply::Done));
             }
@@ -135,11 +136,11 @@ impl Volume {
             ) => self.gate_of_info(info),
             (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
             (Operation::RequestQuota { .. }, Ok(_)) => Gate::default(),
-            (Operation::Order { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
-            (Operation::OrderDirect { inode, .. }, Ok(Reply::OrderedDirect { .. })) => {
+            (Operation::OrderAppend { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
+            (Operation::OrderDirectAppend { inode, .. }, Ok(Reply::OrderedDirect { .. })) => {
                 self.gate_of_order(*inode)
             }
-            (Operation::PlaceDirect { inode, .. }, Ok(Reply::Placed(_))) => {
+            (Operation::PlaceDirectAppend { inode, .. }, Ok(Reply::Placed(_))) => {
                 self.journal.gate_of_write_epoch(*inode)
             }
             _ => self.journal.gate(),
@@ -170,11 +171,11 @@ impl Volume {
         let client = waiter.client;
         let done = |()| Outcome::Done;
         let outcome = match &waiter.operation {
-            Operation::Release | Operation::Report { .. } | Operation::Leave => return Ok(Reply::Done),
+            Operation::Release | Operation::ReportSize { .. } | Operation::Leave => return Ok(Reply::Done),
             Operation::Lookup { parent, name, want } => {
                 return self.lookup(waiter.asker(), *parent, name, *want);
             }
-            Operation::LookupWithPrefetch { parent, name, expected, ahead, scan_cursor } => {
+            Operation::LookupWithPrefetch { parent, name, expected_cookie: expected, ahead, scan_cursor } => {
                 return self.lookup_with_prefetch(
                     waiter.asker(),
                     (*parent, name),
@@ -203,14 +204,16 @@ impl Volume {
                 )?));
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
-            Operation::Order { inode, bytes, oldest } => return self.order(waiter, *inode, bytes, *oldest),
-            Operation::OrderDirect { inode, length, oldest } => {
+            Operation::OrderAppend { inode, bytes, oldest_pending: oldest } => {
+                return self.order(waiter, *inode, bytes, *oldest);
+            }
+            Operation::OrderDirectAppend { inode, length, oldest_pending: oldest } => {
                 return self.order_direct(waiter, *inode, *length, *oldest);
             }
-            Operation::PlaceDirect { inode, ordered_by, stripe, report } => {
+            Operation::PlaceDirectAppend { inode, ordered_by, stripe, last_outcome: report } => {
                 return self.place_direct(waiter, *inode, *ordered_by, stripe, *report);
             }
-            Operation::AwaitAppends { inode, oldest } => {
+            Operation::AwaitAppends { inode, oldest_pending: oldest } => {
                 self.await_appends(*inode, waiter.arrived)?;
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
@@ -220,15 +223,15 @@ impl Volume {
                 self.create(client, *parent, name, inode).map(Outcome::Created)
             }
             Operation::Link { inode, parent, name } => self.link(*inode, *parent, name).map(done),
-            Operation::Remove { parent, name, directory, by, .. } => {
+            Operation::Remove { parent, name, directory, requester: by, .. } => {
                 self.remove(client, (*parent, name), *directory, by).map(done)
             }
-            Operation::Rename { parent, name, new_parent, new_name, how, by } => {
+            Operation::Rename { parent, name, new_parent, new_name, mode: how, requester: by } => {
                 self.rename((*parent, name), (*new_parent, new_name), *how, by).map(done)
             }
             Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
             Operation::SetAttributes { inode, changes } => self.set_attributes(*inode, *changes).map(done),
-            Operation::SetXattr { inode, name, value, how } => {
+            Operation::SetXattr { inode, name, value, mode: how } => {
                 self.set_xattr(*inode, name, Some(value), *how).map(done)
             }
             Operation::RemoveXattr { inode, name } => self.remove_xattr(*inode, name).map(done),
@@ -239,7 +242,9 @@ impl Volume {
             Operation::Reserve { inode, epoch, bytes } => self
                 .reserve(client, *inode, *epoch, bytes.clone())
                 .map(|extends| Outcome::Reserved { extends }),
-            Operation::Wrote { inode, reserved } => self.wrote(client, *inode, reserved.clone()).map(done),
+            Operation::FinishWrite { inode, reserved } => {
+                self.wrote(client, *inode, reserved.clone()).map(done)
+            }
             Operation::LeaseRange { inode, epoch, needed, ahead } => self
                 .lease_range(client, *inode, *epoch, needed.clone(), *ahead)
                 .map(|leased| Outcome::Leased { start: leased.start, end: leased.end }),
@@ -289,7 +294,7 @@ impl Volume {
                 self.check_still_shares(waiter.client, *inode, *epoch)?;
                 Ok(self.leased(*inode, needed, start..end)?)
             }
-            (&Operation::Commit(Commit { inode, then: AfterCommit::Keep, .. }), _) => {
+            (&Operation::Commit(Commit { inode, after: AfterCommit::Keep, .. }), _) => {
                 match self.quota_grant(inode) {
                     UNLIMITED => Ok(Reply::Done),
                     quota_grant => Ok(Reply::QuotaGrant(quota_grant)),

@@ -232,7 +232,7 @@ impl Volume {
         if self.leases.get(inode, owner).is_some_and(|hold| hold.query.is_none()) {
             let serial = self.next_serial();
             self.edit_hold(inode, owner, |hold| hold.query = Some(serial));
-            self.notify(owner, Gate::default(), Notice::Query { inode, serial });
+            self.notify(owner, Gate::default(), Notice::QuerySize { inode, serial });
         }
         Err(Halt::Wait(inode))
     }

@@ -39,7 +39,7 @@ impl Volume {
             gid: 0,
             device: 0,
             target: None,
-            own: false,
+            wants_ownership: false,
             renew_parent: false,
         };
         let record = Some(self.new_record(&root));
@@ -120,7 +120,7 @@ impl Volume {
         let mut rest = self.tree.entries_from(directory, after.saturating_add(1));
         let entries = rest.by_ref().take(limit.clamp(1, MAX_LISTED) as usize).map(entry).collect();
         let newest_cookie = self.tree.entries_from(directory, 0).next_back().map_or(0, |(cookie, _)| cookie);
-        Ok(Reply::Listing(Listing { parent, entries, end: rest.next().is_none(), newest_cookie }))
+        Ok(Reply::Listing(Listing { parent, entries, is_last_page: rest.next().is_none(), newest_cookie }))
     }
 
     pub(super) fn create(
@@ -152,7 +152,7 @@ impl Volume {
         let inode = self.settings.volume.inode(number);
         self.change(Change::Inode { inode, record: Some(record) });
         self.set_entry((parent, name), Some((inode, new.kind)));
-        if new.own && new.kind == Kind::File {
+        if new.wants_ownership && new.kind == Kind::File {
             let epoch = self.own(inode, client);
             self.edit_hold(inode, client, |hold| hold.mode = LeaseMode::Owned(epoch));
         }
@@ -165,7 +165,12 @@ impl Volume {
         let newest = entries().next().map_or(0, |(cookie, _)| cookie);
         let newest_other = entries().find(|(_, link)| *link.name != *name).map(|(cookie, _)| cookie);
         match self.acquire(asker, parent, Want::Name) {
-            Ok(parent) => Reply::Created(Box::new(Created { info, parent, newest, newest_other })),
+            Ok(parent) => Reply::Created(Box::new(Created {
+                info,
+                parent,
+                newest_cookie: newest,
+                newest_other_cookie: newest_other,
+            })),
             Err(_) => reply(info),
         }
     }

@@ -112,7 +112,7 @@ impl Volume {
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
-        let Join { client, floor, claims, appends, last } = join;
+        let Join { client, floor, claims, appends, is_last_page: last } = join;
         if floor.is_none() && !self.sessions.contains_key(&client) {
             self.open_session(client)?;
         }
@@ -146,7 +146,7 @@ impl Volume {
                 self.stop_awaiting(client);
             }
         }
-        Ok(Joined { joined, expired, lost, unlocked })
+        Ok(Joined { join_serial: joined, expired, lost, unlocked })
     }
 
     /// Checks that a poll or a call comes from a session that has joined, and has heard so.
@@ -160,7 +160,7 @@ impl Volume {
     }
 
     pub(super) fn poll(&mut self, ticket: Ticket, poll: Poll) {
-        match self.admit(poll.client, poll.joined) {
+        match self.admit(poll.client, poll.join_serial) {
             Err(Error::SessionEnded) => return self.reply_when_durable(ticket, Err(Error::SessionEnded)),
             Err(error) => return self.reply(ticket, Err(error)),
             Ok(()) => {}

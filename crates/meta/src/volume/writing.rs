@@ -166,7 +166,7 @@ impl Volume {
     }
 
     pub(super) fn commit(&mut self, client: ClientId, commit: &Commit) -> Result<(), Error> {
-        let Commit { inode, epoch, size, modified, then, .. } = *commit;
+        let Commit { inode, epoch, size, modified, after: then, .. } = *commit;
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Revoked);
         }

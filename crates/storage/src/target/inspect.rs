@@ -24,7 +24,7 @@ impl ReplicaHandle {
             let copy = ChunkCopy { chunk: *chunk, version: *version, length: *length, digest, condition };
             copies.push(if reads_data && *length > 0 { self.verify(copy, &pinned)? } else { copy });
         }
-        Ok(Inspection { copies, reached: page.last().map(|(chunk, _)| *chunk) })
+        Ok(Inspection { copies, continue_after: page.last().map(|(chunk, _)| *chunk) })
     }
 
     fn verify(&self, copy: ChunkCopy, pinned: &Pinned) -> Result<ChunkCopy, Refusal> {

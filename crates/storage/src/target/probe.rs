@@ -193,7 +193,7 @@ fn knock(endpoint: &Endpoint, address: SocketAddr, progress: &NetworkProgress, d
 /// Receives first, since only the receiver knows how much of a transfer has arrived.
 fn exchange(lane: &mut Lane, asker: SocketAddr, moved_bytes: &AtomicU64) -> io::Result<()> {
     let mut buffer = Buffer::new(EXCHANGE_BYTES);
-    lane.send(&Request::Probe { asker })?;
+    lane.send(&Request::Probe { sender: asker })?;
     let mut received = 0;
     while received < EXCHANGE_BYTES {
         let more = lane.receive_some(&mut buffer[received..])?;

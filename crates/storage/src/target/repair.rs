@@ -139,7 +139,7 @@ impl ReplicaHandle {
             chunk,
             offset,
             length,
-            known: None,
+            cached_version: None,
             verify: false,
             is_hot: false,
         }))?;

@@ -126,7 +126,7 @@ pub struct NewInode {
     /// For a symbolic link.
     pub target: Option<Bytes>,
     /// For a regular file: grant `Owned` in the same reply. (A retry may come back without it.)
-    pub own: bool,
+    pub wants_ownership: bool,
     /// The caller gives up its lease on the parent with this call, and would like it back.
     pub renew_parent: bool,
 }
@@ -179,7 +179,7 @@ pub struct Listing {
     pub parent: InodeId,
     /// In the order of their cookies. Listing makes no holds.
     pub entries: Vec<Entry>,
-    pub end: bool,
+    pub is_last_page: bool,
     /// No entry of the directory has a higher cookie now, and every name that is added later will.
     pub newest_cookie: u64,
 }

@@ -36,7 +36,7 @@ pub enum LeaseMode {
     /// and is cut to the size in that answer.
     SharedRead,
     /// As `SharedRead`; and the client patches bound chunks under this epoch, never with `create`, before
-    /// its `write` returns. See `Reserve`, `Wrote` and `Append`. `Fenced` means: acquire again and redo.
+    /// its `write` returns. See `Reserve`, `FinishWrite` and `Append`. `Fenced` means: acquire again and redo.
     /// It may also lease holes, and fill them as an owner would: see `LeaseRange`.
     SharedWrite(Epoch),
     /// Nobody else reads or writes, so the client may buffer, append and grow the file by itself. It
@@ -95,8 +95,8 @@ pub struct InodeInfo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     Recall(Recall),
-    /// Someone wants an owned file's size. Answer with `Report`, without flushing.
-    Query {
+    /// Someone wants an owned file's size. Answer with `ReportSize`, without flushing.
+    QuerySize {
         inode: InodeId,
         serial: Serial,
     },
@@ -114,13 +114,13 @@ impl Notice {
     pub fn serial(&self) -> Serial {
         match self {
             Self::Recall(recall) => recall.serial,
-            Self::Query { serial, .. } | Self::RecallRange { serial, .. } => *serial,
+            Self::QuerySize { serial, .. } | Self::RecallRange { serial, .. } => *serial,
         }
     }
 }
 
 /// Always answered with a [`Release`], even for an inode that the client does not know. Before it gives up
-/// a mode, a client lets writes in flight finish (with their `Wrote`), and an owner flushes and commits.
+/// a mode, a client lets writes in flight finish (with their `FinishWrite`), and an owner flushes and commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recall {
     pub inode: InodeId,

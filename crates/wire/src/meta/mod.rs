@@ -27,11 +27,11 @@
 //!
 //! # Retries
 //!
-//! A [`Call`] is retried unchanged (but for `joined` and `settled`) until it gets an answer other than
+//! A [`Call`] is retried unchanged (but for `join_serial` and `oldest_in_flight`) until it gets an answer other than
 //! `NotLeader`, `Rejoin` or `Busy`. It takes effect once, and is durable before it is answered. A call may
 //! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive.
 //!
-//! The exceptions are [`Operation::Order`] and `OrderDirect`, which are answered before they are durable. The client keeps the record,
+//! The exceptions are [`Operation::OrderAppend`] and `OrderDirectAppend`, which are answered before they are durable. The client keeps the record,
 //! and counts the call as in flight, until it hears that it is; meanwhile every `Join` lists it.
 //!
 //! Meta sets owners and inherits groups. Checking permissions is the client's job.
@@ -63,9 +63,9 @@ pub const SESSION_LEASE: Duration = Duration::from_secs(10);
 pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the identity of a mount. Meta counts mounts' sessions apart, so that other clients cannot crowd them out.
 pub const MOUNT_BIT: u64 = 1 << 62;
-/// The most that [`Operation::Append`] takes. A longer append needs [`Operation::OrderDirect`].
+/// The most that [`Operation::Append`] takes. A longer append needs [`Operation::OrderDirectAppend`].
 pub const MAX_APPEND_BYTES: usize = 1 << 20;
-/// The most that [`Operation::OrderDirect`] takes.
+/// The most that [`Operation::OrderDirectAppend`] takes.
 pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 20;
 /// The most that one [`Operation::Reserve`] covers.
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
@@ -167,7 +167,7 @@ pub struct Join {
     /// Every record that the client keeps, each file's in the order of their serials.
     pub appends: Vec<PendingAppend>,
     /// False if another page follows. Polls and calls are refused until the last.
-    pub last: bool,
+    pub is_last_page: bool,
 }
 
 /// A record that was [`Ordered`], and is not known to be durable.
@@ -178,14 +178,14 @@ pub struct PendingAppend {
     pub sequence: u64,
     pub serial: Serial,
     pub bytes: Bytes,
-    /// Set, and `bytes` empty, for a record of [`Operation::OrderDirect`].
+    /// Set, and `bytes` empty, for a record of [`Operation::OrderDirectAppend`].
     pub direct_length: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Joined {
     /// Goes into every poll and call.
-    pub joined: Serial,
+    pub join_serial: Serial,
     /// The session was silent past its lease. Every right to names and every `Cached` or `SharedRead`
     /// lease is void, with all that was cached under it. Holds, write leases and locks stand unless `lost`.
     pub expired: bool,
@@ -201,7 +201,7 @@ pub struct Joined {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Poll {
     pub client: ClientId,
-    pub joined: Serial,
+    pub join_serial: Serial,
     /// The serial of the last notice received, or zero. Later ones are sent, again if need be.
     pub received: Serial,
 }
@@ -209,11 +209,11 @@ pub struct Poll {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub client: ClientId,
-    pub joined: Serial,
+    pub join_serial: Serial,
     /// Counts the session's calls, from 1.
     pub sequence: u64,
     /// The lowest sequence number that is still in flight. Meta forgets and refuses those below it.
-    pub settled: u64,
+    pub oldest_in_flight: u64,
     /// Applied at once, before the operation.
     pub releases: Vec<Release>,
     pub operation: Operation,
@@ -224,12 +224,12 @@ pub struct Call {
 pub enum Operation {
     /// Only carries [`Call::releases`].
     Release,
-    /// Answers a [`Notice::Query`] with the size and time that the owner's own `stat` would give now, or
+    /// Answers a [`Notice::QuerySize`] with the size and time that the owner's own `stat` would give now, or
     /// with `None` if the client has nothing newer than meta has.
-    Report {
+    ReportSize {
         inode: InodeId,
         query: Serial,
-        status: Option<(u64, Timestamp)>,
+        size_and_time: Option<(u64, Timestamp)>,
     },
     /// Ends the session, giving up everything. Write leases that are still held count as abandoned.
     Leave,
@@ -241,12 +241,12 @@ pub enum Operation {
         want: Want,
     },
     /// As `Lookup` for [`Want::Name`], but a node is answered with [`Reply::Found`]. If its entry has the cookie
-    /// `expected`, the client is going through the directory in order, and gets up to `ahead` of the next entries.
+    /// `expected_cookie`, the client is going through the directory in order, and gets up to `ahead` of the next entries.
     /// Otherwise it may get as many from the cookie `scan_cursor` on.
     LookupWithPrefetch {
         parent: InodeId,
         name: Name,
-        expected: u64,
+        expected_cookie: u64,
         ahead: u32,
         scan_cursor: Option<u64>,
     },
@@ -292,15 +292,15 @@ pub enum Operation {
         name: Name,
         directory: bool,
         renew_parent: bool,
-        by: Requester,
+        requester: Requester,
     },
     Rename {
         parent: InodeId,
         name: Name,
         new_parent: InodeId,
         new_name: Name,
-        how: RenameMode,
-        by: Requester,
+        mode: RenameMode,
+        requester: Requester,
     },
     /// Makes the root of another volume appear under this name, for good.
     Graft {
@@ -327,7 +327,7 @@ pub enum Operation {
         inode: InodeId,
         name: Name,
         value: Bytes,
-        how: XattrMode,
+        mode: XattrMode,
     },
     RemoveXattr {
         inode: InodeId,
@@ -350,7 +350,7 @@ pub enum Operation {
         allocated_bytes: u64,
     },
     /// Under [`LeaseMode::SharedWrite`], comes before a write that touches a hole or ends past the known size, and before
-    /// the first overwrite of the chunk in which the file may end, which must not overtake an [`Self::Order`].
+    /// the first overwrite of the chunk in which the file may end, which must not overtake an [`Self::OrderAppend`].
     /// Meta creates and binds the missing chunks. Answered with [`Reply::Reserved`], or promptly with
     /// [`Error::Recalled`] if the lease is recalled, so the client may keep its lease pinned meanwhile.
     /// A write that starts inside the file and ends past it gets [`Error::NeedsOwnership`].
@@ -362,7 +362,7 @@ pub enum Operation {
     /// Under [`LeaseMode::SharedWrite`], sets the modification time. With `reserved`, the range of a reservation
     /// whose bytes are now all on their chains, it also grows the file over them; the `write` returns only
     /// after that. Without, it is sent after overwrites, by `fsync`, `close`, or the lease's release.
-    Wrote {
+    FinishWrite {
         inode: InodeId,
         reserved: Option<Range<u64>>,
     },
@@ -383,35 +383,35 @@ pub enum Operation {
         bytes: Bytes,
     },
     /// As `Append`, but usually answered with [`Reply::Ordered`], as soon as the record has its place. Whoever
-    /// asks for the file's size from then on waits until it is written. `oldest` is the first record of this file
+    /// asks for the file's size from then on waits until it is written. `oldest_pending` is the first record of this file
     /// that the client keeps: if one from there on has been lost, this call fails as that one did.
-    Order {
+    OrderAppend {
         inode: InodeId,
         bytes: Bytes,
-        oldest: Option<Serial>,
+        oldest_pending: Option<Serial>,
     },
-    /// As `Order`, for a record whose bytes the client writes to the chains itself. Answered with
+    /// As `OrderAppend`, for a record whose bytes the client writes to the chains itself. Answered with
     /// [`Reply::OrderedDirect`]. Later appends wait for the record, so the client must not give up on this call.
-    OrderDirect {
+    OrderDirectAppend {
         inode: InodeId,
         length: u64,
-        oldest: Option<Serial>,
+        oldest_pending: Option<Serial>,
     },
-    /// Follows the `OrderDirect` with the sequence number `ordered_by`, and is repeated for as long as it is answered
+    /// Follows the `OrderDirectAppend` with the sequence number `ordered_by`, and is repeated for as long as it is answered
     /// with [`Reply::Placed`]: the client writes the record there, and gives the placement's id and the result as
-    /// its next `report`. The last answer is [`Reply::Appended`], or the reason why the record is lost. `stripe`
+    /// its next `last_outcome`. The last answer is [`Reply::Appended`], or the reason why the record is lost. `stripe`
     /// offers healthy chains for new chunks. The client must not pin a lease meanwhile.
-    PlaceDirect {
+    PlaceDirectAppend {
         inode: InodeId,
         ordered_by: u64,
         stripe: Stripe,
-        report: Option<(Serial, PlacementOutcome)>,
+        last_outcome: Option<(Serial, PlacementOutcome)>,
     },
-    /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest` on,
+    /// Waits until every record that has its place is durable. Fails if one of the client's, from `oldest_pending` on,
     /// has been lost.
     AwaitAppends {
         inode: InodeId,
-        oldest: Serial,
+        oldest_pending: Serial,
     },
 
     /// Takes, changes or drops a lock. A conflict is [`Error::WouldBlock`]: at once, or with `wait` after
@@ -432,7 +432,7 @@ impl Operation {
     /// The bytes of an append.
     pub fn record(&self) -> Option<&Bytes> {
         match self {
-            Self::Append { bytes, .. } | Self::Order { bytes, .. } => Some(bytes),
+            Self::Append { bytes, .. } | Self::OrderAppend { bytes, .. } => Some(bytes),
             _ => None,
         }
     }
@@ -458,7 +458,7 @@ pub struct Commit {
     pub bound: Layout,
     /// Index and chain of copies that lost a hedge or failed, and will never be bound. Meta collects them.
     pub discarded: Vec<(u64, ChainId)>,
-    pub then: AfterCommit,
+    pub after: AfterCommit,
 }
 
 /// Returns leased chunks, and binds those that were written, in one durable step.
@@ -602,7 +602,7 @@ pub struct BackupPage {
 pub struct Ordered {
     /// The record's place. If it is below the client's floor it counts for nothing, and the call is retried.
     pub serial: Serial,
-    /// The client's records from `oldest` up to this one are durable.
+    /// The client's records from `oldest_pending` up to this one are durable.
     pub durable_below: Serial,
 }
 
@@ -626,7 +626,7 @@ pub enum PlacementOutcome {
     /// Every byte is on its chain. With `has_unhealthy_chain`, one of those looks unhealthy, and later chunks should avoid it.
     Written { has_unhealthy_chain: bool },
     /// Some bytes may be missing, or may yet land. The client wants another placement.
-    GivenUp,
+    Retry,
     /// The same, but the client will not try again. The record is lost, with its writer's later ones.
     Refused { is_full: bool },
 }
@@ -636,8 +636,8 @@ pub struct Created {
     pub info: InodeInfo,
     pub parent: InodeInfo,
     /// The highest cookie in the parent, and the highest of an entry with another name.
-    pub newest: u64,
-    pub newest_other: Option<u64>,
+    pub newest_cookie: u64,
+    pub newest_other_cookie: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -655,7 +655,7 @@ pub struct Reserved {
     /// Covers at least the write. Overlay it on the leased layout.
     pub bound: Layout,
     pub size: u64,
-    /// The write lies past the end, and its range is reserved: `Wrote` must follow, or if the write fails,
+    /// The write lies past the end, and its range is reserved: `FinishWrite` must follow, or if the write fails,
     /// a release of the mode.
     pub extends: bool,
 }

@@ -14,9 +14,9 @@ pub struct Requester {
     /// All of the user's groups, or `None` if the host cannot tell.
     pub groups: Option<Vec<u32>>,
     /// `CAP_FOWNER`.
-    pub owns_all: bool,
+    pub has_cap_fowner: bool,
     /// `CAP_DAC_OVERRIDE`.
-    pub writes_all: bool,
+    pub has_cap_dac_override: bool,
     /// For the old name and the new one: what the host's kernel, which knows the user's groups and capabilities, is
     /// known to have found there and allowed. Meta does not check an inode that still matches.
     pub approved: [Option<Ownership>; 2],
@@ -36,13 +36,21 @@ impl Requester {
 
     /// A user of whom only the ID is known. Root has every capability, and others none.
     pub const fn user(uid: u32) -> Self {
-        Self { uid, groups: None, owns_all: uid == 0, writes_all: uid == 0, approved: [None; 2] }
+        Self {
+            uid,
+            groups: None,
+            has_cap_fowner: uid == 0,
+            has_cap_dac_override: uid == 0,
+            approved: [None; 2],
+        }
     }
 
     /// Whether a sticky bit on `directory` leaves the user free to remove or replace its entry for `inode`.
     pub fn passes_sticky_bit(&self, directory: Ownership, inode: Ownership) -> bool {
         const STICKY: u16 = 0o1000;
-        directory.permissions & STICKY == 0 || self.owns_all || [directory.uid, inode.uid].contains(&self.uid)
+        directory.permissions & STICKY == 0
+            || self.has_cap_fowner
+            || [directory.uid, inode.uid].contains(&self.uid)
     }
 
     /// With unknown groups, only if the answer is yes both for members of the inode's group and for others.
@@ -53,6 +61,6 @@ impl Requester {
             Some(_) => 0o002,
             None => 0o022,
         };
-        self.writes_all || inode.permissions & needed == needed
+        self.has_cap_dac_override || inode.permissions & needed == needed
     }
 }

@@ -47,7 +47,7 @@ impl Rig {
                 session.forget(&nodes)?;
                 session.call_all(numbers.map(|n| Operation::Remove {
                     renew_parent: false,
-                    by: catena_wire::meta::Requester::ROOT,
+                    requester: catena_wire::meta::Requester::ROOT,
                     parent,
                     name: file_name(n),
                     directory: false,
@@ -115,17 +115,23 @@ impl Session {
         let caller =
             Caller::<Meta>::new(&rig.lab.endpoint(Role::Client)?, rig.lab.plan().address(rig.leader()?));
         let client = ClientId(rand::random());
-        let join =
-            Request::Join(Join { client, floor: None, appends: Vec::new(), claims: Vec::new(), last: true });
+        let join = Request::Join(Join {
+            client,
+            floor: None,
+            appends: Vec::new(),
+            claims: Vec::new(),
+            is_last_page: true,
+        });
         let Reply::Joined(reply) = caller.call_blocking(&join, LIMIT)?? else { bail!("cannot join") };
-        let (poller, mut poll) = (caller.clone(), Poll { client, joined: reply.joined, received: Serial(0) });
+        let (poller, mut poll) =
+            (caller.clone(), Poll { client, join_serial: reply.join_serial, received: Serial(0) });
         runtime().spawn(async move {
             while let Ok(Ok(Reply::Notices { notices, .. })) = poller.call(&Request::Poll(poll), LIMIT).await
             {
                 poll.received = notices.last().map_or(poll.received, |notice| notice.serial());
             }
         });
-        Ok(Self { caller, client, joined: reply.joined, sequence: 0 })
+        Ok(Self { caller, client, joined: reply.join_serial, sequence: 0 })
     }
 
     fn add_files(&mut self, parent: InodeId, numbers: Range<u64>) -> Result<()> {
@@ -143,7 +149,7 @@ impl Session {
                 modified,
                 bound,
                 discarded,
-                then: AfterCommit::Release,
+                after: AfterCommit::Release,
             }))
         };
         self.call_all(nodes.iter().map(commit).collect::<Result<Vec<_>>>()?.into_iter())?;
@@ -159,7 +165,7 @@ impl Session {
             gid: 1000,
             device: 0,
             target: None,
-            own,
+            wants_ownership: own,
         };
         let creates =
             numbers.map(|number| Operation::Create { parent, name: file_name(number), inode: new.clone() });
@@ -187,13 +193,22 @@ impl Session {
     fn call(&mut self, operation: Operation) -> Call {
         self.sequence += 1;
         let Self { client, joined, sequence, .. } = *self;
-        Call { client, joined, sequence, settled: sequence, releases: Vec::new(), operation }
+        Call {
+            client,
+            join_serial: joined,
+            sequence,
+            oldest_in_flight: sequence,
+            releases: Vec::new(),
+            operation,
+        }
     }
 
     fn call_all(&mut self, operations: impl Iterator<Item = Operation>) -> Result<Vec<Reply>> {
         let (settled, caller) = (self.sequence + 1, self.caller.clone());
-        let start =
-            |operation| runtime().spawn(deliver(caller.clone(), Call { settled, ..self.call(operation) }));
+        let start = |operation| {
+            runtime()
+                .spawn(deliver(caller.clone(), Call { oldest_in_flight: settled, ..self.call(operation) }))
+        };
         let calls: Vec<_> = operations.map(start).collect();
         calls.into_iter().map(|call| runtime().block_on(call)?).collect()
     }

@@ -31,11 +31,12 @@ impl Meta {
         let (volume, parent) = (Volume::new(settings, 1, tree, log, Time::default()), settings.volume.root());
         let mut meta =
             Self { inode: parent, volume, joined: Serial::default(), calls: 0, condemned: BTreeSet::new() };
-        let join = Join { client: CLIENT, floor: None, claims: Vec::new(), appends: Vec::new(), last: true };
+        let join =
+            Join { client: CLIENT, floor: None, claims: Vec::new(), appends: Vec::new(), is_last_page: true };
         let Reply::Joined(joined) = meta.ask(Request::Join(join)) else {
             panic!("a join is answered in kind")
         };
-        meta.joined = joined.joined;
+        meta.joined = joined.join_serial;
         let inode = NewInode {
             kind: Kind::File,
             permissions: 0o644,
@@ -43,7 +44,7 @@ impl Meta {
             gid: 0,
             device: 0,
             target: None,
-            own: false,
+            wants_ownership: false,
             renew_parent: false,
         };
         meta.inode = meta.node(Operation::Create { parent, name: "checkpoint".into(), inode }).inode;
@@ -94,9 +95,9 @@ impl Meta {
         let (joined, sequence, releases) = (self.joined, self.calls, Vec::new());
         self.ask(Request::Call(Call {
             client: CLIENT,
-            joined,
+            join_serial: joined,
             sequence,
-            settled: sequence,
+            oldest_in_flight: sequence,
             releases,
             operation,
         }))

@@ -241,8 +241,16 @@ impl Owner {
         let (bound, discarded) = self.outbox.seal();
         let (inode, size) = (self.meta.inode, self.written.len() as u64 * u64::from(CHUNK_BYTES));
         self.published.overlay(&bound);
-        let commit =
-            Commit { inode, epoch: self.epoch, size, gaps_end: 0, modified: None, bound, discarded, then };
+        let commit = Commit {
+            inode,
+            epoch: self.epoch,
+            size,
+            gaps_end: 0,
+            modified: None,
+            bound,
+            discarded,
+            after: then,
+        };
         world.trace(format_args!("{commit:?}"));
         world.coverage.hit(Path::OwnerCommit);
         self.meta.commit(commit);

@@ -305,7 +305,7 @@ impl Server {
                 return (0..self.bays.len())
                     .try_for_each(|bay| self.apply(world, bay, &grant, asked + grant.lease));
             }
-            Response::Incumbent(incarnation) if self.memory.applied.is_none() => {
+            Response::NameInUse(incarnation) if self.memory.applied.is_none() => {
                 self.memory.replaces = Some(incarnation)
             }
             Response::NotLeader => self.memory.manager += 1,

@@ -445,7 +445,7 @@ impl Cluster {
             return;
         }
         match &answer {
-            Response::Incumbent(incumbent) => node.heartbeat.replaces = Some(*incumbent),
+            Response::NameInUse(incumbent) => node.heartbeat.replaces = Some(*incumbent),
             Response::Grant(grant) => {
                 let has_expired = self.now >= node.lease_until || !node.withheld.is_empty();
                 node.apply(grant, self.now);

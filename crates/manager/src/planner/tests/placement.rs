@@ -93,7 +93,7 @@ fn a_single_copy_needs_no_heirs() {
 fn a_client_follows_the_table_by_its_changes_across_a_failover() {
     let mut cluster = Cluster::of(6);
     let whole = cluster.planner.table(0);
-    assert_eq!((whole.chains.len(), whole.chain_count, whole.more), (128, 128, false));
+    assert_eq!((whole.chains.len(), whole.chain_count, whole.has_more), (128, 128, false));
     assert_eq!(whole.space.capacity_bytes, 4 << 40);
     cluster.set([2], State::Killed);
     cluster.run(seconds(3));

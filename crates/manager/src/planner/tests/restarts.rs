@@ -200,7 +200,7 @@ fn delayed_heartbeats_of_dead_processes_change_nothing() {
         assert!(matches!(cluster.planner.heartbeat(&first, cluster.now, cluster.now), Response::Refused(_)));
         assert!(matches!(
             cluster.planner.heartbeat(&never_admitted, cluster.now, cluster.now),
-            Response::Incumbent(_)
+            Response::NameInUse(_)
         ));
         cluster.run(ms(100));
     }

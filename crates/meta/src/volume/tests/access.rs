@@ -18,12 +18,25 @@ impl Rig {
 
     /// Under the identity of the writer `A`.
     fn join_as_guest(&mut self, floor: Option<Serial>, last: bool) -> Response {
-        self.post_as_guest(Request::Join(Join { client: A, floor, claims: vec![], appends: vec![], last }))
-            .unwrap()
+        self.post_as_guest(Request::Join(Join {
+            client: A,
+            floor,
+            claims: vec![],
+            appends: vec![],
+            is_last_page: last,
+        }))
+        .unwrap()
     }
 
     fn call_as_guest(&mut self, joined: Serial, operation: Operation) -> Response {
-        let call = Call { client: A, joined, sequence: 1, settled: 0, releases: vec![], operation };
+        let call = Call {
+            client: A,
+            join_serial: joined,
+            sequence: 1,
+            oldest_in_flight: 0,
+            releases: vec![],
+            operation,
+        };
         self.post_as_guest(Request::Call(call)).unwrap()
     }
 
@@ -45,11 +58,13 @@ fn assert_is_one_lease_or_two(waited: Duration) {
 fn a_guest_that_renews_its_session_and_ignores_recalls_expires() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 1);
-    let Ok(Reply::Joined(Joined { joined, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    let Ok(Reply::Joined(Joined { join_serial: joined, .. })) = rig.join_as_guest(None, true) else {
+        panic!()
+    };
     assert_eq!(mode(&info(rig.call_as_guest(joined, acquire(inode, Want::Read)))), LeaseMode::Cached);
     let ticket = rig.send(B, acquire(inode, Want::Own));
     assert_is_one_lease_or_two(rig.wait_beside(ticket, |rig| {
-        rig.post_as_guest(Request::Poll(Poll { client: A, joined, received: Serial(u64::MAX) }));
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial: joined, received: Serial(u64::MAX) }));
         drop(rig.join_as_guest(Some(joined), true));
     }));
 }
@@ -70,12 +85,21 @@ fn so_does_one_that_never_finishes_reclaiming() {
 fn one_that_answers_is_renewed_for_ever() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 1);
-    let Ok(Reply::Joined(Joined { joined, .. })) = rig.join_as_guest(None, true) else { panic!() };
+    let Ok(Reply::Joined(Joined { join_serial: joined, .. })) = rig.join_as_guest(None, true) else {
+        panic!()
+    };
     rig.call_as_guest(joined, acquire(inode, Want::Read)).unwrap();
     let ticket = rig.send(B, acquire(inode, Want::Own));
     let serial = Serial(u64::MAX);
     let releases = vec![Release { inode, serial, names: false, mode: true, forget: false, abandon: false }];
-    let call = Call { client: A, joined, sequence: 2, settled: 0, releases, operation: Operation::Release };
+    let call = Call {
+        client: A,
+        join_serial: joined,
+        sequence: 2,
+        oldest_in_flight: 0,
+        releases,
+        operation: Operation::Release,
+    };
     rig.post_as_guest(Request::Call(call));
     rig.answer(ticket).unwrap().unwrap();
     rig.pass(GUEST_TIMEOUT + SECOND);

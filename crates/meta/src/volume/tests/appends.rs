@@ -5,7 +5,8 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// Appends one byte, and returns what its client must keep.
 fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAppend {
-    let response = rig.call(client, Operation::Order { inode, bytes: vec![byte].into(), oldest: None });
+    let response =
+        rig.call(client, Operation::OrderAppend { inode, bytes: vec![byte].into(), oldest_pending: None });
     let Ok(Reply::Ordered(Ordered { serial, .. })) = response else { panic!("{response:?}") };
     PendingAppend {
         inode,
@@ -18,7 +19,7 @@ fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAp
 
 fn rejoin_with(rig: &mut Rig, client: ClientId, appends: Vec<PendingAppend>) {
     let Err(Error::Rejoin { floor }) = rig.call(client, Operation::Release) else { panic!("still joined") };
-    rig.ask(Request::Join(Join { client, floor: Some(floor), claims: vec![], appends, last: false }))
+    rig.ask(Request::Join(Join { client, floor: Some(floor), claims: vec![], appends, is_last_page: false }))
         .unwrap();
     rig.join(client, Some(floor), vec![]);
 }
@@ -37,7 +38,7 @@ fn write_all(rig: &mut Rig) -> Vec<u8> {
 }
 
 fn await_appends(kept: &PendingAppend) -> Operation {
-    Operation::AwaitAppends { inode: kept.inode, oldest: kept.serial }
+    Operation::AwaitAppends { inode: kept.inode, oldest_pending: kept.serial }
 }
 
 #[test]
@@ -114,7 +115,7 @@ fn an_append_that_has_returned_and_then_finds_no_space_fails_its_writers_next_ca
     let inode = rig.make_written("log", 10);
     let kept = [1, 2].map(|byte| order(&mut rig, A, inode, byte));
     rig.finish(Err(JobError::NoSpace));
-    let next = Operation::Order { inode, bytes: vec![3].into(), oldest: Some(kept[0].serial) };
+    let next = Operation::OrderAppend { inode, bytes: vec![3].into(), oldest_pending: Some(kept[0].serial) };
     assert_eq!(rig.call(A, next), Err(Error::NoSpace));
     rig.fail_over();
     rejoin_with(&mut rig, A, kept.to_vec());
@@ -139,7 +140,7 @@ fn large_appends_to_a_stuck_file_leave_room_for_other_large_calls() {
     let mut rig = Rig::new();
     let [stuck, healthy] = ["stuck", "healthy"].map(|name| rig.make_written(name, 10));
     let bytes = bytes::Bytes::from(vec![1; MAX_APPEND_BYTES]);
-    let append = |inode| Operation::Order { inode, bytes: bytes.clone(), oldest: None };
+    let append = |inode| Operation::OrderAppend { inode, bytes: bytes.clone(), oldest_pending: None };
     let tickets = Vec::from_iter((0..300).map(|_| rig.send(A, append(stuck))));
     let waiting = tickets.into_iter().filter(|&ticket| rig.answer(ticket).is_none()).count();
     assert_eq!(waiting, MAX_WAITING_BYTES / MAX_APPEND_BYTES);
@@ -188,7 +189,8 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
     }
     rig.rejoin(C, vec![]);
     for offset in [CHUNK - 2, CHUNK - 1] {
-        let appending = rig.send(C, Operation::Order { inode, bytes: vec![1].into(), oldest: None });
+        let appending =
+            rig.send(C, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
         assert_eq!(rig.wait(appending, TICK), None);
         rig.finish(Ok(Layout::default()));
         assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset })));
@@ -204,7 +206,7 @@ fn no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more() {
     let reserve = |bytes| Operation::Reserve { inode, epoch: mode.epoch().unwrap(), bytes };
     rig.call(A, reserve(2..5)).unwrap();
 
-    rig.send(B, Operation::Order { inode, bytes: vec![1].into(), oldest: None });
+    rig.send(B, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
     let look = rig.send(C, acquire(inode, Want::Status));
     assert_eq!(rig.wait(look, TICK), None);
     write_all(&mut rig);
@@ -213,7 +215,7 @@ fn no_size_is_told_while_a_chunk_that_is_overwritten_may_hold_more() {
     rig.call(B, reserve(20..30)).unwrap();
     let (look, later) = (rig.send(C, acquire(inode, Want::Status)), rig.send(A, reserve(40..50)));
     assert_eq!([look, later].map(|ticket| rig.wait(ticket, TICK)), [None, None]);
-    rig.call(B, Operation::Wrote { inode, reserved: Some(20..30) }).unwrap();
+    rig.call(B, Operation::FinishWrite { inode, reserved: Some(20..30) }).unwrap();
     assert_eq!(info(rig.answer(look).unwrap()).attributes.size, 30);
 }
 

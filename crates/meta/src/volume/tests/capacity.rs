@@ -9,7 +9,13 @@ const SECOND: Duration = Duration::from_secs(1);
 impl Rig {
     fn post_join(&mut self, client: u64) -> Ticket {
         let client = ClientId(client);
-        self.post(Request::Join(Join { client, floor: None, claims: vec![], appends: vec![], last: true }))
+        self.post(Request::Join(Join {
+            client,
+            floor: None,
+            claims: vec![],
+            appends: vec![],
+            is_last_page: true,
+        }))
     }
 
     fn may_join(&mut self, client: u64) -> bool {

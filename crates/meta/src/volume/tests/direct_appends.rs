@@ -16,7 +16,7 @@ struct Direct {
 
 impl Direct {
     fn order(rig: &mut Rig, client: ClientId, inode: InodeId, length: u64) -> Self {
-        let ticket = rig.send(client, Operation::OrderDirect { inode, length, oldest: None });
+        let ticket = rig.send(client, Operation::OrderDirectAppend { inode, length, oldest_pending: None });
         let ordered_by = rig.peer(client).sequence;
         let response = rig.wait(ticket, 2 * TICK);
         let Some(Ok(Reply::OrderedDirect { ordered, .. })) = response else { panic!("{response:?}") };
@@ -26,7 +26,7 @@ impl Direct {
     fn send(self, rig: &mut Rig, report: Option<(Serial, PlacementOutcome)>) -> Ticket {
         let Self { client, inode, ordered_by, .. } = self;
         let stripe = Vec::from_iter((10..20).map(ChainId)).into();
-        rig.send(client, Operation::PlaceDirect { inode, ordered_by, stripe, report })
+        rig.send(client, Operation::PlaceDirectAppend { inode, ordered_by, stripe, last_outcome: report })
     }
 
     fn place(self, rig: &mut Rig) -> Placement {
@@ -35,7 +35,7 @@ impl Direct {
     }
 
     fn await_durable(self, rig: &mut Rig) -> Response {
-        rig.call(self.client, Operation::AwaitAppends { inode: self.inode, oldest: self.serial })
+        rig.call(self.client, Operation::AwaitAppends { inode: self.inode, oldest_pending: self.serial })
     }
 }
 
@@ -45,7 +45,8 @@ fn placed(response: Option<Response>) -> Placement {
 }
 
 fn order_small(rig: &mut Rig, client: ClientId, inode: InodeId, length: usize) {
-    rig.call(client, Operation::Order { inode, bytes: vec![1; length].into(), oldest: None }).unwrap();
+    rig.call(client, Operation::OrderAppend { inode, bytes: vec![1; length].into(), oldest_pending: None })
+        .unwrap();
 }
 
 #[test]
@@ -97,7 +98,7 @@ fn a_record_that_the_chains_refuse_takes_its_writers_later_ones_with_it() {
     let ticket = refused.send(&mut rig, Some((id, PlacementOutcome::Refused { is_full: true })));
     assert_eq!(rig.answer(ticket), Some(Err(Error::NoSpace)));
     assert_eq!(later.await_durable(&mut rig), Err(Error::NoSpace));
-    let next = Operation::OrderDirect { inode, length: CHUNK, oldest: Some(refused.serial) };
+    let next = Operation::OrderDirectAppend { inode, length: CHUNK, oldest_pending: Some(refused.serial) };
     assert_eq!(rig.call(A, next), Err(Error::NoSpace));
 }
 
@@ -107,6 +108,6 @@ fn records_that_are_still_being_written_count_against_the_quota() {
     let inode = rig.make(ROOT, "log", Kind::File);
     rig.ask(Request::SetQuota(vec![QuotaLimit::Bytes(Some(3 * CHUNK))])).unwrap();
     Direct::order(&mut rig, A, inode, 2 * CHUNK);
-    let second = Operation::OrderDirect { inode, length: 2 * CHUNK, oldest: None };
+    let second = Operation::OrderDirectAppend { inode, length: 2 * CHUNK, oldest_pending: None };
     assert_eq!(rig.call(B, second), Err(Error::ByteQuota));
 }

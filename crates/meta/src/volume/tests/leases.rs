@@ -79,10 +79,15 @@ fn stat_asks_the_owner_afresh_and_recalls_nothing() {
     rig.settle();
     let late = rig.send(C, acquire(inode, Want::Status));
     for (ticket, size) in [(early, 100), (late, 200)] {
-        let [Notice::Query { serial, .. }] = rig.notices(A)[..] else { panic!("one query, and no recall") };
+        let [Notice::QuerySize { serial, .. }] = rig.notices(A)[..] else {
+            panic!("one query, and no recall")
+        };
         assert_eq!(rig.answer(ticket), None);
-        rig.call(A, Operation::Report { inode, query: serial, status: Some((size, Timestamp::default())) })
-            .unwrap();
+        rig.call(
+            A,
+            Operation::ReportSize { inode, query: serial, size_and_time: Some((size, Timestamp::default())) },
+        )
+        .unwrap();
         assert_eq!(info(rig.answer(ticket).unwrap()).attributes.size, size);
     }
 }
@@ -284,7 +289,7 @@ fn a_sweep_brings_every_entry_once_and_gives_way_to_a_walk_in_order() {
         let operation = Operation::LookupWithPrefetch {
             parent: ROOT,
             name: name.into(),
-            expected,
+            expected_cookie: expected,
             ahead: 2,
             scan_cursor,
         };

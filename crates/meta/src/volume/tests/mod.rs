@@ -77,7 +77,7 @@ fn new_inode(kind: Kind) -> NewInode {
         gid: 6,
         device: 0,
         target: None,
-        own: false,
+        wants_ownership: false,
         renew_parent: false,
     }
 }
@@ -92,7 +92,7 @@ fn unlink(name: &str) -> Operation {
         name: name.into(),
         directory: false,
         renew_parent: false,
-        by: Requester::ROOT,
+        requester: Requester::ROOT,
     }
 }
 
@@ -120,7 +120,7 @@ fn commit(info: &InodeInfo, size: u64, then: AfterCommit) -> Operation {
         modified: None,
         bound,
         discarded: vec![],
-        then,
+        after: then,
     })
 }
 
@@ -208,12 +208,12 @@ impl Rig {
 
     fn join(&mut self, client: ClientId, floor: Option<Serial>, claims: Vec<Claim>) -> Joined {
         let Ok(Reply::Joined(joined)) =
-            self.ask(Request::Join(Join { client, floor, claims, appends: Vec::new(), last: true }))
+            self.ask(Request::Join(Join { client, floor, claims, appends: Vec::new(), is_last_page: true }))
         else {
             panic!("{client} cannot join")
         };
         let peer = self.peer(client);
-        (peer.joined, peer.manner, peer.poll) = (joined.joined, Manner::Obliging, None);
+        (peer.joined, peer.manner, peer.poll) = (joined.join_serial, Manner::Obliging, None);
         joined
     }
 
@@ -232,7 +232,14 @@ impl Rig {
         operation: Operation,
     ) -> Ticket {
         let joined = self.peer(client).joined;
-        self.post(Request::Call(Call { client, joined, sequence, settled: 0, releases, operation }))
+        self.post(Request::Call(Call {
+            client,
+            join_serial: joined,
+            sequence,
+            oldest_in_flight: 0,
+            releases,
+            operation,
+        }))
     }
 
     fn send(&mut self, client: ClientId, operation: Operation) -> Ticket {
@@ -260,7 +267,7 @@ impl Rig {
     }
 
     fn make_owned(&mut self, client: ClientId, name: &str) -> InodeInfo {
-        self.info(client, create(ROOT, name, NewInode { own: true, ..new_inode(Kind::File) }))
+        self.info(client, create(ROOT, name, NewInode { wants_ownership: true, ..new_inode(Kind::File) }))
     }
 
     /// A file of this size, that nobody has a mode on.
@@ -287,8 +294,8 @@ impl Rig {
                 );
             }
             Notice::RecallRange { .. } => {}
-            Notice::Query { inode, serial } => {
-                self.send(client, Operation::Report { inode, query: serial, status: None });
+            Notice::QuerySize { inode, serial } => {
+                self.send(client, Operation::ReportSize { inode, query: serial, size_and_time: None });
             }
         }
     }
@@ -369,7 +376,8 @@ impl Rig {
             }
         }
         let Peer { joined, received, .. } = *self.peer(client);
-        self.peer(client).poll = Some(self.post(Request::Poll(Poll { client, joined, received })));
+        self.peer(client).poll =
+            Some(self.post(Request::Poll(Poll { client, join_serial: joined, received })));
     }
 
     fn garbage(&self) -> Vec<u64> {

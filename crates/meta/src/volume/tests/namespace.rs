@@ -8,8 +8,8 @@ fn rename(from: (InodeId, &str), to: (InodeId, &str), how: RenameMode) -> Operat
         name: from.1.into(),
         new_parent: to.0,
         new_name: to.1.into(),
-        how,
-        by: Requester::ROOT,
+        mode: how,
+        requester: Requester::ROOT,
     }
 }
 
@@ -62,7 +62,7 @@ fn only_their_owners_take_entries_from_a_sticky_directory_or_move_an_unwritable_
     let user = Requester::user(4242);
     let rename_as = |user: &Requester, from, to, how| {
         let mut operation = rename(from, to, how);
-        let Operation::Rename { by, .. } = &mut operation else { unreachable!() };
+        let Operation::Rename { requester: by, .. } = &mut operation else { unreachable!() };
         by.clone_from(user);
         operation
     };
@@ -71,7 +71,7 @@ fn only_their_owners_take_entries_from_a_sticky_directory_or_move_an_unwritable_
         name: name.into(),
         directory,
         renew_parent: false,
-        by: user.clone(),
+        requester: user.clone(),
     };
     for (operation, error) in [
         (remove("file", false), Error::Sticky),
@@ -118,7 +118,7 @@ fn a_listing_meets_each_lasting_name_once_whatever_changes_around_it() {
         let listing = list(&mut rig, after, 7);
         after = listing.entries.last().unwrap().cookie;
         seen.extend(listing.entries.into_iter().map(|entry| String::from_utf8(entry.name).unwrap()));
-        if listing.end {
+        if listing.is_last_page {
             break;
         }
         for victim in [round, 99 - round] {
@@ -152,7 +152,7 @@ fn nothing_can_be_created_in_a_removed_directory() {
             name: "gone".into(),
             directory: true,
             renew_parent: false,
-            by: Requester::ROOT,
+            requester: Requester::ROOT,
         },
     )
     .unwrap();
@@ -167,7 +167,7 @@ fn extended_attributes_obey_their_flags_and_limits() {
         inode,
         name: "user.x".into(),
         value: vec![7; length].into(),
-        how,
+        mode: how,
     };
     assert_eq!(rig.call(A, set(1, XattrMode::Replace)), Err(Error::NoXattr));
     assert_eq!(rig.call(A, set(70_000, XattrMode::Any)), Err(Error::NoSpace));
@@ -237,8 +237,10 @@ fn emptying_a_directory_recalls_names_ahead_and_gives_its_lease_back() {
 
     rig.peer(B).manner = Manner::Manual;
     let (name, by) = ("b".into(), Requester::ROOT);
-    let parent =
-        rig.info(A, Operation::Remove { parent: ROOT, name, directory: false, renew_parent: true, by });
+    let parent = rig.info(
+        A,
+        Operation::Remove { parent: ROOT, name, directory: false, renew_parent: true, requester: by },
+    );
     assert_eq!(
         (parent.inode, mode(&parent), parent.attributes.modified),
         (ROOT, LeaseMode::Cached, rig.stat(ROOT).modified)

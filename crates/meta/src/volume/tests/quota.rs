@@ -25,7 +25,7 @@ impl Rig {
 }
 
 fn set_xattr(inode: InodeId, name: String, bytes: usize) -> Operation {
-    Operation::SetXattr { inode, name: name.into(), value: vec![7; bytes].into(), how: XattrMode::Any }
+    Operation::SetXattr { inode, name: name.into(), value: vec![7; bytes].into(), mode: XattrMode::Any }
 }
 
 #[test]

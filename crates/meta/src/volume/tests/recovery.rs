@@ -34,8 +34,8 @@ fn a_retry_takes_effect_once_through_a_new_leader() {
         name: "file".into(),
         new_parent: ROOT,
         new_name: "moved".into(),
-        how: RenameMode::Replace,
-        by: Requester::ROOT,
+        mode: RenameMode::Replace,
+        requester: Requester::ROOT,
     };
     rig.call(B, away).unwrap();
     rig.fail_over();
@@ -105,7 +105,7 @@ fn an_expiry_is_repeated_until_the_client_has_heard_of_it() {
         floor: Some(floor),
         claims: vec![],
         appends: Vec::new(),
-        last: true,
+        is_last_page: true,
     }))
     .unwrap();
     rig.fail_over();
@@ -143,9 +143,9 @@ fn churn_does_not_grow_the_log_and_a_standby_that_fell_behind_recovers() {
         let Peer { joined, sequence, .. } = *rig.peer(A);
         let settled = Call {
             client: A,
-            joined,
+            join_serial: joined,
             sequence,
-            settled: sequence,
+            oldest_in_flight: sequence,
             releases: vec![],
             operation: Operation::Release,
         };
@@ -175,7 +175,7 @@ fn a_commit_larger_than_a_transaction_is_still_atomic() {
             modified: None,
             bound: bound.clone(),
             discarded: vec![],
-            then: AfterCommit::Keep,
+            after: AfterCommit::Keep,
         }),
     );
     let batches = rig.volume.seal();
@@ -231,7 +231,13 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
     [A, B].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     let Err(Error::Rejoin { floor }) = rig.call(C, Operation::Release) else { panic!() };
     let claims = vec![Claim { inode, serial, names: true, mode: LeaseMode::Cached, locked: false }];
-    rig.post(Request::Join(Join { client: C, floor: Some(floor), claims, appends: Vec::new(), last: true }));
+    rig.post(Request::Join(Join {
+        client: C,
+        floor: Some(floor),
+        claims,
+        appends: Vec::new(),
+        is_last_page: true,
+    }));
     let cut = rig.send(A, truncate(inode, 0));
     assert_eq!(rig.wait(cut, Duration::from_secs(1)), None);
     rig.peer(C).joined = floor;

@@ -17,9 +17,16 @@ fn resident_bytes() -> u64 {
 fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
     let (joined, settled) = (rig.peer(A).joined, 2 * numbers.start);
     let call = |sequence, operation| {
-        Request::Call(Call { client: A, joined, sequence, settled, releases: vec![], operation })
+        Request::Call(Call {
+            client: A,
+            join_serial: joined,
+            sequence,
+            oldest_in_flight: settled,
+            releases: vec![],
+            operation,
+        })
     };
-    let new = NewInode { own: true, ..new_inode(Kind::File) };
+    let new = NewInode { wants_ownership: true, ..new_inode(Kind::File) };
     let creates = numbers.clone().map(|number| {
         rig.post(call(2 * number, create(ROOT, &format!("shard-{number:010}.tar"), new.clone())))
     });

@@ -87,7 +87,7 @@ fn replaced_chunks_and_losers_are_garbage_until_they_are_deleted() {
         modified: None,
         bound,
         discarded,
-        then: AfterCommit::Cache,
+        after: AfterCommit::Cache,
     };
     rig.call(A, Operation::Commit(commit)).unwrap();
 
@@ -164,7 +164,7 @@ fn the_size_never_comes_to_rest_inside_a_shared_write() {
     let overlapping = rig.send(B, reserve(0, 150));
     let appending = rig.send(C, append(inode, 1));
     assert!(rig.wait(overlapping, TICK).is_none() && rig.jobs.is_empty());
-    rig.call(A, Operation::Wrote { inode, reserved: Some(CHUNK + 100..CHUNK + 200) }).unwrap();
+    rig.call(A, Operation::FinishWrite { inode, reserved: Some(CHUNK + 100..CHUNK + 200) }).unwrap();
     assert!(matches!(rig.answer(overlapping), Some(Ok(Reply::Reserved(Reserved { extends: false, .. })))));
     rig.finish(Ok(Layout::default()));
     assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: CHUNK + 200 })));
@@ -202,7 +202,7 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
             modified: None,
             bound,
             discarded: vec![],
-            then,
+            after: then,
         }),
     )
     .unwrap();
@@ -216,9 +216,9 @@ fn a_repair_moves_no_chunk_under_a_reader_that_came_during_it() {
     let (sequence, operation) = (sequence + 1, Operation::Release);
     rig.post(Request::Call(Call {
         client: A,
-        joined,
+        join_serial: joined,
         sequence,
-        settled: sequence,
+        oldest_in_flight: sequence,
         releases: vec![],
         operation,
     }));

@@ -162,7 +162,7 @@ impl Client {
         if let Some(&(inode, oldest)) = self.kept.keys().next()
             && (!busy && self.calls.is_empty() || self.random.random_ratio(1, 50))
         {
-            self.call(vec![], Operation::AwaitAppends { inode, oldest });
+            self.call(vec![], Operation::AwaitAppends { inode, oldest_pending: oldest });
         } else if !busy {
             file.into_iter().for_each(|inode| self.give_up(inode, true, true, true));
         } else if self.calls.len() < 4 {
@@ -182,7 +182,7 @@ impl Client {
             (0, ..) | (3.., None, _) if flip => {
                 releases.extend(self.root.offer());
                 let renew_parent = !releases.is_empty();
-                create(ROOT, name, NewInode { own: true, renew_parent, ..new_inode(Kind::File) })
+                create(ROOT, name, NewInode { wants_ownership: true, renew_parent, ..new_inode(Kind::File) })
             }
             (0, ..) | (3.., None, _) => Operation::Lookup { parent: ROOT, name: name.into(), want },
             (1, ..) if offset % 3 == 1 => self.root.question(name, &mut self.random),
@@ -194,8 +194,8 @@ impl Client {
                     name: name.into(),
                     new_parent: ROOT,
                     new_name: other.into(),
-                    how,
-                    by: Requester::ROOT,
+                    mode: how,
+                    requester: Requester::ROOT,
                 }
             }
             (2, _, Some(inode)) if flip => acquire(inode, want),
@@ -227,12 +227,12 @@ impl Client {
             let append = DirectAppend::new(inode, bytes, &mut self.random);
             let length = append.length;
             self.direct_appends.insert(self.sequence + 1, append);
-            return Operation::OrderDirect { inode, length, oldest };
+            return Operation::OrderDirectAppend { inode, length, oldest_pending: oldest };
         }
         if self.random.random_ratio(1, 4) {
             return Operation::Append { inode, bytes };
         }
-        Operation::Order { inode, bytes, oldest }
+        Operation::OrderAppend { inode, bytes, oldest_pending: oldest }
     }
 
     fn ask_for_place(&mut self, ordered_by: u64) {
@@ -366,11 +366,11 @@ impl Client {
                     modified: None,
                     bound,
                     discarded: vec![],
-                    then,
+                    after: then,
                 };
                 self.call(vec![], Operation::Commit(commit));
             }
-            _ => self.call(vec![], Operation::Wrote { inode, reserved: extends.then_some(bytes) }),
+            _ => self.call(vec![], Operation::FinishWrite { inode, reserved: extends.then_some(bytes) }),
         }
     }
 
@@ -403,7 +403,7 @@ impl Client {
                     modified: None,
                     bound,
                     discarded: vec![],
-                    then,
+                    after: then,
                 }),
             );
         }
@@ -426,9 +426,9 @@ impl Client {
         self.sequence += 1;
         let call = Call {
             client: self.id,
-            joined: Serial::default(),
+            join_serial: Serial::default(),
             sequence: self.sequence,
-            settled: 0,
+            oldest_in_flight: 0,
             releases,
             operation,
         };
@@ -443,7 +443,10 @@ impl Client {
         };
         let kept = self.kept.values().map(|kept| &kept.sequence).chain(self.direct_appends.keys());
         let settled = *self.calls.keys().chain(kept).min().unwrap();
-        self.outbox.push(Event::Request(self.index, Request::Call(Call { joined, settled, ..call.clone() })));
+        self.outbox.push(Event::Request(
+            self.index,
+            Request::Call(Call { join_serial: joined, oldest_in_flight: settled, ..call.clone() }),
+        ));
     }
 
     fn keep_alive(&mut self, now: Moment) {
@@ -464,13 +467,15 @@ impl Client {
             PendingAppend { bytes, ..kept.clone() }
         };
         let request = match self.joined {
-            Some(joined) => Request::Poll(Poll { client: self.id, joined, received: self.received }),
+            Some(joined) => {
+                Request::Poll(Poll { client: self.id, join_serial: joined, received: self.received })
+            }
             None => Request::Join(Join {
                 client: self.id,
                 floor: self.floor,
                 claims: self.known.iter().filter_map(claim).collect(),
                 appends: self.kept.values().map(listed).collect(),
-                last: true,
+                is_last_page: true,
             }),
         };
         self.outbox.push(Event::Request(self.index, request.clone()));
@@ -519,7 +524,7 @@ impl Client {
         self.valid_until = sent + SESSION_LEASE;
         match reply {
             Reply::Notices { notices, .. } => notices.into_iter().for_each(|notice| self.notice(notice)),
-            Reply::Joined(Joined { joined, expired, lost, .. }) => {
+            Reply::Joined(Joined { join_serial: joined, expired, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
                 self.was_expired |= expired;
                 self.root.offer();
@@ -541,8 +546,8 @@ impl Client {
         }
         self.received = notice.serial();
         match notice {
-            Notice::Query { inode, serial } => {
-                self.call(vec![], Operation::Report { inode, query: serial, status: None })
+            Notice::QuerySize { inode, serial } => {
+                self.call(vec![], Operation::ReportSize { inode, query: serial, size_and_time: None })
             }
             Notice::RecallRange { inode, first, end, .. } => self.publish(inode, first..end),
             Notice::Recall(Recall { inode: ROOT, serial, .. }) => {
@@ -569,7 +574,8 @@ impl Client {
         };
         match (&call.operation, response) {
             (
-                &(Operation::Order { inode, oldest, .. } | Operation::OrderDirect { inode, oldest, .. }),
+                &(Operation::OrderAppend { inode, oldest_pending: oldest, .. }
+                | Operation::OrderDirectAppend { inode, oldest_pending: oldest, .. }),
                 &Ok(Reply::Ordered(ordered) | Reply::OrderedDirect { ordered, .. }),
             ) => {
                 oldest.map(|oldest| forget(inode, oldest..ordered.durable_below));
@@ -579,7 +585,7 @@ impl Client {
                 self.kept.insert((inode, serial), kept);
             }
             // Later ones may have come since.
-            (&Operation::AwaitAppends { inode, oldest }, Ok(_)) => {
+            (&Operation::AwaitAppends { inode, oldest_pending: oldest }, Ok(_)) => {
                 _ = forget(inode, oldest..Serial(oldest.0 + 1))
             }
             (&Operation::AwaitAppends { inode, .. }, Err(_)) => {
@@ -609,10 +615,10 @@ impl Client {
     /// The file, first bytes and length of the record that a call appends.
     fn record_of(&self, call: &Call) -> Option<(InodeId, Bytes, u64)> {
         match call.operation {
-            Operation::Append { inode, ref bytes } | Operation::Order { inode, ref bytes, .. } => {
+            Operation::Append { inode, ref bytes } | Operation::OrderAppend { inode, ref bytes, .. } => {
                 Some((inode, bytes.clone(), bytes.len() as u64))
             }
-            Operation::OrderDirect { inode, length, .. } => {
+            Operation::OrderDirectAppend { inode, length, .. } => {
                 Some((inode, self.direct_appends[&call.sequence].label.clone(), length))
             }
             _ => None,
@@ -639,8 +645,10 @@ impl Client {
                     self.call(vec![], acquire(inode, Want::Own));
                 }
             }
-            (Operation::OrderDirect { .. }, response) => self.continue_direct_append(sequence, response),
-            (Operation::PlaceDirect { ordered_by, .. }, response) => {
+            (Operation::OrderDirectAppend { .. }, response) => {
+                self.continue_direct_append(sequence, response)
+            }
+            (Operation::PlaceDirectAppend { ordered_by, .. }, response) => {
                 self.continue_direct_append(ordered_by, response)
             }
             (Operation::LeaseRange { inode, epoch, .. }, response) => {
@@ -648,7 +656,7 @@ impl Client {
             }
             (Operation::Publish(publication), response) => self.published(&publication, response),
             (Operation::Propose { .. }, response) => self.written(response.is_ok()),
-            (Operation::Wrote { .. }, response) => self.end_write(response.is_err()),
+            (Operation::FinishWrite { .. }, response) => self.end_write(response.is_err()),
             (Operation::Commit(commit), response) if commit.size > 0 => self.end_write(response.is_err()),
             (
                 Operation::Lookup { name, .. }

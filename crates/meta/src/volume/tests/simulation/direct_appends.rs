@@ -26,9 +26,9 @@ impl DirectAppend {
     pub fn ask_for_place(&self, ordered_by: u64, random: &mut StdRng) -> Operation {
         let stripe = Vec::from_iter((0..2).map(|_| ChainId(random.random_range(0..4)))).into();
         let written = PlacementOutcome::Written { has_unhealthy_chain: random.random() };
-        let filled = if self.has_failed { PlacementOutcome::GivenUp } else { written };
+        let filled = if self.has_failed { PlacementOutcome::Retry } else { written };
         let report = (self.placement != Serial(0)).then_some((self.placement, filled));
-        Operation::PlaceDirect { inode: self.inode, ordered_by, stripe, report }
+        Operation::PlaceDirectAppend { inode: self.inode, ordered_by, stripe, last_outcome: report }
     }
 
     /// One write for each byte of the label, and an empty one for each chunk.

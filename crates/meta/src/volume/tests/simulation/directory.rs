@@ -34,7 +34,7 @@ impl Directory {
         Operation::LookupWithPrefetch {
             parent: ROOT,
             name: name.into(),
-            expected: self.expected,
+            expected_cookie: self.expected,
             ahead: 2,
             scan_cursor,
         }
@@ -62,7 +62,7 @@ impl Directory {
         match (&call.operation, response) {
             (_, Ok(Reply::InodeInfo(info))) if info.inode == ROOT => self.adopt(info, None, sent, floor),
             (_, Ok(Reply::Created(created))) => {
-                self.adopt(&created.parent, Some(created.newest), sent, floor)
+                self.adopt(&created.parent, Some(created.newest_cookie), sent, floor)
             }
             (_, Ok(Reply::Found(found))) => self.expected = found.next,
             (
