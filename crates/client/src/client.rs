@@ -1,42 +1,28 @@
 //! The client as a whole: its settings, what its parts share, and how it starts and stops.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Counters, Deadline};
-use catena_types::{InodeId, Moment, Stripe, default_host_cache_mib};
+use catena_chunk_client::{ChunkClient, Counters};
+use catena_types::{InodeId, default_host_cache_mib};
 use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope, ThreadPool};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use crate::budget::Budget;
-use crate::data_cache::{DataCache, PREFETCH_THREADS};
-use crate::file::Handles;
+use crate::chunk_io::ChunkIo;
+use crate::data_cache::DataCache;
+use crate::handle::table::HandleTable;
 use crate::inode::Inode;
 use crate::inode_cache::InodeCache;
 use crate::maintenance::{RECALL_THREADS, TASK_THREADS};
-use crate::names::filter::NameFilters;
-use crate::session::connect;
-use crate::session::{Keeper, Session};
-use crate::write::{
-    APPEND_THREADS, Hedging, MAX_PENDING_APPEND_BYTES, MAX_PENDING_DIRECT_BYTES, MAX_RELAYED_CHUNKS,
-    MIN_BUDGET_BYTES, Overwrites, SENDERS,
-};
-use crate::{Error, ROOT, Result, interrupt};
+use crate::session::{KeepAlive, Session, SessionTable, connect};
+use crate::write::WriteResources;
+use crate::{Error, ROOT, Result};
 
 const WRITE_BEHIND_MIB: usize = 192;
-/// A write first takes enough for the chunks that it touches, and gives back what it does not use.
-const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
 const READ_AHEAD_MIB: usize = 128;
 const WAIT_SECONDS: u32 = 30;
-/// As on a hard NFS mount, an outage of any length is a stall and not an error.
-const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
-
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "client")]
 pub struct Config {
@@ -128,45 +114,27 @@ struct Stopper(Arc<Core>);
 
 impl Drop for Stopper {
     fn drop(&mut self) {
-        self.0.stop();
+        self.0.sessions.stop();
     }
 }
 
+/// The parts of a client. The operations that need several parts are methods of the core.
+///
+/// A job in `tasks` may wait for one in `recalls`, and either may wait for the threads of `writes` and `data`. Waiting in
+/// the other direction could deadlock.
 pub(crate) struct Core {
     pub endpoint: Endpoint,
-    pub is_mount: bool,
-    pub chunks: ChunkClient,
-    sessions: Mutex<HashMap<VolumeId, Arc<Session>>>,
-    pub cache: InodeCache,
-    /// Every inode for which a task may fall due. Locked after an inode's state, never before.
-    pub watched: Mutex<HashMap<InodeId, Arc<Inode>>>,
-    /// Locked after an inode's state, never before.
-    pub name_filters: Mutex<NameFilters>,
-    pub handles: Handles,
-    pub write_budget: Arc<Budget>,
-    /// For small writes that find the write budget taken by a checkpoint.
-    pub small_write_budget: Arc<Budget>,
-    /// The part of the write budget that is on its way to the chains.
-    pub sending_bytes: AtomicUsize,
-    pub append_budget: Arc<Budget>,
-    pub direct_append_budget: Arc<Budget>,
+    is_mount: bool,
+    pub sessions: Arc<SessionTable>,
+    pub inodes: InodeCache,
+    pub handles: HandleTable,
+    pub io: Arc<ChunkIo>,
     pub data: Arc<DataCache>,
-    pub hedging: Mutex<Hedging>,
-    /// Locked after an inode's state, never before.
-    pub overwrites: Mutex<Overwrites>,
-    // Jobs may wait for those of a pool above their own, never below.
-    pub senders: Arc<ThreadPool>,
-    /// Kept apart, so that a small write does not wait for a thread behind a checkpoint's chunks.
-    pub small_senders: Arc<ThreadPool>,
-    pub prefetchers: Arc<ThreadPool>,
+    pub writes: WriteResources,
+    /// Threads that answer meta's recalls and queries.
     pub recalls: Arc<ThreadPool>,
-    pub appenders: Arc<ThreadPool>,
-    /// The chains that large appends offer to meta, and when they were chosen.
-    pub append_stripe: Mutex<Option<(Moment, Stripe)>>,
+    /// Threads for the maintenance thread's syncs and releases.
     pub tasks: Arc<ThreadPool>,
-    /// For chunks that go by way of meta.
-    pub relay_permits: Semaphore,
-    stopped: AtomicBool,
 }
 
 impl Client {
@@ -176,8 +144,8 @@ impl Client {
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
         let core = Arc::new(Core::new(credentials, &config));
         let client = Self { core: core.clone(), _stopper: Arc::new(Stopper(core.clone())) };
-        connect::await_service(core.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
-        core.interruptibly(|deadline| core.chunks.wait_for_table(deadline))?;
+        connect::await_service(core.io.chunks.manager(), Duration::from_secs(config.wait_seconds.into()))?;
+        core.io.interruptibly(|deadline| core.io.chunks.wait_for_table(deadline))?;
         client.getattr(ROOT)?;
         spawn("maintenance", move || core.run_maintenance())?;
         Ok(client)
@@ -192,7 +160,7 @@ impl Client {
             Err(error) if error.is(meta::Error::Forbidden) => meta::Usage::default(),
             Err(error) => return Err(error),
         };
-        let space = self.core.chunks.space();
+        let space = self.core.io.chunks.space();
         let (capacity_bytes, free_bytes) = match usage.quota.bytes {
             None => (space.capacity_bytes, space.free_bytes),
             Some(quota) => {
@@ -210,13 +178,12 @@ impl Client {
 
     /// What has gone to and from the chains so far.
     pub fn counters(&self) -> Counters {
-        self.core.chunks.counters()
+        self.core.io.chunks.counters()
     }
 
     pub fn health(&self) -> ClientHealth {
-        let has_leases = self.core.sessions().iter().all(|session| session.is_valid());
-        let write_behind_bytes =
-            self.core.write_budget.used_bytes() + self.core.small_write_budget.used_bytes();
+        let has_leases = self.core.sessions.all().iter().all(|session| session.is_valid());
+        let write_behind_bytes = self.core.writes.write_behind_bytes();
         let (cached_bytes, read_ahead_bytes) = self.core.data.used_bytes();
         ClientHealth { has_leases, write_behind_bytes, cached_bytes, read_ahead_bytes }
     }
@@ -228,17 +195,17 @@ impl Client {
     /// Makes every write durable and gives up every lease and lock. Later calls fail.
     pub fn shutdown(&self) -> Result<()> {
         let mut outcome = Ok(());
-        for inode in self.core.watched_inodes() {
+        for inode in self.core.inodes.watched() {
             let mut state = inode.state.lock();
             let faults = state.faults.clone();
             self.core.await_appends(&inode, &mut state)?;
             self.core.surrender(&inode, &mut state, AfterCommit::Release)?;
             outcome = outcome.and(state.faults.check_writes_since(&faults));
         }
-        for session in self.core.sessions() {
+        for session in self.core.sessions.all() {
             session.leave();
         }
-        self.core.stop();
+        self.core.sessions.stop();
         outcome
     }
 }
@@ -249,95 +216,38 @@ impl Core {
             .with_source_ip(config.source_ip)
             .with_encrypt_bulk(config.encrypt_bulk)
             .with_congestion_control(config.congestion_control.clone());
+        let sessions = Arc::<SessionTable>::default();
+        let io = ChunkIo::new(ChunkClient::new(&endpoint, &config.managers), sessions.clone());
+        let cache_mib = config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize);
+        let bytes = |mib: usize| mib.saturating_mul(1 << 20);
         Self {
-            chunks: ChunkClient::new(&endpoint, &config.managers),
             endpoint,
             is_mount: config.is_mount,
-            sessions: Mutex::default(),
-            cache: InodeCache::default(),
-            watched: Mutex::default(),
-            name_filters: Mutex::default(),
-            handles: Handles::default(),
-            write_budget: Budget::new(config.write_behind_mib.saturating_mul(1 << 20).max(MIN_BUDGET_BYTES)),
-            small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
-            sending_bytes: AtomicUsize::new(0),
-            append_budget: Budget::new(MAX_PENDING_APPEND_BYTES),
-            direct_append_budget: Budget::new(MAX_PENDING_DIRECT_BYTES),
-            data: DataCache::new(
-                config.read_ahead_mib.saturating_mul(1 << 20),
-                config.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize).saturating_mul(1 << 20),
-            ),
-            hedging: Mutex::default(),
-            senders: ThreadPool::new("sender", SENDERS),
-            small_senders: ThreadPool::new("sender", SENDERS),
-            overwrites: Mutex::default(),
-            prefetchers: ThreadPool::new("prefetcher", PREFETCH_THREADS),
+            sessions,
+            inodes: InodeCache::default(),
+            handles: HandleTable::default(),
+            data: DataCache::new(bytes(config.read_ahead_mib), bytes(cache_mib)),
+            io,
+            writes: WriteResources::new(bytes(config.write_behind_mib)),
             recalls: ThreadPool::new("recall", RECALL_THREADS),
-            appenders: ThreadPool::new("append", APPEND_THREADS),
-            append_stripe: Mutex::default(),
-            relay_permits: Semaphore::new(MAX_RELAYED_CHUNKS),
             tasks: ThreadPool::new("task", TASK_THREADS),
-            stopped: AtomicBool::new(false),
         }
     }
 
     /// Opens the session on first use.
     pub fn session(self: &Arc<Self>, volume: VolumeId) -> Result<Arc<Session>> {
-        let mut sessions = self.sessions.lock();
-        if self.is_stopped() {
-            return Err(Error::stopped());
-        }
-        if let Some(session) = sessions.get(&volume) {
-            return Ok(session.clone());
-        }
-        let session = Arc::new(Session::new(volume));
-        let keeper = Keeper::new(self.clone(), session.clone());
-        spawn("session", move || keeper.run())?;
-        sessions.insert(volume, session.clone());
-        Ok(session)
-    }
-
-    /// Nothing, unless the volume has been used.
-    pub fn open_session(&self, volume: VolumeId) -> Option<Arc<Session>> {
-        self.sessions.lock().get(&volume).cloned()
-    }
-
-    pub fn sessions(&self) -> Vec<Arc<Session>> {
-        self.sessions.lock().values().cloned().collect()
+        self.sessions.get_or_start(volume, |session| {
+            let managers = self.io.chunks.manager().clone();
+            let keep_alive = KeepAlive::new(self.clone(), session, &self.endpoint, managers, self.is_mount);
+            spawn("session", move || keep_alive.run())
+        })
     }
 
     pub fn inode(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
-        match self.cache.get(id) {
+        match self.inodes.get(id) {
             Some(inode) => Ok(inode),
-            None => Ok(self.cache.get_or_insert(id, &self.session(VolumeId::of(id))?)),
+            None => Ok(self.inodes.get_or_insert(id, &self.session(VolumeId::of(id))?)),
         }
-    }
-
-    /// Runs a call to the chains for as long as it takes, or until the caller is interrupted.
-    pub fn interruptibly<T>(
-        &self,
-        call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
-    ) -> Result<T> {
-        self.interruptibly_unless(&|| false, call)
-    }
-
-    pub fn interruptibly_unless<T>(
-        &self,
-        cancelled: &dyn Fn() -> bool,
-        call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
-    ) -> Result<T> {
-        let cancelled = || self.is_stopped() || interrupt::check().is_err() || cancelled();
-        let outcome = call(Deadline::within(FOR_EVER).unless(&cancelled).relaying_through(self));
-        outcome.map_err(|error| if self.is_stopped() { Error::stopped() } else { error.into() })
-    }
-
-    pub fn is_stopped(&self) -> bool {
-        self.stopped.load(Ordering::Relaxed)
-    }
-
-    fn stop(&self) {
-        self.stopped.store(true, Ordering::Relaxed);
-        self.sessions().iter().for_each(|session| session.end(Error::stopped()));
     }
 }
 

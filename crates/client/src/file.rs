@@ -1,132 +1,24 @@
-//! Open files: their handles, and the calls that begin and end their use.
+//! The calls that open, sync and close files.
 //!
 //! Opening a file that this client holds costs no call. The hold keeps the file alive, whoever unlinks it.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Want};
-use parking_lot::{Mutex, RwLock};
-use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use crate::client::Core;
-use crate::faults::Faults;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::Departure;
-use crate::names::directory::Page;
-use crate::{Attributes, Client, Creator, Error, Result, interrupt};
-
-/// An open file or directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Handle(pub u64);
-
-/// Every handle may read.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct OpenOptions {
-    pub write: bool,
-    pub truncate: bool,
-    /// For [`Client::create`]: fail if the name exists.
-    pub exclusive: bool,
-    /// Every write is durable when it returns.
-    pub sync: bool,
-}
-
-impl OpenOptions {
-    /// From the flags of `open(2)`.
-    pub fn from_flags(flags: i32) -> Self {
-        let flags = OFlags::from_bits_retain(flags as u32);
-        Self {
-            write: flags.intersects(OFlags::WRONLY | OFlags::RDWR),
-            truncate: flags.contains(OFlags::TRUNC),
-            exclusive: flags.contains(OFlags::EXCL),
-            sync: flags.intersects(OFlags::SYNC | OFlags::DSYNC),
-        }
-    }
-}
+use crate::{Attributes, Client, Creator, Handle, OpenOptions, Result, interrupt};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Closing {
     Flush,
     KernelsFlush,
     Release,
-}
-
-pub(crate) struct OpenFile {
-    pub inode: Arc<Inode>,
-    pub options: OpenOptions,
-    faults_at_open: Faults,
-    /// The error of the first write that failed.
-    pub refused_write: OnceLock<Error>,
-    pub page: Mutex<Option<Page>>,
-}
-
-impl OpenFile {
-    /// A writer that has been silent must learn whether it still has the file before it reports success.
-    fn lock_when_in_touch(&self) -> Result<Guard<'_>> {
-        let mut state = self.inode.state.lock();
-        if state.mode.epoch().is_some() && !self.inode.session.is_valid() {
-            Guard::unlocked(&mut state, || self.inode.session.wait_until_valid())?;
-        }
-        Ok(state)
-    }
-
-    /// A writer that reads its file back must not take what was there before its lost writes for them.
-    pub fn check_reads(&self, state: &State) -> Result<()> {
-        if self.options.write && state.faults.has_failed_since(&self.faults_at_open) {
-            return Err(Error::io("writes to this file were lost; open it again to read what is left"));
-        }
-        state.faults.check_reads_since(&self.faults_at_open)
-    }
-
-    pub fn check_writes(&self, state: &State) -> Result<()> {
-        state.faults.check_writes_since(&self.faults_at_open)
-    }
-
-    fn check_safe(&self, state: &State) -> Result<()> {
-        state.faults.check_safe_since(&self.faults_at_open)
-    }
-
-    pub fn check_may_resize(&self) -> Result<()> {
-        self.check_writes(&*self.lock_when_in_touch()?)?;
-        match self.refused_write.get() {
-            // The caller would retry it for ever.
-            Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
-            refused => refused.cloned().map_or(Ok(()), Err),
-        }
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Handles {
-    latest: AtomicU64,
-    open: RwLock<HashMap<Handle, Arc<OpenFile>>>,
-}
-
-impl Handles {
-    pub fn get(&self, handle: Handle) -> Result<Arc<OpenFile>> {
-        self.open.read().get(&handle).cloned().ok_or(Errno::BADF.into())
-    }
-
-    pub fn writable(&self, handle: Handle) -> Result<Arc<OpenFile>> {
-        self.get(handle).and_then(|file| if file.options.write { Ok(file) } else { Err(Errno::BADF.into()) })
-    }
-
-    pub fn all(&self) -> Vec<Arc<OpenFile>> {
-        self.open.read().values().cloned().collect()
-    }
-
-    fn insert(&self, file: OpenFile) -> Handle {
-        let handle = Handle(self.latest.fetch_add(1, Ordering::Relaxed) + 1);
-        self.open.write().insert(handle, Arc::new(file));
-        handle
-    }
-
-    fn remove(&self, handle: Handle) -> Result<Arc<OpenFile>> {
-        self.open.write().remove(&handle).ok_or(Errno::BADF.into())
-    }
 }
 
 impl Client {
@@ -175,7 +67,7 @@ impl Client {
     }
 
     pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
-        self.core.cache.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
     }
 
     /// Makes every write to the file by this client durable. Fails if any was dropped while the handle was open, or
@@ -250,8 +142,7 @@ impl Core {
         }
         let faults_at_open = state.faults.clone();
         drop(state);
-        let (refused_write, page) = Default::default();
-        Ok(self.handles.insert(OpenFile { inode, options, faults_at_open, refused_write, page }))
+        Ok(self.handles.insert(OpenFile::new(inode, options, faults_at_open)))
     }
 
     fn prepare_to_open(

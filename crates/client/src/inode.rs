@@ -18,10 +18,10 @@ use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::data_cache::FileData;
-use crate::faults::Faults;
-use crate::locks::HeldLocks;
+use crate::handle::faults::Faults;
+use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
-use crate::read::pages::Invalidator;
+use crate::read::invalidator::Invalidator;
 use crate::session::Session;
 use crate::write::{Owner, PendingAppends, RangeLeases, Streams};
 use crate::{Result, interrupt};

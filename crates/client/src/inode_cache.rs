@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use catena_types::InodeId;
 use catena_wire::meta::{Name, Release, VolumeId};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::inode::{Inode, State};
-use crate::read::pages::Invalidator;
+use crate::names::filter::NameFilters;
+use crate::read::invalidator::Invalidator;
 use crate::session::Session;
 
 const SHARDS: usize = 16;
@@ -25,6 +26,10 @@ pub(crate) struct InodeCache {
     entries: RwLock<HashMap<InodeId, HashMap<Name, InodeId>>>,
     /// Only a restore changes them, so they need no lease.
     grafts: RwLock<HashMap<InodeId, HashMap<Name, VolumeId>>>,
+    /// Every inode for which a background task may fall due. Locked after an inode's state, never before.
+    watched: Mutex<HashMap<InodeId, Arc<Inode>>>,
+    /// Locked after an inode's state, never before.
+    pub name_filters: Mutex<NameFilters>,
     pub invalidator: Arc<Invalidator>,
 }
 
@@ -49,6 +54,22 @@ impl InodeCache {
             inodes.extend(shard.read().values().filter(|inode| inode.session.volume == volume).cloned());
         }
         inodes
+    }
+
+    /// Has the maintenance thread check the inode regularly, if its state calls for that.
+    pub fn watch(&self, inode: &Arc<Inode>, state: &State) {
+        if state.needs_watching() {
+            self.watched.lock().entry(inode.id).or_insert_with(|| inode.clone());
+        }
+    }
+
+    pub fn unwatch(&self, id: InodeId) {
+        self.watched.lock().remove(&id);
+    }
+
+    /// Includes every inode that has buffered writes or pending appends.
+    pub fn watched(&self) -> Vec<Arc<Inode>> {
+        self.watched.lock().values().cloned().collect()
     }
 
     /// The inode that a name last led to.

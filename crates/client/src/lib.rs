@@ -15,14 +15,16 @@
 
 mod attributes;
 mod budget;
+mod chunk_io;
 mod client;
 mod data_cache;
 mod error;
-mod faults;
 mod file;
+mod handle;
 mod inode;
 mod inode_cache;
 mod interrupt;
+mod lease;
 mod locks;
 mod maintenance;
 mod names;
@@ -39,10 +41,10 @@ pub use catena_wire::meta::{Kind, LockKind, Ownership, RenameMode, Requester, Vo
 pub use client::{Client, ClientHealth, Config, Usage};
 pub use data_cache::ReadKind;
 pub use error::{Error, Result};
-pub use file::{Handle, OpenOptions};
+pub use handle::cursor::DirectoryEntry;
+pub use handle::locks::{Lock, LockFamily};
+pub use handle::{Handle, OpenOptions};
 pub use interrupt::Interrupt;
-pub use locks::{Lock, LockFamily};
-pub use names::directory::DirectoryEntry;
 pub use proxy::{ProxyClient, Reader, serve_proxy};
 pub use write::{KernelOffset, WriteKind, WriteOptions, ZeroCopyBuffer};
 

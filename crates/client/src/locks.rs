@@ -1,130 +1,12 @@
-//! `flock` and `fcntl` locks. Meta decides; this client remembers only enough to drop its locks when
-//! their files are closed, and to notice when it has lost one.
-//!
-//! A kernel names an open file's locks by that file's address, tells of its close late, and meanwhile gives the
-//! address to the next. So one name may cover a closed file's ranges and an open one's. Each range belongs to the
-//! handle that was last granted it, and a close drops all under the name but what other handles hold. A grant
-//! counts only if no such drop was on its way between question and answer.
+//! The calls that take, test and drop `flock` and `fcntl` locks. Meta decides every conflict.
 
-use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 use catena_wire::meta::{self, LockKind, Operation, Reply};
 
+use crate::handle::locks::{Holder, Lock, LockFamily, Ranges};
 use crate::inode::Inode;
 use crate::{Client, Error, Handle, Result, interrupt};
-
-/// Locks of different families do not see each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum LockFamily {
-    Flock,
-    Posix,
-}
-
-/// A lock on the bytes `start..=end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lock {
-    pub family: LockFamily,
-    pub kind: LockKind,
-    /// Tells apart the holders within one client.
-    pub owner: u64,
-    /// Only reported.
-    pub pid: u32,
-    pub start: u64,
-    pub end: u64,
-}
-
-impl From<Lock> for meta::Lock {
-    fn from(Lock { family, kind, owner, pid, start, end }: Lock) -> Self {
-        Self { flock: family == LockFamily::Flock, owner, kind, first: start, last: end, pid }
-    }
-}
-
-impl From<meta::Lock> for Lock {
-    fn from(meta::Lock { flock, owner, kind, first, last, pid }: meta::Lock) -> Self {
-        let family = if flock { LockFamily::Flock } else { LockFamily::Posix };
-        Self { family, kind, owner, pid, start: first, end: last }
-    }
-}
-
-type Holder = (LockFamily, u64);
-
-type Ranges = Vec<RangeInclusive<u64>>;
-
-#[derive(Default)]
-pub(crate) struct HeldLocks {
-    /// Everyone who may hold a lock on one inode.
-    holders: HashMap<Holder, Holding>,
-    /// Those whose files have been closed, until meta has dropped their locks.
-    leaving: Vec<Holder>,
-}
-
-#[derive(Default)]
-struct Holding {
-    /// What it certainly holds through each handle that it has asked through.
-    handles: HashMap<Handle, Ranges>,
-    /// How often some of those handles have gone.
-    closes: u64,
-}
-
-impl Holding {
-    fn subtract(&mut self, lock: &Lock) {
-        for ranges in self.handles.values_mut() {
-            *ranges = without(std::mem::take(ranges), &(lock.start..=lock.end));
-        }
-    }
-}
-
-fn without(ranges: Ranges, removed: &RangeInclusive<u64>) -> Ranges {
-    let pieces = ranges.into_iter().flat_map(|range| {
-        let before = removed.start().checked_sub(1).map(|last| *range.start()..=last.min(*range.end()));
-        let after = removed.end().checked_add(1).map(|first| first.max(*range.start())..=*range.end());
-        before.into_iter().chain(after).filter(|piece| !piece.is_empty())
-    });
-    pieces.collect()
-}
-
-impl HeldLocks {
-    pub fn holds_any(&self) -> bool {
-        self.holders.values().flat_map(|holding| holding.handles.values()).any(|ranges| !ranges.is_empty())
-    }
-
-    pub fn clear_held(&mut self) {
-        self.holders.values_mut().flat_map(|holding| holding.handles.values_mut()).for_each(Vec::clear);
-    }
-
-    fn holding(&mut self, lock: &Lock) -> &mut Holding {
-        self.holders.entry((lock.family, lock.owner)).or_default()
-    }
-
-    fn before_asking(&mut self, handle: Handle, lock: &Lock) {
-        let holding = self.holding(lock);
-        holding.handles.entry(handle).or_default();
-        // Converting an `flock` lock may drop it first.
-        if lock.kind == LockKind::Unlock || lock.family == LockFamily::Flock {
-            holding.subtract(lock);
-        }
-    }
-
-    fn granted(&mut self, handle: Handle, lock: &Lock) {
-        let holding = self.holding(lock);
-        holding.subtract(lock);
-        holding.handles.entry(handle).or_default().push(lock.start..=lock.end);
-    }
-
-    fn depart(&mut self, is_meant: impl Fn(Holder, Handle) -> bool) -> Departure {
-        let mut unlocks = Vec::new();
-        self.holders.retain(|&holder, Holding { handles, closes }| {
-            if handles.extract_if(|&handle, _| is_meant(holder, handle)).count() > 0 {
-                *closes += 1;
-                unlocks.push((holder, handles.values().flatten().fold(vec![0..=u64::MAX], without)));
-            }
-            !handles.is_empty()
-        });
-        self.leaving.extend(unlocks.iter().map(|(holder, _)| holder));
-        Departure(unlocks)
-    }
-}
 
 impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
@@ -142,7 +24,7 @@ impl Client {
                     // by now, and the join that followed claimed nothing. Asking again settles it.
                     interrupt::shielded(|| inode.session.wait_until_valid())?;
                     let mut state = inode.state.lock();
-                    if inode.session.floor() == floor && state.locks.holding(&lock).closes == closes {
+                    if inode.session.floor() == floor && state.locks.closes(&lock) == closes {
                         state.locks.granted(handle, &lock);
                         return Ok(());
                     }
@@ -169,7 +51,7 @@ fn prepare_to_ask(inode: &Inode, handle: Handle, lock: &Lock) -> Result<u64> {
     inode
         .wait_while(&mut state, |state| awaited.iter().any(|holder| state.locks.leaving.contains(holder)))?;
     state.locks.before_asking(handle, lock);
-    Ok(state.locks.holding(lock).closes)
+    Ok(state.locks.closes(lock))
 }
 
 /// The unlocks that a close owes to meta. New locks on the file wait until it is finished.
@@ -179,12 +61,12 @@ pub(crate) struct Departure(Vec<(Holder, Ranges)>);
 impl Departure {
     /// Closing any descriptor of a file drops all of the process's POSIX locks on it.
     pub fn of_process(inode: &Inode, owner: u64) -> Self {
-        inode.state.lock().locks.depart(|holder, _| holder == (LockFamily::Posix, owner))
+        Self(inode.state.lock().locks.close(|holder, _| holder == (LockFamily::Posix, owner)))
     }
 
     /// The last close drops `flock` locks, and POSIX locks that belong to the open file and not to a process.
     pub fn of_open_file(inode: &Inode, closed: Handle) -> Self {
-        inode.state.lock().locks.depart(|_, handle| handle == closed)
+        Self(inode.state.lock().locks.close(|_, handle| handle == closed))
     }
 
     pub fn finish(self, inode: &Inode) {
@@ -200,22 +82,5 @@ impl Departure {
             leaving.iter().position(|left| *left == holder).map(|position| leaving.swap_remove(position));
             inode.changed.notify_all();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lock_that_was_dropped_in_parts_is_no_longer_claimed() {
-        let lock = |kind, start, end| Lock { family: LockFamily::Posix, kind, owner: 1, pid: 0, start, end };
-        let mut locks = HeldLocks::default();
-        locks.granted(Handle(1), &lock(LockKind::Write, 0, u64::MAX));
-        for (start, end) in [(10, 19), (0, 9), (20, u64::MAX)] {
-            assert!(locks.holds_any());
-            locks.before_asking(Handle(1), &lock(LockKind::Unlock, start, end));
-        }
-        assert!(!locks.holds_any());
     }
 }

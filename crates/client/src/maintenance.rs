@@ -7,7 +7,6 @@ use catena_types::Moment;
 use catena_wire::meta::{self, AfterCommit, Release, VolumeId};
 
 use crate::client::Core;
-use crate::data_cache::PREFETCH_THREADS;
 use crate::inode::{Inode, State};
 
 pub(crate) const TASK_THREADS: usize = 32;
@@ -27,33 +26,29 @@ enum Task {
 
 impl Core {
     pub fn run_maintenance(self: Arc<Self>) {
-        while !self.is_stopped() {
+        while !self.sessions.is_stopped() {
             std::thread::sleep(INTERVAL);
             let now = Moment::now();
             self.tend_stalls(now);
             self.tasks.grow_for_stuck_jobs(TASK_THREADS);
             self.recalls.grow_for_stuck_jobs(RECALL_THREADS);
-            self.prefetchers.grow_for_stuck_jobs(PREFETCH_THREADS);
-            self.cache.invalidator.grow_for_stuck_jobs();
+            self.data.grow_for_stuck_jobs();
+            self.inodes.invalidator.grow_for_stuck_jobs();
             self.drop_pages_of_expired_sessions();
-            self.watched_inodes().into_iter().for_each(|inode| self.tend(inode, now));
+            self.inodes.watched().into_iter().for_each(|inode| self.tend(inode, now));
             for file in self.handles.all() {
                 self.data.record_finished_runs(&mut file.inode.state.lock().data, None, now);
             }
             self.data.expire_unread(now);
-            self.give_back(self.cache.sweep());
+            self.give_back(self.inodes.sweep());
         }
-    }
-
-    pub fn watched_inodes(&self) -> Vec<Arc<Inode>> {
-        self.watched.lock().values().cloned().collect()
     }
 
     fn tend(self: &Arc<Self>, inode: Arc<Inode>, now: Moment) {
         let mut state = inode.state.lock();
         state.drop_lagging_pages(now);
         if !state.needs_watching() {
-            self.watched.lock().remove(&inode.id);
+            self.inodes.unwatch(inode.id);
         } else if !state.has_task && due_task(&state, now).is_some() {
             state.has_task = true;
             drop(state);
@@ -70,7 +65,7 @@ impl Core {
             Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).ok().and(None),
             Some(Task::StepDown) => self.step_down(inode, &mut state).ok().and(None),
             Some(Task::LeaveSharing) => self.surrender(inode, &mut state, AfterCommit::Release).ok(),
-            Some(Task::Forget) => Some(self.cache.forget(inode, &mut state)),
+            Some(Task::Forget) => Some(self.inodes.forget(inode, &mut state)),
             None => None,
         };
         state.has_task = false;

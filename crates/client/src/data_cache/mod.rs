@@ -15,28 +15,24 @@
 mod extent;
 mod pattern;
 mod plan;
+mod read;
 mod store;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use catena_types::{Buffer, InodeId, Moment, Place, has_spare_cores};
+use catena_types::{Buffer, Moment};
 use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 
-use self::extent::Extent;
 use self::pattern::{FilePattern, HostPattern, Read};
 use self::plan::{Plan, Planner};
 use self::store::{LeaseId, Retention, Store};
-use crate::client::Core;
-use crate::inode::{Guard, State};
-use crate::piece::{CHUNK, piece_of};
-use crate::{Handle, Result};
+use crate::Handle;
 
-pub(crate) const PREFETCH_THREADS: usize = 32;
+const PREFETCH_THREADS: usize = 32;
 const GROWTH_THREADS: usize = 4;
 /// From this size on, copying a read out of the cache costs more than keeping it is likely to save.
 const MIN_UNCOPIED_BYTES: u64 = 512 << 10;
@@ -65,6 +61,8 @@ pub(crate) struct CachedRead {
 pub(crate) struct DataCache {
     /// Locked after an inode's state, never before.
     shared: Mutex<(Store, HostPattern)>,
+    prefetchers: Arc<ThreadPool>,
+    /// Threads that fault in new memory while the cache grows.
     growers: Arc<ThreadPool>,
 }
 
@@ -110,6 +108,7 @@ impl DataCache {
         let store = Store::new(read_ahead_bytes, cache_bytes);
         Arc::new(Self {
             shared: Mutex::new((store, HostPattern::default())),
+            prefetchers: ThreadPool::new("prefetcher", PREFETCH_THREADS),
             growers: ThreadPool::new("cache growth", GROWTH_THREADS),
         })
     }
@@ -117,6 +116,11 @@ impl DataCache {
     /// Bytes that have been read and kept, and bytes that have been fetched ahead and not yet read.
     pub fn used_bytes(&self) -> (usize, usize) {
         self.with(|store, _| (store.kept_bytes(), store.unread_bytes()))
+    }
+
+    /// Adds threads in place of those that wait for a chain that is down.
+    pub fn grow_for_stuck_jobs(&self) {
+        self.prefetchers.grow_for_stuck_jobs(PREFETCH_THREADS);
     }
 
     pub fn expire_unread(self: &Arc<Self>, now: Moment) {
@@ -172,74 +176,5 @@ impl DataCache {
         let _garbage = std::mem::take(&mut store.garbage);
         drop(shared);
         outcome
-    }
-}
-
-impl Core {
-    /// Returns the bytes in consecutive parts. `None` means that the caller is to fetch them itself, either because
-    /// that is cheaper or because a shared fetch failed. In both cases the lease may have ended meanwhile.
-    pub fn read_cached(
-        self: &Arc<Self>,
-        id: InodeId,
-        state: &mut Guard<'_>,
-        wanted: &CachedRead,
-    ) -> Result<Option<Vec<Bytes>>> {
-        let State { data, layout, lease_generation, attributes, .. } = &mut **state;
-        let (lease, range) = (data.lease(&self.data, *lease_generation), &wanted.range);
-        let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
-        let (Plan { sources, orders }, retention) = self.data.plan(&mut data.pattern, lease, wanted, &read);
-        if sources.is_empty() && orders.is_empty() {
-            return Ok(None);
-        }
-        let place = |extent: &Extent| layout.place(extent.range.start / CHUNK);
-        let orders =
-            Vec::from_iter(orders.into_iter().map(|extent| (Arc::downgrade(&extent), place(&extent))));
-        let own = Vec::from_iter(sources.iter().filter(|it| it.begin_fetch()).map(|it| (&**it, place(it))));
-        Guard::unlocked(state, || {
-            orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(id, lease, extent, place));
-            self.fetch_extents(id, &own, &|| false);
-            let parts: Result<Option<Vec<_>>> = sources.iter().map(|extent| extent.read(range)).collect();
-            self.data.keep(|store| match parts {
-                Ok(Some(_)) => {
-                    sources.iter().for_each(|it| store.note_read(lease, it, range, retention, read.now))
-                }
-                _ => sources.iter().for_each(|extent| store.abandon(lease, extent)),
-            });
-            Ok(parts?.filter(|parts| !parts.is_empty()))
-        })
-    }
-
-    /// The fetch is given up if the extent is evicted first, so a chain that is down does not keep threads and buffers.
-    fn fetch_ahead(
-        self: &Arc<Self>,
-        id: InodeId,
-        lease: LeaseId,
-        extent: Weak<Extent>,
-        place: Option<Place>,
-    ) {
-        let core = self.clone();
-        self.prefetchers.run(move || {
-            let Some(extent) = extent.upgrade().filter(|extent| extent.begin_fetch()) else { return };
-            core.fetch_extents(id, &[(&extent, place)], &|| Arc::strong_count(&extent) == 1);
-            if extent.has_failed() {
-                core.data.with(|store, _| store.abandon(lease, &extent));
-            }
-        });
-    }
-
-    /// Fetches claimed extents in parallel.
-    fn fetch_extents(&self, id: InodeId, extents: &[(&Extent, Option<Place>)], cancelled: &dyn Fn() -> bool) {
-        if extents.is_empty() {
-            return;
-        }
-        let mut buffers =
-            Vec::from_iter(extents.iter().map(|(extent, _)| Buffer::for_cache(extent.length())));
-        let parts = extents.iter().zip(&mut buffers).map(|((extent, place), buffer)| {
-            (piece_of(&extent.range, extent.range.start / CHUNK), *place, &mut buffer[..])
-        });
-        let is_fetched = self.fetch_scattered(id, parts, cancelled).is_ok();
-        for ((extent, _), buffer) in extents.iter().zip(buffers) {
-            extent.complete(is_fetched.then(|| buffer.freeze()));
-        }
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use super::extent::Extent;
 use super::*;
+use crate::piece::CHUNK;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;

@@ -1,62 +1,9 @@
-//! Lists directories a page at a time. An offset is the cookie of an entry, which never changes, so an
-//! entry that exists throughout a listing appears exactly once whatever happens around it.
-//!
-//! A new name always gets a higher cookie than any before it, under any meta leader. A listing stops at the highest
-//! cookie that the directory had when it began, so it ends however fast names are added or renamed.
+//! The calls that open and list directories.
 
 use catena_types::InodeId;
-use catena_wire::meta::{Entry, FIRST_COOKIE, Kind, Listing, Operation, Reply};
+use catena_wire::meta::Kind;
 
-use crate::inode::Inode;
-use crate::{Client, Error, Handle, OpenOptions, Result};
-
-const PAGE_ENTRIES: u32 = 1024;
-
-#[derive(Clone, Copy, Debug)]
-pub struct DirectoryEntry<'a> {
-    pub name: &'a [u8],
-    pub inode: InodeId,
-    pub kind: Kind,
-    /// The offset at which the listing continues after this entry.
-    pub next_offset: u64,
-}
-
-/// What a handle last fetched: the first entries whose cookies are above `after`.
-pub(crate) struct Page {
-    after: u64,
-    listing: Listing,
-}
-
-impl Page {
-    /// `last_cookie` is where the listing stops, unless this is its first page.
-    fn fetch(directory: &Inode, after: u64, last_cookie: Option<u64>) -> Result<Self> {
-        let operation = Operation::List { directory: directory.id, after, limit: PAGE_ENTRIES };
-        let Reply::Listing(mut listing) = directory.session.call(operation)? else {
-            return Err(Error::unexpected_reply());
-        };
-        if let Some(last_cookie) = last_cookie {
-            listing.is_last_page |= listing.entries.last().is_some_and(|entry| entry.cookie >= last_cookie);
-            listing.entries.retain(|entry| entry.cookie <= last_cookie);
-            listing.newest_cookie = last_cookie;
-        }
-        let dots = [(".", directory.id, FIRST_COOKIE - 2), ("..", listing.parent, FIRST_COOKIE - 1)];
-        let dots = dots.map(|(name, inode, cookie)| Entry {
-            name: name.into(),
-            inode,
-            kind: Kind::Directory,
-            cookie,
-        });
-        listing.entries.splice(..0, dots.into_iter().filter(|dot| dot.cookie > after));
-        Ok(Self { after, listing })
-    }
-
-    /// `None` if this page cannot tell.
-    fn entries_after(&self, offset: u64) -> Option<&[Entry]> {
-        let entries = &self.listing.entries;
-        let rest = &entries[entries.partition_point(|entry| entry.cookie <= offset)..];
-        (offset >= self.after && (self.listing.is_last_page || !rest.is_empty())).then_some(rest)
-    }
-}
+use crate::{Client, DirectoryEntry, Handle, OpenOptions, Result};
 
 impl Client {
     /// Close the handle with [`Client::release`].
@@ -68,33 +15,10 @@ impl Client {
     pub fn readdir(
         &self,
         handle: Handle,
-        mut offset: u64,
-        mut accept: impl FnMut(DirectoryEntry<'_>) -> bool,
+        offset: u64,
+        accept: impl FnMut(DirectoryEntry<'_>) -> bool,
     ) -> Result<()> {
-        let directory = self.core.handles.get(handle)?;
-        let mut kept = directory.page.lock();
-        loop {
-            let page = match kept.as_ref().filter(|_| offset > 0) {
-                Some(page) if page.entries_after(offset).is_some() => page,
-                earlier => {
-                    let last_cookie = earlier.map(|page| page.listing.newest_cookie);
-                    &*kept.insert(Page::fetch(&directory.inode, offset, last_cookie)?)
-                }
-            };
-            for entry in page.entries_after(offset).ok_or_else(Error::unexpected_reply)? {
-                offset = entry.cookie;
-                if !accept(DirectoryEntry {
-                    name: &entry.name,
-                    inode: entry.inode,
-                    kind: entry.kind,
-                    next_offset: offset,
-                }) {
-                    return Ok(());
-                }
-            }
-            if page.listing.is_last_page {
-                return Ok(());
-            }
-        }
+        let file = self.core.handles.get(handle)?;
+        file.cursor.lock().read(&file.inode.session, file.inode.id, offset, accept)
     }
 }

@@ -55,7 +55,7 @@ impl Client {
 
     /// What a name last led to, if that is still cached. It never asks meta, and is only a hint.
     pub fn last_found(&self, parent: InodeId, name: &[u8]) -> Option<InodeId> {
-        self.core.cache.guess(parent, name).map(|inode| inode.id)
+        self.core.inodes.guess(parent, name).map(|inode| inode.id)
     }
 
     pub fn mkdir(&self, parent: InodeId, name: &[u8], creator: Creator) -> Result<Attributes> {
@@ -130,7 +130,7 @@ impl Client {
         if let (Reply::InodeInfo(info), ticket) =
             session.call_releasing(doomed.into_iter().chain(offer).collect(), operation)?
         {
-            let parent = self.core.cache.get_or_insert(parent, &session);
+            let parent = self.core.inodes.get_or_insert(parent, &session);
             self.core.adopt(&parent, &mut parent.state.lock(), &info, ticket.sent);
         }
         Ok(())
@@ -205,13 +205,14 @@ impl Core {
         if let Some(found) = self.lookup_cached(parent, name) {
             return Ok(found);
         }
-        if let Some(volume) = self.cache.graft(parent, name) {
+        if let Some(volume) = self.inodes.graft(parent, name) {
             return self.root_of(volume);
         }
         let directory = self.inode(parent)?;
         let state = directory.state.lock();
         let is_ruled_out_by_filter = || {
-            state.knows_contents() && self.name_filters.lock().lacks(&directory, state.lease_generation, name)
+            state.knows_contents()
+                && self.inodes.name_filters.lock().lacks(&directory, state.lease_generation, name)
         };
         if (state.lacks(name) || is_ruled_out_by_filter()) && directory.session.is_valid() {
             return Err(meta::Error::NotFound.into());
@@ -227,7 +228,7 @@ impl Core {
     }
 
     fn lookup_cached(&self, parent: InodeId, name: &[u8]) -> Option<Found> {
-        let inode = self.cache.guess(parent, name)?;
+        let inode = self.inodes.guess(parent, name)?;
         let mut state = inode.state.lock();
         state.recently_used = true;
         let is_leased = state.entries.iter().any(|entry| entry.0 == parent && entry.1 == name);
@@ -260,13 +261,13 @@ impl Core {
     ) -> Result<Found> {
         let (reply, ticket) = session.call_releasing(releases, operation)?;
         let adopt = |name: &[u8], info: &InodeInfo| {
-            let inode = self.cache.get_or_insert(info.inode, session);
+            let inode = self.inodes.get_or_insert(info.inode, session);
             let mut state = inode.state.lock();
             if self.adopt(&inode, &mut state, info, ticket.sent)
                 && info.names
                 && !matches!(name, b"." | b"..")
             {
-                self.cache.add_entry(inode.id, &mut state, parent, name);
+                self.inodes.add_entry(inode.id, &mut state, parent, name);
             }
             let attributes = Attributes::new(inode.id, &state.merged(info.attributes));
             drop(state);
@@ -280,11 +281,11 @@ impl Core {
                 Ok(adopt(name, &found.info))
             }
             Reply::Created(created) => {
-                self.adopt_parent(&self.cache.get_or_insert(parent, session), name, &created, ticket.sent);
+                self.adopt_parent(&self.inodes.get_or_insert(parent, session), name, &created, ticket.sent);
                 Ok(adopt(name, &created.info))
             }
             Reply::Volume(volume) => {
-                self.cache.add_graft(parent, name, volume);
+                self.inodes.add_graft(parent, name, volume);
                 self.root_of(volume)
             }
             _ => Err(Error::unexpected_reply()),
@@ -296,20 +297,20 @@ impl Core {
         let before = state.lease_generation;
         self.adopt(directory, &mut state, &created.parent, sent);
         let lease_generation = (state.lease_generation != before).then_some(state.lease_generation);
-        self.name_filters.lock().note(directory, lease_generation, name, created);
+        self.inodes.name_filters.lock().note(directory, lease_generation, name, created);
     }
 
     fn offer_directory(&self, directory: InodeId) -> Option<Release> {
-        self.offer(&*self.cache.get(directory)?, false, true)
+        self.offer(&*self.inodes.get(directory)?, false, true)
     }
 
     /// Forgets an inode that is about to lose a name, so that its space can come back at once.
     fn offer_doomed(&self, parent: InodeId, name: &[u8]) -> Option<Release> {
-        let inode = self.cache.guess(parent, name)?;
+        let inode = self.inodes.guess(parent, name)?;
         let mut state = inode.state.lock();
         // Only a holder is told that the last name has gone, and so that no report is owed any more.
         if !state.is_in_use() && !state.owes_report() {
-            return Some(self.cache.forget(&inode, &mut state));
+            return Some(self.inodes.forget(&inode, &mut state));
         }
         drop(state);
         self.offer(&inode, true, false)

@@ -39,7 +39,7 @@ impl Core {
         }
 
         let whole = map(&state.layout, offset..end);
-        let stored = Guard::unlocked(state, || self.fetch_stored(inode.id, &whole, into))?;
+        let stored = Guard::unlocked(state, || self.io.fetch_stored(inode.id, &whole, into))?;
         // A chunk ends where some write ended, but that write may not have been published yet.
         let reached = size.max(offset + stored as u64);
         let latest = self.size_for_read(inode, state, &wanted)?;
@@ -48,7 +48,7 @@ impl Core {
         }
         // Or it may have left a gap, which an earlier write filled before the file grew over either.
         let (fresh, mut again) = (map(&state.layout, size..reached), vec![0; (reached - size) as usize]);
-        Guard::unlocked(state, || self.fetch(inode.id, &fresh, &mut again))?;
+        Guard::unlocked(state, || self.io.fetch(inode.id, &fresh, &mut again))?;
         let length = (reached - offset) as usize;
         Ok(into[..length].ends_with(&again).then_some(length))
     }

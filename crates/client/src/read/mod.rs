@@ -5,19 +5,19 @@
 //! error counts only then, because a chunk may rightly vanish once the lease has ended.
 
 mod growing;
+pub(crate) mod invalidator;
 pub(crate) mod pages;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_chunk_client::{Outcome, Piece as Request};
-use catena_types::{Buffer, InodeId, Layout, Moment, Place};
+use catena_types::{Buffer, Layout, Moment, Place};
 use catena_wire::meta::{LeaseMode, Operation, Want};
 
 use crate::client::Core;
 use crate::data_cache::{CachedRead, ReadKind};
-use crate::file::OpenFile;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
 use crate::{Client, Error, Handle, Result};
@@ -119,7 +119,7 @@ impl Core {
         if range.is_empty() {
             return Ok(Cached::Parts(Vec::new()));
         }
-        Ok(match self.read_cached(file.inode.id, state, &CachedRead { range, ..*wanted })? {
+        Ok(match self.data.read_cached(&self.io, file.inode.id, state, &CachedRead { range, ..*wanted })? {
             _ if state.lease_generation != lease_generation => Cached::LeaseEnded,
             Some(parts) => Cached::Parts(parts),
             None => Cached::Nothing,
@@ -214,65 +214,9 @@ impl Core {
         if let [(piece, Some(place))] = map[..]
             && state.is_shared()
         {
-            return Guard::unlocked(state, || self.fetch_together(inode.id, piece, place, into));
+            return Guard::unlocked(state, || self.io.fetch_together(inode.id, piece, place, into));
         }
-        Guard::unlocked(state, || self.fetch(inode.id, &map, into))
-    }
-
-    /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
-    /// past the end of a chunk, are zeros.
-    pub fn fetch(&self, id: InodeId, map: &[(Piece, Option<Place>)], into: &mut [u8]) -> Result<()> {
-        self.fetch_stored(id, map, into).map(drop)
-    }
-
-    /// As [`Self::fetch`]. Returns how far into the buffer the last byte that came from a chunk lies.
-    pub fn fetch_stored(
-        &self,
-        id: InodeId,
-        map: &[(Piece, Option<Place>)],
-        mut into: &mut [u8],
-    ) -> Result<usize> {
-        let parts = map.iter().map(|&(piece, place)| {
-            let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
-            (piece, place, part)
-        });
-        let stored_end = self.fetch_scattered(id, parts, &|| false)?;
-        Ok(map.first().map_or(0, |(first, _)| stored_end.saturating_sub(first.start()) as usize))
-    }
-
-    /// As [`Self::fetch`], with a buffer for each piece. Returns the offset in the file after the last byte that came
-    /// from a chunk.
-    pub fn fetch_scattered<'a>(
-        &self,
-        id: InodeId,
-        parts: impl Iterator<Item = (Piece, Option<Place>, &'a mut [u8])>,
-        cancelled: &dyn Fn() -> bool,
-    ) -> Result<u64> {
-        let (mut requests, mut stored_end) = (Vec::new(), 0);
-        for (piece, place, part) in parts {
-            match place {
-                Some(place) => {
-                    requests.push(Request::new(place.chain, place.chunk(id, piece.index), piece.offset, part))
-                }
-                None => part.fill(0),
-            }
-        }
-        let outcomes =
-            self.interruptibly_unless(cancelled, |deadline| self.chunks.read(&mut requests, deadline))?;
-        for (request, outcome) in requests.iter_mut().zip(outcomes) {
-            let bytes = complete(request, outcome)?;
-            if bytes > 0 {
-                stored_end = request.chunk.index * CHUNK + u64::from(request.offset) + bytes as u64;
-            }
-        }
-        Ok(stored_end)
-    }
-
-    /// For a shared file only: the servers' caches are enough for one that nobody is writing.
-    fn fetch_together(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
-        let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
-        let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
-        complete(&mut request, outcome).map(drop)
+        Guard::unlocked(state, || self.io.fetch(inode.id, &map, into))
     }
 }
 
@@ -282,15 +226,6 @@ fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
         into[filled..][..part.len()].copy_from_slice(part);
         filled + part.len()
     })
-}
-
-/// Adds the zeros that lie past the end of the chunk, and returns how many bytes came before them.
-fn complete(request: &mut Request<'_>, outcome: Outcome) -> Result<usize> {
-    let Outcome::Filled { bytes, .. } = outcome else {
-        return Err(Error::io(format!("chunk {} is missing from chain {}", request.chunk, request.chain)));
-    };
-    request.into[bytes..].fill(0);
-    Ok(bytes)
 }
 
 pub fn map(layout: &Layout, range: Range<u64>) -> Map {

@@ -1,13 +1,13 @@
 //! This client's session with the leader of one volume.
 //!
-//! A [`keeper`] thread finds the leader, joins it and renews the lease. Callers only follow: a call goes to
-//! whichever server the keeper last heard from, under one sequence number until it is answered, so a
+//! A [`keep_alive`] thread finds the leader, joins it and renews the lease. Callers only follow: a call goes to
+//! whichever server the keep-alive thread last heard from, under one sequence number until it is answered, so a
 //! failover is a stall and a retry takes effect once.
 
 pub(crate) mod connect;
 mod discovery;
-mod keeper;
-mod lease;
+mod keep_alive;
+mod table;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,14 +17,15 @@ use std::time::Duration;
 use catena_types::{ClientId, Moment};
 use catena_wire::meta::{self, Call, Meta, Operation, Release, Reply, Request, Serial, VolumeId};
 use catena_wire::{Caller, runtime};
-pub(crate) use keeper::Keeper;
+pub(crate) use keep_alive::{JoinResult, KeepAlive, LeaseHolder};
 use parking_lot::Mutex;
+pub(crate) use table::SessionTable;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::{Error, Result, interrupt};
 
-/// A call may wait behind a dead client's lease. The keeper notices a dead leader long before this.
+/// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(60);
 const LEAVE_LIMIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -297,9 +298,9 @@ async fn attempt(
         error = interruption(), if interruptible => return Err(error),
     };
     match outcome {
-        // Asking again would end the same way, while the keeper saw nothing wrong.
+        // Asking again would end the same way, while the keep-alive thread saw nothing wrong.
         Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
-        // The keeper meets the same trouble, and deals with it. Even a rejection is waited out: an operator can
+        // The keep-alive thread meets the same trouble, and deals with it. Even a rejection is waited out: an operator can
         // renew credentials or undo an upgrade, but cannot bring back buffered writes that an error dropped.
         Err(_) | Ok(Err(NotLeader | Rejoin { .. } | Busy | SessionEnded)) => {}
         Ok(response) => return Ok(Some(response)),

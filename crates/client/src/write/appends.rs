@@ -5,70 +5,22 @@
 //! remembers whether it was written. A kept record goes only with word that it is durable, or with a fault.
 //! A large record goes [straight to the chains](super::direct_appends).
 
-use std::collections::BTreeMap;
-use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_types::{InodeId, Moment};
-use catena_wire::meta::{Operation, Ordered, PendingAppend, Reply, Serial};
+use catena_types::Moment;
+use catena_wire::meta::{Operation, Ordered, Reply, Serial};
 use rustix::io::Errno;
 
 use super::direct_appends::MIN_DIRECT_BYTES;
+use super::pending_appends::Record;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode};
-use crate::session::Ticket;
 use crate::{Error, Result};
 
-/// Apart from write-behind's memory, which a checkpoint keeps full.
-pub(crate) const MAX_PENDING_APPEND_BYTES: usize = 32 << 20;
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 256;
-
-#[derive(Default)]
-pub(crate) struct PendingAppends(BTreeMap<Serial, Record>);
-
-#[derive(Clone)]
-pub(super) struct Record {
-    pub bytes: Bytes,
-    /// This host writes it to the chains, and meta needs only its length.
-    pub is_direct: bool,
-    pub ticket: Arc<Ticket>,
-    pub _credit: Option<Arc<Credit>>,
-}
-
-impl PendingAppends {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn since(&self) -> Option<Moment> {
-        self.0.values().next().map(|record| record.ticket.sent)
-    }
-
-    pub fn unwritten(&self, inode: InodeId) -> impl Iterator<Item = PendingAppend> {
-        self.0.iter().map(move |(&serial, record)| PendingAppend {
-            inode,
-            sequence: record.ticket.sequence,
-            serial,
-            bytes: if record.is_direct { Bytes::new() } else { record.bytes.clone() },
-            direct_length: record.is_direct.then_some(record.bytes.len() as u64),
-        })
-    }
-
-    pub fn forget(&mut self, serials: impl RangeBounds<Serial>) {
-        self.0.extract_if(serials, |_, _| true).for_each(drop);
-    }
-
-    pub(super) fn has_direct(&self) -> bool {
-        self.0.values().any(|record| record.is_direct)
-    }
-
-    pub(super) fn oldest(&self) -> Option<Serial> {
-        self.0.keys().next().copied()
-    }
-}
 
 impl Core {
     /// A caller that `may_hurry` does not learn where its record went.
@@ -83,7 +35,7 @@ impl Core {
         if bytes.len() >= MIN_DIRECT_BYTES {
             return self.append_directly(inode, state, bytes, may_hurry);
         }
-        match may_hurry.then(|| self.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
+        match may_hurry.then(|| self.writes.append_budget.try_take(bytes.len() + OVERHEAD_BYTES)).flatten() {
             Some(credit) => self.append_promptly(inode, state, bytes, Arc::new(credit)).map(|()| 0),
             None => self.append_durably(inode, state, bytes),
         }
@@ -137,16 +89,15 @@ impl Core {
         if as_of < inode.session.floor() {
             return false;
         }
-        state.pending_appends.0.insert(serial, record.clone());
+        state.pending_appends.insert(serial, record.clone());
         oldest.inspect(|&oldest| state.pending_appends.forget(oldest.min(durable_below)..durable_below));
-        self.watch(inode, &state);
+        self.inodes.watch(inode, &state);
         true
     }
 
     /// Returns once every record that is kept now is durable, or has been added to the inode's faults.
     pub fn await_appends(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
-        let Some((oldest, &newest)) =
-            state.pending_appends.oldest().zip(state.pending_appends.0.keys().next_back())
+        let Some((oldest, newest)) = state.pending_appends.oldest().zip(state.pending_appends.newest())
         else {
             return Ok(());
         };

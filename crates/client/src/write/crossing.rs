@@ -78,7 +78,7 @@ impl Core {
         }
         let piece = piece_of(&(0..state.attributes.size), index);
         let mut bytes = Buffer::new(piece.length as usize);
-        Guard::unlocked(state, || self.fetch_as_writer(inode.id, piece, place, &mut bytes))?;
+        Guard::unlocked(state, || self.io.fetch_as_writer(inode.id, piece, place, &mut bytes))?;
         if state.lease_generation != lease_generation {
             return Ok(false);
         }

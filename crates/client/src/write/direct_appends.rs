@@ -17,7 +17,7 @@ use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
 use catena_wire::meta::{Operation, Placement, PlacementOutcome, Reply, Serial};
 use rustix::io::Errno;
 
-use super::appends::Record;
+use super::pending_appends::Record;
 use super::shared::in_parallel;
 use crate::budget::Credit;
 use crate::client::Core;
@@ -27,11 +27,6 @@ use crate::{Error, Result, interrupt};
 
 /// Shorter records go through meta, which writes them in batches.
 pub(super) const MIN_DIRECT_BYTES: usize = 512 << 10;
-/// The memory for direct records whose calls have returned. More would only lengthen the wait of a `stat`, and the work
-/// that is repeated after a failover.
-pub(crate) const MAX_PENDING_DIRECT_BYTES: usize = 16 << 20;
-/// One for each record in progress.
-pub(crate) const APPEND_THREADS: usize = 256;
 
 const STRIPE_WIDTH: usize = 64;
 const MAX_STRIPE_AGE: Duration = Duration::from_millis(500);
@@ -72,7 +67,7 @@ impl Core {
             let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
             let (progress, news) = mpsc::sync_channel(2);
             let append = DirectAppend { core: self.clone(), inode: inode.clone(), record, oldest, progress };
-            self.appenders.run(move || append.run());
+            self.writes.appenders.run(move || append.run());
             await_record(&news, may_hurry)
         });
         state.shared.last_used = Moment::now();
@@ -87,7 +82,7 @@ impl Core {
         bytes: usize,
     ) -> Result<Option<Credit>> {
         loop {
-            let credit = self.direct_append_budget.try_take(bytes);
+            let credit = self.writes.direct_append_budget.try_take(bytes);
             if credit.is_some() || !state.pending_appends.has_direct() {
                 return Ok(credit);
             }
@@ -165,7 +160,7 @@ impl DirectAppend {
         let pieces = Vec::from_iter(pieces(offset..offset + bytes.len() as u64));
         let write = |&piece: &Piece| self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)));
         let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
-            let is_poor = |chain| !self.core.chunks.looks_healthy(chain);
+            let is_poor = |chain| !self.core.io.chunks.looks_healthy(chain);
             return PlacementOutcome::Written {
                 has_unhealthy_chain: placement.chunks.chains().into_iter().any(is_poor),
             };
@@ -190,8 +185,9 @@ impl DirectAppend {
             (place.chunk(self.inode.id, piece.index), Payload::checksummed(piece.offset, bytes));
         let began = Instant::now();
         let gives_up = || create && began.elapsed() >= NEW_CHUNK_TIMEOUT && self.is_down(place.chain);
-        self.core.interruptibly_unless(&gives_up, |deadline| {
+        self.core.io.interruptibly_unless(&gives_up, |deadline| {
             self.core
+                .io
                 .chunks
                 .write(place.chain, chunk, placement.epoch, operation, &payload, deadline)
                 .map(drop)
@@ -199,18 +195,18 @@ impl DirectAppend {
     }
 
     fn is_down(&self, chain: ChainId) -> bool {
-        let chunks = &self.core.chunks;
+        let chunks = &self.core.io.chunks;
         chunks.chain(chain).is_none_or(|chain| !chain.takes_writes()) || chunks.has_gone_silent(chain)
     }
 
     /// Drawing a stripe costs more than writing a record of 1 MiB, so a recent one is offered again.
     fn offer_stripe(&self, must_be_new: bool) -> Result<Stripe> {
-        let recent = self.core.append_stripe.lock().clone();
+        let recent = self.core.writes.append_stripe.lock().clone();
         match recent.filter(|(drawn, _)| !must_be_new && Moment::now() - *drawn < MAX_STRIPE_AGE) {
             Some((_, stripe)) => Ok(stripe),
             None => {
                 let stripe = self.draw_stripe()?;
-                *self.core.append_stripe.lock() = Some((Moment::now(), stripe.clone()));
+                *self.core.writes.append_stripe.lock() = Some((Moment::now(), stripe.clone()));
                 Ok(stripe)
             }
         }
@@ -218,8 +214,8 @@ impl DirectAppend {
 
     /// Stalls for as long as no chain takes writes.
     fn draw_stripe(&self) -> Result<Stripe> {
-        while !self.core.is_stopped() {
-            let chains = self.core.chunks.choose_chains(STRIPE_WIDTH, &[]);
+        while !self.core.sessions.is_stopped() {
+            let chains = self.core.io.chunks.choose_chains(STRIPE_WIDTH, &[]);
             if !chains.is_empty() {
                 return Ok(chains.into());
             }

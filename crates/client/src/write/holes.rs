@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use super::range_of;
 use crate::client::Core;
-use crate::file::OpenFile;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{Piece, indexes, piece_of};
 use crate::{Client, Handle, Result, interrupt};
@@ -77,8 +77,8 @@ impl Core {
                 piece,
                 piece.in_chunk().end == CHUNK_BYTES || piece.start() + u64::from(piece.length) == size,
             );
-            self.interruptibly(|deadline| {
-                self.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, deadline)
+            self.io.interruptibly(|deadline| {
+                self.io.patch(place, place.chunk(inode.id, index), epoch, patch, &payload, deadline)
             })
         };
         // A patch that fails may still land, so the file must be fenced before anyone else has it. That costs

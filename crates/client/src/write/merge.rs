@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use super::{MAX_STEP_BYTES, Owner, owner, quota, range_of};
 use crate::budget::Credit;
 use crate::client::Core;
-use crate::file::OpenFile;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, State};
 use crate::piece::pieces;
 use crate::{Client, Error, Handle, Result};

@@ -5,39 +5,43 @@
 //! which, and may change its mind between any two calls.
 
 mod appends;
+mod behind;
 mod crossing;
 mod direct_appends;
 mod dirty;
+mod hedging;
 mod holes;
 mod merge;
 pub mod outbox;
 mod owner;
+mod owner_state;
+mod pending_appends;
 mod placement;
 mod proposal;
 mod quota;
 pub mod race;
+mod range_leases;
 mod ranges;
-mod relay;
+mod resources;
 mod send;
 mod shared;
 mod stalls;
 mod streams;
+mod striping;
 mod zero_copy;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) use appends::{MAX_PENDING_APPEND_BYTES, PendingAppends};
 use catena_types::{CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Want};
-pub(crate) use direct_appends::{APPEND_THREADS, MAX_PENDING_DIRECT_BYTES};
+pub use hedging::{Exemption, Hedging};
 pub(crate) use merge::finish_merging;
-pub(crate) use owner::Owner;
-pub use placement::{Exemption, Hedging};
-pub(crate) use ranges::RangeLeases;
-pub(crate) use relay::MAX_RELAYED_CHUNKS;
+pub(crate) use owner_state::Owner;
+pub(crate) use pending_appends::PendingAppends;
+pub(crate) use range_leases::RangeLeases;
+pub(crate) use resources::WriteResources;
 use rustix::io::Errno;
-pub(crate) use send::{Overwrites, SENDERS};
 pub(crate) use streams::Streams;
 pub use zero_copy::ZeroCopyBuffer;
 
@@ -46,7 +50,7 @@ use self::shared::Progress;
 use self::zero_copy::Uncopied;
 use crate::budget::Credit;
 use crate::client::Core;
-use crate::file::OpenFile;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, State};
 use crate::piece::{CHUNK, indexes};
 use crate::{Client, Error, Handle, Result, interrupt};
@@ -54,7 +58,7 @@ use crate::{Client, Error, Handle, Result, interrupt};
 /// A longer call is made as several, cut at the boundaries of chunks.
 const MAX_STEP_BYTES: usize = 16 << 20;
 /// Room for the longest step, beside the chunk that an earlier one left unfinished.
-pub(crate) const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
+const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 
 #[derive(Clone, Copy)]
 enum Position<'caller> {
@@ -171,7 +175,7 @@ impl Client {
         let value = outcome.inspect_err(|error| {
             // A write of unknown meaning is refused before it begins, and its caller goes on.
             if !error.is_errno(Errno::AGAIN) {
-                _ = file.refused_write.set(error.clone());
+                file.record_write_error(error);
             }
         })?;
         if file.options.sync {
@@ -362,16 +366,16 @@ impl Core {
     ) -> Result<Option<Credit>> {
         let needed = indexes(range).count() * CHUNK_BYTES as usize + surplus_bytes;
         let enough = reserved.take().filter(|credit| credit.bytes() >= needed);
-        if self.write_budget.is_short_of(needed) && self.touches_stalled_chain(state, range) {
+        if self.writes.write_budget.is_short_of(needed) && self.touches_stalled_chain(state, range) {
             drop(enough);
             interrupt::wait(&file.inode.changed, state)?;
             return Ok(None);
         }
-        let credit = enough.or_else(|| self.write_budget.try_take(needed)).or_else(|| {
-            is_small_write(state, range).then(|| self.small_write_budget.try_take(needed)).flatten()
+        let credit = enough.or_else(|| self.writes.write_budget.try_take(needed)).or_else(|| {
+            is_small_write(state, range).then(|| self.writes.small_write_budget.try_take(needed)).flatten()
         });
         if credit.is_none() {
-            let take = || self.write_budget.take(needed, || self.make_room());
+            let take = || self.writes.write_budget.take(needed, || self.make_room());
             *reserved = Some(Guard::unlocked(state, take)?);
         }
         Ok(credit)

@@ -9,126 +9,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use catena_types::{Epoch, Layout, Moment, Refusal};
+use catena_types::{Epoch, Moment, Refusal};
 use catena_wire::meta::{self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp};
-use parking_lot::Mutex;
 
-use super::dirty::{Dirty, Frozen, View};
-use super::outbox::{ChunkBuffer, Outbox};
-use super::placement::Striping;
+use super::dirty::Dirty;
+use super::outbox::ChunkBuffer;
+use super::owner_state::Owner;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, pieces};
 use crate::{Error, Result, interrupt};
-
-pub(crate) struct Owner {
-    pub epoch: Epoch,
-    pub since: Moment,
-    /// The allocated size up to which it may grow the file without asking.
-    pub(super) quota_grant: u64,
-    pub(super) sends: Arc<Sends>,
-    pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
-    /// When writing began, since the last commit.
-    pub unsynced_since: Option<Moment>,
-    /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
-    pub(super) changes: u64,
-    pub(super) durable_changes: u64,
-    /// Someone is preparing or making a commit or a [merge](super::merge), and while it drains, writes wait.
-    pub(super) is_committing: bool,
-    pub(super) is_draining: bool,
-    pub has_failed: bool,
-    /// When a mapping's pages were last [merged](super::merge).
-    pub(super) merged: Moment,
-    /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
-    pub(super) punches: u64,
-    /// The sizes inside a chunk that the file may be [cut back to](super::crossing): two while a commit is on its way.
-    pub(super) durable_eofs: Vec<u64>,
-}
-
-/// What a file's sends share without the inode's lock.
-#[derive(Default)]
-pub(super) struct Sends {
-    pub cancelled: AtomicBool,
-    pub striping: Mutex<Striping>,
-}
-
-impl ChunkBuffer<Dirty, Arc<Frozen>> {
-    /// Oldest first.
-    fn views(&self) -> impl Iterator<Item = View<'_>> {
-        self.sending.iter().map(|frozen| frozen.view()).chain(self.dirty.iter().map(Dirty::view))
-    }
-}
-
-impl Owner {
-    pub fn new(epoch: Epoch, quota_grant: u64) -> Self {
-        Self {
-            epoch,
-            since: Moment::now(),
-            quota_grant,
-            sends: Arc::default(),
-            outbox: Outbox::default(),
-            unsynced_since: None,
-            changes: 0,
-            durable_changes: 0,
-            is_committing: false,
-            is_draining: false,
-            has_failed: false,
-            merged: Moment::ZERO,
-            punches: 0,
-            durable_eofs: Vec::new(),
-        }
-    }
-
-    pub fn has_changes(&self) -> bool {
-        self.unsynced_since.is_some()
-    }
-
-    /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.
-    pub fn has_writes_at_risk(&self) -> bool {
-        self.durable_changes < self.changes && !self.has_failed
-    }
-
-    fn seal(&mut self, inode: &Inode, attributes: &meta::Attributes, then: AfterCommit) -> Commit {
-        let (inode, epoch) = (inode.id, self.epoch);
-        let (bound, mut discarded) = self.outbox.seal();
-        if self.has_failed {
-            discarded.extend(bound.places().map(|(index, place)| (index, place.chain)));
-            // A commit never lowers the size.
-            let (size, bound) = (0, Layout::default());
-            return Commit {
-                inode,
-                epoch,
-                size,
-                gaps_end: 0,
-                modified: None,
-                bound,
-                discarded,
-                after: AfterCommit::Abandon,
-            };
-        }
-        let modified = self.unsynced_since.take().map(|_| attributes.modified);
-        Commit {
-            inode,
-            epoch,
-            size: attributes.size,
-            gaps_end: attributes.gaps_end,
-            modified,
-            bound,
-            discarded,
-            after: then,
-        }
-    }
-}
-
-impl Drop for Owner {
-    fn drop(&mut self) {
-        self.sends.cancelled.store(true, Ordering::Relaxed);
-    }
-}
 
 impl State {
     pub(super) fn owner_at(&mut self, epoch: Epoch) -> Option<&mut Owner> {
@@ -230,7 +124,7 @@ impl Core {
             interrupt::wait(&inode.changed, state)?;
         };
         let place = state.layout.place(piece.index);
-        let outcome = Guard::unlocked(state, || self.fetch_as_writer(inode.id, piece, place, into));
+        let outcome = Guard::unlocked(state, || self.io.fetch_as_writer(inode.id, piece, place, into));
         if let Some(buffer) =
             state.owner_at(epoch).and_then(|owner| owner.outbox.buffers.get_mut(&piece.index))
         {
@@ -305,7 +199,7 @@ impl Core {
         else {
             return;
         };
-        let (commit, epoch) = (owner.seal(inode, &attributes, AfterCommit::Keep), owner.epoch);
+        let (commit, epoch) = (owner.seal(inode.id, &attributes, AfterCommit::Keep), owner.epoch);
         owner.is_draining = false;
         let (outdated, changes) = (owner.durable_eofs.len(), owner.changes);
         state.note_durable_eof();
@@ -331,7 +225,7 @@ impl Core {
             let attributes = state.attributes;
             let owner = state.owner.as_mut().expect("drained");
             let (has_writes_at_risk, commit) =
-                (owner.has_writes_at_risk(), owner.seal(inode, &attributes, then));
+                (owner.has_writes_at_risk(), owner.seal(inode.id, &attributes, then));
             let then = commit.after;
             state.leaving = Some(commit.epoch);
             let (layout, lease_generation) = (state.end_mode(), state.lease_generation);

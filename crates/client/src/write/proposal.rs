@@ -41,7 +41,7 @@ impl Core {
         {
             return None;
         }
-        let chain = self.chunks.choose_chains(1, &[]).pop()?;
+        let chain = self.io.chunks.choose_chains(1, &[]).pop()?;
         owner.sends.striping.lock().proposed = Some(chain);
         Some(Proposal { epoch: owner.epoch, chain, size: attributes.size, modified: attributes.modified })
     }

@@ -12,24 +12,22 @@
 //! - Consecutive chunks past the size are published together, so losing this host leaves no hole before the new end.
 //! - Once a send has failed nothing more is published. Open handles report the failure, and meta fences the file.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use catena_types::{Epoch, InodeId, Layout, Moment};
-use catena_wire::meta::{self, LeaseMode, Operation, Publication, Reply, Want};
+use catena_types::{Epoch, Moment};
+use catena_wire::meta::{self, LeaseMode, Operation, Reply, Want};
 
-use super::dirty::{Dirty, Frozen};
-use super::outbox::Outbox;
-use super::owner::{Sends, note_dropped_writes};
-use super::send::WriteBehind;
+use super::behind::Sends;
+use super::owner::note_dropped_writes;
+use super::range_leases::{RangeLeases, Written};
 use super::shared::pinning_mode;
 use super::zero_copy::Uncopied;
 use super::{Write, range_of};
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::piece::{CHUNK, Piece, indexes};
+use crate::piece::{CHUNK, indexes};
 use crate::{Error, Result, interrupt};
 
 /// A shorter sequence of writes is written through, since another host is likely to need the same chunk.
@@ -39,106 +37,12 @@ const AHEAD: std::ops::RangeInclusive<u64> = 8..=256;
 /// A call whose leases are recalled before it can use them is written through in the end.
 const MAX_REQUESTS_PER_CALL: u8 = 3;
 
-/// The chunks of one file that this client has leased, and the writes that it has buffered in them.
-pub(crate) struct RangeLeases {
-    epoch: Epoch,
-    chunks: BTreeMap<u64, Written>,
-    outbox: Outbox<Dirty, Arc<Frozen>>,
-    sends: Arc<Sends>,
-    /// The chunks that have been sent and not yet published.
-    placed: Layout,
-    /// The indexes of the publications in progress.
-    publishing: Vec<Range<u64>>,
-    /// When the first lease was granted since all were last returned.
-    pub held_since: Option<Moment>,
-    pub has_failed: bool,
-}
-
-/// What has been written to a leased chunk, as offsets in the file. Both are 0 until something has been.
-#[derive(Clone, Copy, Default)]
-struct Written {
-    end: u64,
-    gaps_end: u64,
-}
-
 /// What one call may still ask for.
 #[derive(Clone, Copy)]
 pub(super) struct LeaseRequests {
     left: u8,
     ahead: u64,
     is_sequential: bool,
-}
-
-impl RangeLeases {
-    fn new(epoch: Epoch) -> Self {
-        let (chunks, outbox, sends, placed, publishing) = Default::default();
-        Self { epoch, chunks, outbox, sends, placed, publishing, held_since: None, has_failed: false }
-    }
-
-    pub(super) fn write_behind(&mut self) -> WriteBehind<'_> {
-        WriteBehind {
-            epoch: self.epoch,
-            outbox: &mut self.outbox,
-            sends: &self.sends,
-            layout: &mut self.placed,
-        }
-    }
-
-    /// Whether losing the mode now would drop writes, or leave it unknown whether they were published.
-    pub fn has_writes_at_risk(&self) -> bool {
-        let is_all_published = self.placed.is_empty() && self.outbox.is_drained();
-        !is_all_published && !self.has_failed
-    }
-
-    fn is_publishing(&self, indexes: &Range<u64>) -> bool {
-        self.publishing.iter().any(|it| it.start < indexes.end && indexes.start < it.end)
-    }
-
-    /// `size` is the published size, as far as this client knows it.
-    fn note_written(&mut self, piece: Piece, size: u64) {
-        let mut ends = self.chunks.range(piece.index.saturating_sub(1)..=piece.index).map(|(_, it)| it.end);
-        let leaves_gap = piece.start() > size && ends.all(|end| piece.start() > end);
-        let written = self.chunks.get_mut(&piece.index).expect("the chunk is leased");
-        written.end = written.end.max(piece.start() + u64::from(piece.length));
-        if leaves_gap {
-            written.gaps_end = piece.start();
-        }
-    }
-
-    /// Adds the chunks that had better be returned with those at `indexes`: written ones that continue them past the
-    /// `size`, and unwritten ones that follow an unwritten one. Those were leased ahead into another writer's slice.
-    fn widened(&self, Range { mut start, mut end }: Range<u64>, size: u64) -> Range<u64> {
-        let written_end = |index: u64| self.chunks.get(&index).map(|written| written.end);
-        let grows = |index: u64| written_end(index).is_some_and(|end| end > size);
-        while start > 0 && grows(start) && grows(start - 1) {
-            start -= 1;
-        }
-        while grows(end - 1) && grows(end) || [end - 1, end].map(written_end) == [Some(0); 2] {
-            end += 1;
-        }
-        start..end
-    }
-
-    /// Gives up the leases within `indexes`, whose chunks have all been sent.
-    fn seal(&mut self, inode: InodeId, indexes: &Range<u64>) -> Publication {
-        let (bound, discarded) = self.outbox.seal_within(indexes);
-        let (mut returned, mut size, mut gaps_end) = (Vec::<Range<u64>>::new(), 0, 0);
-        for (index, written) in self.chunks.extract_if(indexes.clone(), |_, _| true) {
-            (size, gaps_end) = (size.max(written.end), gaps_end.max(written.gaps_end));
-            match returned.last_mut() {
-                Some(last) if last.end == index => last.end += 1,
-                _ => returned.push(index..index + 1),
-            }
-        }
-        self.held_since.take_if(|_| self.chunks.is_empty());
-        Publication { inode, epoch: self.epoch, returned, bound, discarded, size, gaps_end }
-    }
-}
-
-impl Drop for RangeLeases {
-    fn drop(&mut self) {
-        self.sends.cancelled.store(true, Ordering::Relaxed);
-    }
 }
 
 /// A long write that begins beyond what the file has stored is probably one host's slice of a file that many write.

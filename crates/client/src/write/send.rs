@@ -6,18 +6,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use catena_chunk_client::Deadline;
-use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Layout, Moment, Operation, Patch, Payload, Place};
+use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Moment, Patch, Payload, Place};
 use catena_wire::{Bulk, Processor};
 
 use super::MIN_BUDGET_BYTES;
+use super::behind::WriteBehind;
 use super::dirty::{Dirty, Frozen};
-use super::outbox::{Outbox, may_move};
-use super::owner::Sends;
+use super::outbox::may_move;
 use super::placement::NewChunk;
 use super::race::Placed;
-use super::ranges::RangeLeases;
-use super::stalls::Stalls;
+use super::range_leases::RangeLeases;
+use super::resources::{SENDERS, Send};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::inode::{Inode, State};
@@ -27,30 +26,8 @@ use crate::{Error, Result};
 /// Each patch of a chunk waits for the one before. Past this many, it is quicker to read what lies
 /// between the runs and send one.
 const MAX_PATCHES: usize = 3;
-pub(crate) const SENDERS: usize = 32;
 /// Writes up to this size have their own memory and threads, as they do on the storage servers.
 pub(super) const SMALL_WRITE_BYTES: usize = 128 << 10;
-
-pub(crate) type Overwrites = Stalls<Send>;
-
-pub(crate) struct Send {
-    inode: Arc<Inode>,
-    epoch: Epoch,
-    index: u64,
-    /// Where the chunk is, unless it is a hole.
-    place: Option<Place>,
-    bytes: Arc<Frozen>,
-    sends: Arc<Sends>,
-}
-
-/// A file's buffered writes, whichever right they are made under.
-pub(super) struct WriteBehind<'state> {
-    pub epoch: Epoch,
-    pub outbox: &'state mut Outbox<Dirty, Arc<Frozen>>,
-    pub sends: &'state Arc<Sends>,
-    /// Has the chunks that were sent, committed or not.
-    pub layout: &'state mut Layout,
-}
 
 impl State {
     pub(super) fn write_behind(&mut self) -> Option<WriteBehind<'_>> {
@@ -122,7 +99,7 @@ impl Core {
     /// For a send that the outbox has begun.
     fn start_send(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, index: u64, bytes: Arc<Frozen>) {
         let WriteBehind { epoch, sends, layout, .. } = state.write_behind().expect("the bytes were buffered");
-        self.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
+        self.writes.sending_bytes.fetch_add(bytes.memory_bytes(), Ordering::Relaxed);
         let (place, sends) = (layout.place(index), sends.clone());
         self.queue(Send { inode: inode.clone(), epoch, index, place, bytes, sends });
         inode.changed.notify_all();
@@ -142,26 +119,28 @@ impl Core {
     /// For a writer that is short of memory. While much is being sent it only has to wait, and chunks
     /// that are still being filled are better left whole.
     pub(super) fn make_room(self: &Arc<Self>) {
-        let is_stuck = self.overwrites.lock().stuck(Moment::now()) > 0;
-        if is_stuck || self.sending_bytes.load(Ordering::Relaxed) < self.write_budget.limit_bytes() / 4 {
-            self.watched_inodes().iter().for_each(|inode| self.send_all(inode, &mut inode.state.lock()));
+        let is_stuck = self.writes.overwrites.lock().stuck(Moment::now()) > 0;
+        if is_stuck
+            || self.writes.sending_bytes.load(Ordering::Relaxed) < self.writes.write_budget.limit_bytes() / 4
+        {
+            self.inodes.watched().iter().for_each(|inode| self.send_all(inode, &mut inode.state.lock()));
         }
     }
 
     /// Makes up for the senders and the memory that stalled chains hold.
     pub fn tend_stalls(self: &Arc<Self>, now: Moment) {
-        let mut overwrites = self.overwrites.lock();
+        let mut overwrites = self.writes.overwrites.lock();
         let stuck = overwrites.stuck(now);
         let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
         drop(overwrites);
-        self.senders.resize(SENDERS + stuck);
-        self.small_senders.resize(SENDERS + stuck);
-        self.write_budget.allow_overdraft(if stuck > 0 { MIN_BUDGET_BYTES } else { 0 });
+        self.writes.senders.resize(SENDERS + stuck);
+        self.writes.small_senders.resize(SENDERS + stuck);
+        self.writes.write_budget.allow_overdraft(if stuck > 0 { MIN_BUDGET_BYTES } else { 0 });
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
     }
 
     pub(super) fn touches_stalled_chain(&self, state: &State, range: &Range<u64>) -> bool {
-        let (overwrites, now) = (self.overwrites.lock(), Moment::now());
+        let (overwrites, now) = (self.writes.overwrites.lock(), Moment::now());
         let mut places = indexes(range).filter_map(|index| state.layout.place(index));
         places.any(|place| overwrites.is_stalled(place.chain, now))
     }
@@ -169,7 +148,7 @@ impl Core {
     fn queue(self: &Arc<Self>, send: Send) {
         let (core, writers_processor) = (self.clone(), Processor::current());
         let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES;
-        if is_small { &self.small_senders } else { &self.senders }.run(move || {
+        if is_small { &self.writes.small_senders } else { &self.writes.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // The writer has its next call to make there.
             bulk.iter().for_each(|_| writers_processor.migrate_away());
@@ -182,16 +161,19 @@ impl Core {
         // A whole chunk need not wait for a troubled chain.
         let is_free = |place: &Place| run.len() == CHUNK_BYTES as usize && may_move(*place, send.epoch);
         let Some(place) =
-            send.place.filter(|place| !is_free(place) || self.chunks.looks_healthy(place.chain))
+            send.place.filter(|place| !is_free(place) || self.io.chunks.looks_healthy(place.chain))
         else {
             let chunk = ChunkId { inode: send.inode.id, generation: send.epoch.0, index: send.index };
             let payload = Payload::checksummed(run.start, send.bytes.bytes(run));
-            let placed = self.place(&NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends });
+            let placed = NewChunk { chunk, epoch: send.epoch, payload, sends: &send.sends }
+                .place(&self.io, &self.writes.hedging);
             return self.finish(&send, placed.map(Some));
         };
-        let Some(send) = self.overwrites.lock().begin(place.chain, send, Moment::now()) else { return };
+        let Some(send) = self.writes.overwrites.lock().begin(place.chain, send, Moment::now()) else {
+            return;
+        };
         let outcome = self.overwrite(&send, place);
-        let parked = self.overwrites.lock().end(place.chain, Moment::now());
+        let parked = self.writes.overwrites.lock().end(place.chain, Moment::now());
         parked.into_iter().for_each(|send| self.queue(send));
         self.finish(&send, outcome.map(|()| None));
     }
@@ -202,8 +184,8 @@ impl Core {
             let patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
             let chunk = place.chunk(send.inode.id, send.index);
             let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
-            self.interruptibly_unless(&cancelled, |deadline| {
-                self.patch(place, chunk, send.epoch, patch, &payload, deadline)
+            self.io.interruptibly_unless(&cancelled, |deadline| {
+                self.io.patch(place, chunk, send.epoch, patch, &payload, deadline)
             })
         };
         if runs.len() <= MAX_PATCHES {
@@ -214,30 +196,15 @@ impl Core {
         let (offset, end) = (runs[0].start, runs[runs.len() - 1].end);
         let mut merged = Buffer::new((end - offset) as usize);
         let piece = Piece { index: send.index, offset, length: end - offset };
-        self.fetch_as_writer(send.inode.id, piece, Some(place), &mut merged)?;
+        self.io.fetch_as_writer(send.inode.id, piece, Some(place), &mut merged)?;
         send.bytes.view().overlay(offset, &mut merged);
         overwrite(Payload::checksummed(offset, merged.freeze()))
-    }
-
-    /// Changes a chunk that must exist already.
-    pub(super) fn patch(
-        &self,
-        place: Place,
-        chunk: ChunkId,
-        epoch: Epoch,
-        patch: Patch,
-        payload: &Payload,
-        deadline: Deadline<'_>,
-    ) -> Result<(), catena_chunk_client::Error> {
-        self.chunks
-            .write(place.chain, chunk, epoch, Operation::Patch { patch, create: false }, payload, deadline)
-            .map(drop)
     }
 
     /// `outcome` says where the chunk went, if it is a new one.
     fn finish(self: &Arc<Self>, send: &Send, outcome: Result<Option<Placed>>) {
         let Send { inode, epoch, index, .. } = send;
-        self.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
+        self.writes.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
         let state = &mut *inode.state.lock();
         let Some(behind) = state.write_behind().filter(|it| Arc::ptr_eq(it.sends, &send.sends)) else {
             return;

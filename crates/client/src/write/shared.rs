@@ -111,7 +111,7 @@ impl Core {
         let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
         let (chunk, patch) =
             (place.chunk(inode.id, piece.index), Patch::overwrite(piece.offset, piece.length));
-        self.interruptibly(|deadline| self.patch(place, chunk, epoch, patch, &payload, deadline))
+        self.io.interruptibly(|deadline| self.io.patch(place, chunk, epoch, patch, &payload, deadline))
     }
 
     /// Gives up a shared lease that meta or a chain no longer honours.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use catena_types::CHUNK_BYTES;
 
-use super::send::WriteBehind;
+use super::behind::WriteBehind;
 use crate::budget::Credit;
 use crate::inode::State;
 use crate::piece::CHUNK;

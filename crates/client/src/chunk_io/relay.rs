@@ -10,15 +10,15 @@ use catena_wire::runtime;
 use catena_wire::storage::{Response, Route};
 use rustix::io::Errno;
 
-use crate::client::Core;
+use super::ChunkIo;
 use crate::piece::Piece;
 use crate::{Error, Result, interrupt};
 
 /// They share a connection with this host's other calls to meta, which must not queue behind a whole checkpoint.
-pub(crate) const MAX_RELAYED_CHUNKS: usize = 4;
+pub(super) const MAX_RELAYED_CHUNKS: usize = 4;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-impl Relay for Core {
+impl Relay for ChunkIo {
     fn pass_on(
         &self,
         volume: VolumeId,
@@ -34,9 +34,9 @@ impl Relay for Core {
     }
 }
 
-impl Core {
+impl ChunkIo {
     /// As [`Self::fetch`], for a read that this host must finish before it can give up the file.
-    pub(super) fn fetch_as_writer(
+    pub fn fetch_as_writer(
         &self,
         id: InodeId,
         piece: Piece,
@@ -74,7 +74,7 @@ impl Core {
         is_bulk: bool,
         is_wanted: &dyn Fn() -> bool,
     ) -> Option<meta::Response> {
-        let session = self.open_session(volume)?;
+        let session = self.sessions.get(volume)?;
         let mut exchange = std::pin::pin!(async {
             let _turn = if is_bulk { self.relay_permits.acquire().await.ok() } else { None };
             session.ask_once(request).await

@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use catena_types::{ClientId, Moment};
-use catena_wire::meta::{self, Claim, Join, Meta, PendingAppend, Poll, Reply, Request, Serial};
-use catena_wire::{LeaderClient, runtime};
+use catena_wire::manager::Manager;
+use catena_wire::meta::{
+    self, Claim, Join, Meta, Notice, PendingAppend, Poll, Reply, Request, Serial, VolumeId,
+};
+use catena_wire::{Endpoint, LeaderClient, runtime};
 
 use super::discovery::Discovery;
 use super::{Joined, Link, Session};
-use crate::client::Core;
 
 /// Allows for a clock that runs slower than the leader's.
 const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
@@ -21,8 +23,30 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) struct Keeper {
-    core: Arc<Core>,
+/// Whatever caches state under a session's leases. The keep-alive thread calls it, so no method may wait for a flush.
+pub(crate) trait LeaseHolder {
+    /// Passes the holder's claims and pending appends to `join`, then drops the leases that the answer shows to be lost.
+    /// `join` returns the leader's answer and the time at which it was asked, and so does this.
+    fn reclaim(
+        &self,
+        session: &Session,
+        join: impl FnOnce(&[Claim], &[PendingAppend]) -> JoinResult,
+    ) -> JoinResult;
+
+    /// Starts to answer a recall or a query.
+    fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice);
+
+    /// Meta has ended the session, and forgotten all its leases and locks. The volume may even have been restored.
+    fn end_session(&self, volume: VolumeId);
+}
+
+pub(crate) type JoinResult = Result<(meta::Joined, Moment), meta::Error>;
+
+/// The state of one session's keep-alive thread.
+pub(crate) struct KeepAlive<Holder> {
+    holder: Arc<Holder>,
+    managers: LeaderClient<Manager>,
+    is_mount: bool,
     session: Arc<Session>,
     /// Its connections carry no calls, so a renewal never queues behind one.
     servers: LeaderClient<Meta>,
@@ -40,13 +64,21 @@ enum Step {
     Poll(Serial),
 }
 
-impl Keeper {
-    pub fn new(core: Arc<Core>, session: Arc<Session>) -> Self {
-        let [servers, callers] = [(); 2].map(|()| LeaderClient::new(&core.endpoint, &[]));
-        let client = new_identity(&core);
+impl<Holder: LeaseHolder> KeepAlive<Holder> {
+    pub fn new(
+        holder: Arc<Holder>,
+        session: Arc<Session>,
+        endpoint: &Endpoint,
+        managers: LeaderClient<Manager>,
+        is_mount: bool,
+    ) -> Self {
+        let [servers, callers] = [(); 2].map(|()| LeaderClient::new(endpoint, &[]));
+        let client = new_identity(is_mount);
         let discovery = Discovery::new(session.volume, [servers.clone(), callers.clone()]).into();
         Self {
-            core,
+            holder,
+            managers,
+            is_mount,
             session,
             servers,
             callers,
@@ -58,7 +90,7 @@ impl Keeper {
     }
 
     pub fn run(mut self) {
-        let (servers, managers) = (self.servers.clone(), self.core.chunks.manager().clone());
+        let (servers, managers) = (self.servers.clone(), self.managers.clone());
         let check_ins = runtime().spawn(async move { servers.check_in_for_ever(&managers).await });
         let mut step = Step::Join(None);
         while self.session.check_alive().is_ok() {
@@ -86,8 +118,8 @@ impl Keeper {
             meta::Error::SessionEnded => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
                 self.session.floor.store(u64::MAX, Ordering::Release);
-                self.core.end_session(self.session.volume);
-                self.client = new_identity(&self.core);
+                self.holder.end_session(self.session.volume);
+                self.client = new_identity(self.is_mount);
                 Step::Join(None)
             }
             _ => {
@@ -104,7 +136,7 @@ impl Keeper {
             return;
         }
         self.discovered = Moment::now();
-        let (discovery, managers) = (self.discovery.clone(), self.core.chunks.manager().clone());
+        let (discovery, managers) = (self.discovery.clone(), self.managers.clone());
         let search = async move { discovery.refresh(&managers).await };
         if self.servers.addresses().is_empty() {
             return runtime().block_on(search);
@@ -116,22 +148,10 @@ impl Keeper {
         if let Some(floor) = floor {
             self.session.floor.store(floor.0, Ordering::Release);
         }
-        let inodes = self.core.cache.of(self.session.volume);
-        let claims: Vec<Claim> =
-            inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)).collect();
-        let mut appends = Vec::new();
-        inodes
-            .iter()
-            .for_each(|inode| appends.extend(inode.state.lock().pending_appends.unwritten(inode.id)));
-        let sent = Moment::now();
-        let joined = self.send_claims(floor, &claims, &appends)?;
-        // An earlier answer that told of an expiry may have been lost, so our own clock counts too.
-        if joined.expired || !self.session.is_valid() {
-            inodes.iter().for_each(|inode| self.core.expire_leases(inode));
-        }
-        for inode in joined.lost.iter().filter_map(|&id| self.core.cache.get(id)) {
-            self.core.void(&inode, joined.unlocked.contains(&inode.id));
-        }
+        let (joined, sent) = self.holder.reclaim(&self.session, |claims, appends| {
+            let sent = Moment::now();
+            Ok((self.send_claims(floor, claims, appends)?, sent))
+        })?;
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
@@ -179,7 +199,7 @@ impl Keeper {
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
         for notice in notices {
             self.received = self.received.max(notice.serial());
-            self.core.handle_notice(&self.session, notice);
+            self.holder.handle_notice(&self.session, notice);
         }
         Ok(Step::Poll(joined))
     }
@@ -223,8 +243,8 @@ impl Keeper {
     }
 }
 
-fn new_identity(core: &Core) -> ClientId {
-    ClientId(rand::random::<u64>() & !meta::MOUNT_BIT | if core.is_mount { meta::MOUNT_BIT } else { 0 })
+fn new_identity(is_mount: bool) -> ClientId {
+    ClientId(rand::random::<u64>() & !meta::MOUNT_BIT | if is_mount { meta::MOUNT_BIT } else { 0 })
 }
 
 fn page_length(appends: &[PendingAppend]) -> usize {

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 
 use catena_types::Moment;
 use catena_wire::meta::{
-    self, AfterCommit, InodeInfo, LeaseMode, Notice, Operation, Recall, Release, Reply, VolumeId, Want,
+    self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
+    VolumeId, Want,
 };
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::session::Session;
+use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::write::finish_merging;
 use crate::{Error, Result};
 
@@ -75,14 +76,8 @@ impl Core {
 
     pub fn adopt(&self, inode: &Arc<Inode>, state: &mut State, info: &InodeInfo, sent: Moment) -> bool {
         let adopted = state.adopt(info, sent, inode.session.floor());
-        self.watch(inode, state);
+        self.inodes.watch(inode, state);
         adopted
-    }
-
-    pub fn watch(&self, inode: &Arc<Inode>, state: &State) {
-        if state.needs_watching() {
-            self.watched.lock().entry(inode.id).or_insert_with(|| inode.clone());
-        }
     }
 
     /// Ends the use of the mode, publishing what was written under it; an owner goes on as `then` says.
@@ -130,7 +125,7 @@ impl Core {
         let names = names && state.names;
         let mode = mode && state.mode == LeaseMode::Cached && state.readers == 0 && !state.surrendering;
         if names {
-            self.cache.end_names(inode.id, &mut state);
+            self.inodes.end_names(inode.id, &mut state);
         }
         if mode {
             state.end_mode();
@@ -138,11 +133,100 @@ impl Core {
         (names || mode).then(|| Release { names, mode, ..state.release(inode.id) })
     }
 
-    pub fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
+    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, recall: Recall) {
+        let mut state = inode.state.lock();
+        if recall.mode {
+            let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
+            inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            finish_merging(&mut state);
+            let was_owner = state.owner.is_some();
+            if self.surrender(inode, &mut state, AfterCommit::Release).is_err() {
+                return;
+            }
+            if was_owner {
+                state.yielded = Moment::now();
+            }
+        }
+        state.serial = state.serial.max(recall.serial);
+        state.unlinked |= recall.unlinked;
+        if recall.names {
+            self.inodes.end_names(inode.id, &mut state);
+        }
+        let release = if (!state.held || state.unlinked) && !state.is_in_use() {
+            self.inodes.forget(inode, &mut state)
+        } else {
+            state.remember_until = inode.session.latest();
+            Release { names: recall.names, mode: recall.mode, ..state.release(inode.id) }
+        };
+        self.inodes.watch(inode, &state);
+        drop(state);
+        inode.session.release(&[release]);
+    }
+
+    /// The session was silent past its lease, so others may have changed whatever it only read.
+    fn expire_leases(&self, inode: &Inode) {
+        let mut state = inode.state.lock();
+        self.inodes.end_names(inode.id, &mut state);
+        if state.mode.epoch().is_none() {
+            state.end_mode();
+        }
+    }
+
+    /// Meta no longer knows of any right of ours on the inode, nor `with_locks` of any lock.
+    fn void(&self, inode: &Inode, with_locks: bool) {
+        let mut state = inode.state.lock();
+        if state.mode.epoch().is_some() || (with_locks && state.locks.holds_any()) {
+            tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
+            state.faults.lose();
+        }
+        if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
+            || state.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
+        {
+            state.faults.note_dropped_writes();
+        }
+        if state.mode.epoch().is_some() {
+            // If it was only a lock that was lost, meta still counts us as a writer.
+            let (session, release) = (inode.session.clone(), state.abandonment(inode.id));
+            self.recalls.run(move || session.release(&[release]));
+        }
+        if with_locks {
+            state.locks.clear_held();
+        }
+        self.inodes.end_names(inode.id, &mut state);
+        state.end_mode();
+        state.held = false;
+        inode.changed.notify_all();
+    }
+}
+
+impl LeaseHolder for Core {
+    fn reclaim(
+        &self,
+        session: &Session,
+        join: impl FnOnce(&[Claim], &[PendingAppend]) -> JoinResult,
+    ) -> JoinResult {
+        let inodes = self.inodes.of(session.volume);
+        let claims = Vec::from_iter(inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)));
+        let mut appends = Vec::new();
+        for inode in &inodes {
+            appends.extend(inode.state.lock().pending_appends.unwritten(inode.id));
+        }
+        let (joined, sent) = join(&claims, &appends)?;
+        // An earlier answer that told of an expiry may have been lost, so our own clock counts too.
+        if joined.expired || !session.is_valid() {
+            inodes.iter().for_each(|inode| self.expire_leases(inode));
+        }
+        for inode in joined.lost.iter().filter_map(|&id| self.inodes.get(id)) {
+            self.void(&inode, joined.unlocked.contains(&inode.id));
+        }
+        Ok((joined, sent))
+    }
+
+    fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
         let (Notice::Recall(Recall { inode, .. })
         | Notice::QuerySize { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
-        let (core, inode) = (self.clone(), self.cache.get_or_insert(inode, session));
+        let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => {
@@ -163,48 +247,8 @@ impl Core {
         });
     }
 
-    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, recall: Recall) {
-        let mut state = inode.state.lock();
-        if recall.mode {
-            let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
-            inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
-            finish_merging(&mut state);
-            let was_owner = state.owner.is_some();
-            if self.surrender(inode, &mut state, AfterCommit::Release).is_err() {
-                return;
-            }
-            if was_owner {
-                state.yielded = Moment::now();
-            }
-        }
-        state.serial = state.serial.max(recall.serial);
-        state.unlinked |= recall.unlinked;
-        if recall.names {
-            self.cache.end_names(inode.id, &mut state);
-        }
-        let release = if (!state.held || state.unlinked) && !state.is_in_use() {
-            self.cache.forget(inode, &mut state)
-        } else {
-            state.remember_until = inode.session.latest();
-            Release { names: recall.names, mode: recall.mode, ..state.release(inode.id) }
-        };
-        self.watch(inode, &state);
-        drop(state);
-        inode.session.release(&[release]);
-    }
-
-    /// The session was silent past its lease, so others may have changed whatever it only read.
-    pub fn expire_leases(&self, inode: &Inode) {
-        let mut state = inode.state.lock();
-        self.cache.end_names(inode.id, &mut state);
-        if state.mode.epoch().is_none() {
-            state.end_mode();
-        }
-    }
-
-    /// The session has ended, and with it all that meta knew of this client. The volume may even have been restored.
-    pub fn end_session(&self, volume: VolumeId) {
-        for inode in self.cache.of(volume) {
+    fn end_session(&self, volume: VolumeId) {
+        for inode in self.inodes.of(volume) {
             self.void(&inode, true);
             let mut state = inode.state.lock();
             if !std::mem::take(&mut state.pending_appends).is_empty() {
@@ -212,33 +256,7 @@ impl Core {
                 state.faults.note_dropped_writes();
             }
         }
-        self.name_filters.lock().forget(volume);
-        self.cache.forget_grafts(volume);
-    }
-
-    /// Meta no longer knows of any right of ours on the inode, nor `with_locks` of any lock.
-    pub fn void(&self, inode: &Inode, with_locks: bool) {
-        let mut state = inode.state.lock();
-        if state.mode.epoch().is_some() || (with_locks && state.locks.holds_any()) {
-            tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
-            state.faults.lose();
-        }
-        if state.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
-            || state.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
-        {
-            state.faults.note_dropped_writes();
-        }
-        if state.mode.epoch().is_some() {
-            // If it was only a lock that was lost, meta still counts us as a writer.
-            let (session, release) = (inode.session.clone(), state.abandonment(inode.id));
-            self.recalls.run(move || session.release(&[release]));
-        }
-        if with_locks {
-            state.locks.clear_held();
-        }
-        self.cache.end_names(inode.id, &mut state);
-        state.end_mode();
-        state.held = false;
-        inode.changed.notify_all();
+        self.inodes.name_filters.lock().forget(volume);
+        self.inodes.forget_grafts(volume);
     }
 }

@@ -1,0 +1,136 @@
+//! Reads and writes of chunks, retried for as long as an outage lasts.
+//!
+//! This layer knows nothing of inodes, leases or buffered writes. Its callers must hold the lease that covers a transfer.
+
+mod relay;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catena_chunk_client::{ChunkClient, Deadline, Outcome, Piece as Request};
+use catena_types::{ChunkId, Epoch, InodeId, Operation, Patch, Payload, Place};
+use tokio::sync::Semaphore;
+
+use crate::piece::{CHUNK, Piece};
+use crate::session::SessionTable;
+use crate::{Error, Result, interrupt};
+
+/// As on a hard NFS mount, an outage of any length is a stall and not an error.
+const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// The client's way to the storage servers.
+pub(crate) struct ChunkIo {
+    pub chunks: ChunkClient,
+    /// For relaying through meta, and to end waits when the client stops.
+    sessions: Arc<SessionTable>,
+    /// One permit for each chunk that is being relayed.
+    relay_permits: Semaphore,
+}
+
+impl ChunkIo {
+    pub fn new(chunks: ChunkClient, sessions: Arc<SessionTable>) -> Arc<Self> {
+        Arc::new(Self { chunks, sessions, relay_permits: Semaphore::new(relay::MAX_RELAYED_CHUNKS) })
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.sessions.is_stopped()
+    }
+
+    /// Runs a call to the chains for as long as it takes, or until the caller is interrupted.
+    pub fn interruptibly<T>(
+        &self,
+        call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
+    ) -> Result<T> {
+        self.interruptibly_unless(&|| false, call)
+    }
+
+    pub fn interruptibly_unless<T>(
+        &self,
+        cancelled: &dyn Fn() -> bool,
+        call: impl FnOnce(Deadline<'_>) -> Result<T, catena_chunk_client::Error>,
+    ) -> Result<T> {
+        let cancelled = || self.is_stopped() || interrupt::check().is_err() || cancelled();
+        let outcome = call(Deadline::within(FOR_EVER).unless(&cancelled).relaying_through(self));
+        outcome.map_err(|error| if self.is_stopped() { Error::stopped() } else { error.into() })
+    }
+
+    /// Fills `into` with the pieces, in parallel, each from one version of its chunk. A hole, and what lies
+    /// past the end of a chunk, are zeros.
+    pub fn fetch(&self, id: InodeId, map: &[(Piece, Option<Place>)], into: &mut [u8]) -> Result<()> {
+        self.fetch_stored(id, map, into).map(drop)
+    }
+
+    /// As [`Self::fetch`]. Returns how far into the buffer the last byte that came from a chunk lies.
+    pub fn fetch_stored(
+        &self,
+        id: InodeId,
+        map: &[(Piece, Option<Place>)],
+        mut into: &mut [u8],
+    ) -> Result<usize> {
+        let parts = map.iter().map(|&(piece, place)| {
+            let part = into.split_off_mut(..piece.length as usize).expect("the pieces add up to the buffer");
+            (piece, place, part)
+        });
+        let stored_end = self.fetch_scattered(id, parts, &|| false)?;
+        Ok(map.first().map_or(0, |(first, _)| stored_end.saturating_sub(first.start()) as usize))
+    }
+
+    /// As [`Self::fetch`], with a buffer for each piece. Returns the offset in the file after the last byte that came
+    /// from a chunk.
+    pub fn fetch_scattered<'a>(
+        &self,
+        id: InodeId,
+        parts: impl Iterator<Item = (Piece, Option<Place>, &'a mut [u8])>,
+        cancelled: &dyn Fn() -> bool,
+    ) -> Result<u64> {
+        let (mut requests, mut stored_end) = (Vec::new(), 0);
+        for (piece, place, part) in parts {
+            match place {
+                Some(place) => {
+                    requests.push(Request::new(place.chain, place.chunk(id, piece.index), piece.offset, part))
+                }
+                None => part.fill(0),
+            }
+        }
+        let outcomes =
+            self.interruptibly_unless(cancelled, |deadline| self.chunks.read(&mut requests, deadline))?;
+        for (request, outcome) in requests.iter_mut().zip(outcomes) {
+            let bytes = complete(request, outcome)?;
+            if bytes > 0 {
+                stored_end = request.chunk.index * CHUNK + u64::from(request.offset) + bytes as u64;
+            }
+        }
+        Ok(stored_end)
+    }
+
+    /// For a shared file only: the servers' caches are enough for one that nobody is writing.
+    pub fn fetch_together(&self, id: InodeId, piece: Piece, place: Place, into: &mut [u8]) -> Result<()> {
+        let mut request = Request::new(place.chain, place.chunk(id, piece.index), piece.offset, into);
+        let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
+        complete(&mut request, outcome).map(drop)
+    }
+
+    /// Changes a chunk that must exist already.
+    pub fn patch(
+        &self,
+        place: Place,
+        chunk: ChunkId,
+        epoch: Epoch,
+        patch: Patch,
+        payload: &Payload,
+        deadline: Deadline<'_>,
+    ) -> Result<(), catena_chunk_client::Error> {
+        self.chunks
+            .write(place.chain, chunk, epoch, Operation::Patch { patch, create: false }, payload, deadline)
+            .map(drop)
+    }
+}
+
+/// Adds the zeros that lie past the end of the chunk, and returns how many bytes came before them.
+fn complete(request: &mut Request<'_>, outcome: Outcome) -> Result<usize> {
+    let Outcome::Filled { bytes, .. } = outcome else {
+        return Err(Error::io(format!("chunk {} is missing from chain {}", request.chunk, request.chain)));
+    };
+    request.into[bytes..].fill(0);
+    Ok(bytes)
+}

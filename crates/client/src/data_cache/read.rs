@@ -1,0 +1,91 @@
+//! Serves a read from the cache, and fetches the extents that are missing.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use catena_types::{Buffer, InodeId, Moment, Place, has_spare_cores};
+
+use super::extent::Extent;
+use super::pattern::Read;
+use super::plan::Plan;
+use super::store::LeaseId;
+use super::{CachedRead, DataCache};
+use crate::Result;
+use crate::chunk_io::ChunkIo;
+use crate::inode::{Guard, State};
+use crate::piece::{CHUNK, piece_of};
+
+impl DataCache {
+    /// Returns the bytes in consecutive parts. `None` means that the caller is to fetch them itself, either because
+    /// that is cheaper or because a shared fetch failed. In both cases the lease may have ended meanwhile.
+    pub fn read_cached(
+        self: &Arc<Self>,
+        io: &Arc<ChunkIo>,
+        id: InodeId,
+        state: &mut Guard<'_>,
+        wanted: &CachedRead,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let State { data, layout, lease_generation, attributes, .. } = &mut **state;
+        let (lease, range) = (data.lease(self, *lease_generation), &wanted.range);
+        let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
+        let (Plan { sources, orders }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
+        if sources.is_empty() && orders.is_empty() {
+            return Ok(None);
+        }
+        let place = |extent: &Extent| layout.place(extent.range.start / CHUNK);
+        let orders =
+            Vec::from_iter(orders.into_iter().map(|extent| (Arc::downgrade(&extent), place(&extent))));
+        let own = Vec::from_iter(sources.iter().filter(|it| it.begin_fetch()).map(|it| (&**it, place(it))));
+        Guard::unlocked(state, || {
+            orders.into_iter().for_each(|(extent, place)| self.fetch_ahead(io, id, lease, extent, place));
+            fetch_extents(io, id, &own, &|| false);
+            let parts: Result<Option<Vec<_>>> = sources.iter().map(|extent| extent.read(range)).collect();
+            self.keep(|store| match parts {
+                Ok(Some(_)) => {
+                    sources.iter().for_each(|it| store.note_read(lease, it, range, retention, read.now))
+                }
+                _ => sources.iter().for_each(|extent| store.abandon(lease, extent)),
+            });
+            Ok(parts?.filter(|parts| !parts.is_empty()))
+        })
+    }
+
+    /// The fetch is given up if the extent is evicted first, so a chain that is down does not keep threads and buffers.
+    fn fetch_ahead(
+        self: &Arc<Self>,
+        io: &Arc<ChunkIo>,
+        id: InodeId,
+        lease: LeaseId,
+        extent: Weak<Extent>,
+        place: Option<Place>,
+    ) {
+        let (cache, io) = (self.clone(), io.clone());
+        self.prefetchers.run(move || {
+            let Some(extent) = extent.upgrade().filter(|extent| extent.begin_fetch()) else { return };
+            fetch_extents(&io, id, &[(&extent, place)], &|| Arc::strong_count(&extent) == 1);
+            if extent.has_failed() {
+                cache.with(|store, _| store.abandon(lease, &extent));
+            }
+        });
+    }
+}
+
+/// Fetches in parallel the extents for which the caller has won [`Extent::begin_fetch`].
+fn fetch_extents(
+    io: &ChunkIo,
+    id: InodeId,
+    extents: &[(&Extent, Option<Place>)],
+    cancelled: &dyn Fn() -> bool,
+) {
+    if extents.is_empty() {
+        return;
+    }
+    let mut buffers = Vec::from_iter(extents.iter().map(|(extent, _)| Buffer::for_cache(extent.length())));
+    let parts = extents.iter().zip(&mut buffers).map(|((extent, place), buffer)| {
+        (piece_of(&extent.range, extent.range.start / CHUNK), *place, &mut buffer[..])
+    });
+    let is_fetched = io.fetch_scattered(id, parts, cancelled).is_ok();
+    for ((extent, _), buffer) in extents.iter().zip(buffers) {
+        extent.complete(is_fetched.then(|| buffer.freeze()));
+    }
+}

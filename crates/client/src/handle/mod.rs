@@ -1,0 +1,46 @@
+//! Open files and directories, and all the state that belongs to them.
+//!
+//! | State | Type | Kept in |
+//! |---|---|---|
+//! | the open handles, and the last number issued | [`table::HandleTable`] | the client |
+//! | a handle's inode, its flags and its first write error | [`table::OpenFile`] | the handle table |
+//! | the position in a directory listing | [`cursor::DirectoryCursor`] | the open file |
+//! | errors that calls must report | [`faults::Faults`] | the inode, with a snapshot in each open file |
+//! | the locks held through each handle | [`locks::HeldLocks`] | the inode, because one lock owner may use several handles |
+//!
+//! The calls that use this state are in [`crate::file`], [`crate::locks`] and [`crate::names::directory`].
+
+pub(crate) mod cursor;
+pub(crate) mod faults;
+pub(crate) mod locks;
+pub(crate) mod table;
+
+use rustix::fs::OFlags;
+
+/// An open file or directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Handle(pub u64);
+
+/// Every handle may read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenOptions {
+    pub write: bool,
+    pub truncate: bool,
+    /// For [`Client::create`]: fail if the name exists.
+    pub exclusive: bool,
+    /// Every write is durable when it returns.
+    pub sync: bool,
+}
+
+impl OpenOptions {
+    /// From the flags of `open(2)`.
+    pub fn from_flags(flags: i32) -> Self {
+        let flags = OFlags::from_bits_retain(flags as u32);
+        Self {
+            write: flags.intersects(OFlags::WRONLY | OFlags::RDWR),
+            truncate: flags.contains(OFlags::TRUNC),
+            exclusive: flags.contains(OFlags::EXCL),
+            sync: flags.intersects(OFlags::SYNC | OFlags::DSYNC),
+        }
+    }
+}

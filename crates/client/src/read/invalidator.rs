@@ -1,0 +1,73 @@
+//! The threads that drop a file's [pages](super::pages) from the cache above this client.
+
+use catena_types::InodeId;
+use catena_wire::ThreadPool;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, OnceLock};
+
+const THREADS: usize = 16;
+
+/// Runs the callback that drops pages. It waits for reads that may be waiting for us, so nothing ever waits for it.
+pub(crate) struct Invalidator {
+    callback: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
+    unfinished: Mutex<HashMap<InodeId, Drops>>,
+    pool: Arc<ThreadPool>,
+}
+
+/// The drops of one file that have not finished.
+#[derive(Default)]
+struct Drops {
+    count: usize,
+    /// One of them has yet to begin, and so serves a new request too.
+    is_queued: bool,
+}
+
+impl Default for Invalidator {
+    fn default() -> Self {
+        Self {
+            callback: OnceLock::new(),
+            unfinished: Mutex::default(),
+            pool: ThreadPool::new("invalidation", THREADS),
+        }
+    }
+}
+
+impl Invalidator {
+    /// Only the first callback is kept.
+    pub fn set_callback(&self, drop_pages: impl Fn(InodeId) + Send + Sync + 'static) {
+        self.callback.get_or_init(|| Box::new(drop_pages));
+    }
+
+    pub fn is_dropping(&self, inode: InodeId) -> bool {
+        self.unfinished.lock().contains_key(&inode)
+    }
+
+    pub fn drop_pages(self: &Arc<Self>, inode: InodeId) {
+        let mut unfinished = self.unfinished.lock();
+        let drops = unfinished.entry(inode).or_default();
+        if !std::mem::replace(&mut drops.is_queued, true) {
+            drops.count += 1;
+            drop(unfinished);
+            let invalidator = self.clone();
+            self.pool.run(move || invalidator.run(inode));
+        }
+    }
+
+    fn run(&self, inode: InodeId) {
+        self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_queued = false);
+        self.callback.get().inspect(|callback| callback(inode));
+        if let Entry::Occupied(mut drops) = self.unfinished.lock().entry(inode) {
+            drops.get_mut().count -= 1;
+            if drops.get().count == 0 {
+                drops.remove();
+            }
+        }
+    }
+
+    /// Dropping a dirty page waits for its write-back, which must not hold up other files.
+    pub fn grow_for_stuck_jobs(&self) {
+        self.pool.grow_for_stuck_jobs(THREADS);
+    }
+}

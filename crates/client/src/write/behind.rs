@@ -1,0 +1,34 @@
+//! The parts of a file's write-behind state that an owner and a holder of range leases have in common.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use catena_types::{Epoch, Layout};
+use parking_lot::Mutex;
+
+use super::dirty::{Dirty, Frozen, View};
+use super::outbox::{ChunkBuffer, Outbox};
+use super::striping::Striping;
+
+/// A file's buffered writes, whichever right they are made under.
+pub(super) struct WriteBehind<'state> {
+    pub epoch: Epoch,
+    pub outbox: &'state mut Outbox<Dirty, Arc<Frozen>>,
+    pub sends: &'state Arc<Sends>,
+    /// Has the chunks that were sent, committed or not.
+    pub layout: &'state mut Layout,
+}
+
+/// What a file's sends share without the inode's lock.
+#[derive(Default)]
+pub(super) struct Sends {
+    pub cancelled: AtomicBool,
+    pub striping: Mutex<Striping>,
+}
+
+impl ChunkBuffer<Dirty, Arc<Frozen>> {
+    /// Oldest first.
+    pub(super) fn views(&self) -> impl Iterator<Item = View<'_>> {
+        self.sending.iter().map(|frozen| frozen.view()).chain(self.dirty.iter().map(Dirty::view))
+    }
+}

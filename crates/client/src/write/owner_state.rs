@@ -1,0 +1,108 @@
+//! The state that a client keeps for a file while it owns it. [`super::owner`] has the operations and their invariants.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use catena_types::{Epoch, InodeId, Layout, Moment};
+use catena_wire::meta::{self, AfterCommit, Commit};
+
+use super::behind::Sends;
+use super::dirty::{Dirty, Frozen};
+use super::outbox::Outbox;
+
+/// One ownership of one file. Dropping it cancels the sends in progress.
+pub(crate) struct Owner {
+    pub epoch: Epoch,
+    pub since: Moment,
+    /// The allocated size up to which it may grow the file without asking.
+    pub(super) quota_grant: u64,
+    pub(super) sends: Arc<Sends>,
+    pub(super) outbox: Outbox<Dirty, Arc<Frozen>>,
+    /// When writing began, since the last commit.
+    pub unsynced_since: Option<Moment>,
+    /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
+    pub(super) changes: u64,
+    pub(super) durable_changes: u64,
+    /// Someone is preparing or making a commit or a [merge](super::merge), and while it drains, writes wait.
+    pub(super) is_committing: bool,
+    pub(super) is_draining: bool,
+    pub has_failed: bool,
+    /// When a mapping's pages were last [merged](super::merge).
+    pub(super) merged: Moment,
+    /// Rises before and after each patch that goes around the outbox, and so does not wait for readers.
+    pub(super) punches: u64,
+    /// The sizes inside a chunk that the file may be [cut back to](super::crossing): two while a commit is on its way.
+    pub(super) durable_eofs: Vec<u64>,
+}
+
+impl Owner {
+    pub fn new(epoch: Epoch, quota_grant: u64) -> Self {
+        Self {
+            epoch,
+            since: Moment::now(),
+            quota_grant,
+            sends: Arc::default(),
+            outbox: Outbox::default(),
+            unsynced_since: None,
+            changes: 0,
+            durable_changes: 0,
+            is_committing: false,
+            is_draining: false,
+            has_failed: false,
+            merged: Moment::ZERO,
+            punches: 0,
+            durable_eofs: Vec::new(),
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.unsynced_since.is_some()
+    }
+
+    /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.
+    pub fn has_writes_at_risk(&self) -> bool {
+        self.durable_changes < self.changes && !self.has_failed
+    }
+
+    pub(super) fn seal(
+        &mut self,
+        inode: InodeId,
+        attributes: &meta::Attributes,
+        then: AfterCommit,
+    ) -> Commit {
+        let epoch = self.epoch;
+        let (bound, mut discarded) = self.outbox.seal();
+        if self.has_failed {
+            discarded.extend(bound.places().map(|(index, place)| (index, place.chain)));
+            // A commit never lowers the size.
+            let (size, bound) = (0, Layout::default());
+            return Commit {
+                inode,
+                epoch,
+                size,
+                gaps_end: 0,
+                modified: None,
+                bound,
+                discarded,
+                after: AfterCommit::Abandon,
+            };
+        }
+        let modified = self.unsynced_since.take().map(|_| attributes.modified);
+        Commit {
+            inode,
+            epoch,
+            size: attributes.size,
+            gaps_end: attributes.gaps_end,
+            modified,
+            bound,
+            discarded,
+            after: then,
+        }
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.sends.cancelled.store(true, Ordering::Relaxed);
+    }
+}

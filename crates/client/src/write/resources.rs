@@ -1,0 +1,83 @@
+//! The memory budgets, threads and statistics that the writes to all files share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use catena_types::{Epoch, Moment, Place, Stripe};
+use catena_wire::ThreadPool;
+use parking_lot::Mutex;
+
+use super::MIN_BUDGET_BYTES;
+use super::behind::Sends;
+use super::dirty::Frozen;
+use super::hedging::Hedging;
+use super::stalls::Stalls;
+use crate::budget::Budget;
+use crate::inode::Inode;
+
+/// A write first takes enough for the chunks that it touches, and gives back what it does not use.
+const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
+pub(super) const SENDERS: usize = 32;
+/// Apart from write-behind's memory, which a checkpoint keeps full.
+const MAX_PENDING_APPEND_BYTES: usize = 32 << 20;
+/// The memory for direct records whose calls have returned. More would only lengthen the wait of a `stat`, and the work
+/// that is repeated after a failover.
+const MAX_PENDING_DIRECT_BYTES: usize = 16 << 20;
+/// One for each record in progress.
+const APPEND_THREADS: usize = 256;
+
+/// Only the write path can use these.
+pub(crate) struct WriteResources {
+    /// For write-behind: dirty bytes, and bytes that are being sent.
+    pub(super) write_budget: Arc<Budget>,
+    /// For small writes that find the write budget taken by a checkpoint.
+    pub(super) small_write_budget: Arc<Budget>,
+    /// The buffered bytes that are on their way to the chains.
+    pub(super) sending_bytes: AtomicUsize,
+    pub(super) senders: Arc<ThreadPool>,
+    /// Kept apart, so that a small write does not wait for a thread behind a checkpoint's chunks.
+    pub(super) small_senders: Arc<ThreadPool>,
+    pub(super) hedging: Mutex<Hedging>,
+    /// Locked after an inode's state, never before.
+    pub(super) overwrites: Mutex<Stalls<Send>>,
+
+    pub(super) append_budget: Arc<Budget>,
+    pub(super) direct_append_budget: Arc<Budget>,
+    pub(super) appenders: Arc<ThreadPool>,
+    /// The chains that direct appends offer to meta, and when they were chosen.
+    pub(super) append_stripe: Mutex<Option<(Moment, Stripe)>>,
+}
+
+/// A sender thread's job: the buffered bytes of one chunk.
+pub(super) struct Send {
+    pub inode: Arc<Inode>,
+    pub epoch: Epoch,
+    pub index: u64,
+    /// Where the chunk is, unless it is a hole.
+    pub place: Option<Place>,
+    pub bytes: Arc<Frozen>,
+    pub sends: Arc<Sends>,
+}
+
+impl WriteResources {
+    pub fn new(write_behind_bytes: usize) -> Self {
+        Self {
+            write_budget: Budget::new(write_behind_bytes.max(MIN_BUDGET_BYTES)),
+            small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
+            sending_bytes: AtomicUsize::new(0),
+            senders: ThreadPool::new("sender", SENDERS),
+            small_senders: ThreadPool::new("sender", SENDERS),
+            hedging: Mutex::default(),
+            overwrites: Mutex::default(),
+            append_budget: Budget::new(MAX_PENDING_APPEND_BYTES),
+            direct_append_budget: Budget::new(MAX_PENDING_DIRECT_BYTES),
+            appenders: ThreadPool::new("append", APPEND_THREADS),
+            append_stripe: Mutex::default(),
+        }
+    }
+
+    /// The memory that write-behind is using.
+    pub fn write_behind_bytes(&self) -> usize {
+        self.write_budget.used_bytes() + self.small_write_budget.used_bytes()
+    }
+}
