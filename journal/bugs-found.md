@@ -31,7 +31,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: `EIO` though a good copy was only out of reach | A chain's last member found a block corrupt, asked the other *members*, of which there were none, and called it lost | The read waits while the chain has heirs. They were never overwritten: a joiner keeps a version that it has | `a_lone_member_with_a_corrupt_copy_waits_for_an_heir_and_does_not_overwrite_it` |
 | Listing an operator's mistakes: **a drive of a later format could be erased** | An identity file with a new layout read as damaged, and damaged drives are emptied | The format's number is read before all else | `a_drive_of_a_later_format_is_refused_and_never_taken_for_damaged` |
 | The same: a refused handshake failed a running mount's writes | A refusal was final, though an operator can cure it | It is final only at the start | `a_client_whose_credentials_expire_stalls_until_they_are_renewed_and_loses_nothing` |
-| A test of the scrubber failed half the time | A drive that started over in a running server left its old target on record as present. It showed as failed for ever, and a new manager took it for healthy and gave it chains to join | Admitting the new target marks the old one as gone | `a_drive_that_starts_over_in_a_running_server_leaves_no_ghost` |
+| A test of the scrubber failed half the time | A drive that started over in a running server left its old target on record as present. It showed as failed for ever, and a new manager took it for healthy and gave it chains to join | Admitting the new target marks the old one as gone | `a_drive_that_starts_over_in_a_running_server_leaves_no_stale_target` |
 | Review: 32 stuck files kept all others from being synced in the background | Each held one of the client's 32 threads for chores, for as long as its chain was down | The pools for chores and recalls add threads for those that are stuck | `more_stuck_files_than_threads_hold_up_no_other_files_sync` |
 | Review: large appends to a stuck file could block every large call to meta | A call keeps its share of 256 MiB while it waits, and a connection whose next frame finds none reads nothing more | Past half of that, those that would wait are turned away, and come again | `large_appends_to_a_stuck_file_leave_room_for_other_large_calls` |
 | The Python package gave other error numbers than the mount, for two calls | It checked permissions before a rename into itself, and after the type of a directory being opened | The kernel's order | `test_random_calls_by_several_users_end_as_through_the_mount` |
@@ -41,7 +41,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | The status page showed 36 MiB/s in "3 requests a second" | Each drive's rate was rounded down, so one request in 1,003 ms was none | It is rounded to the nearest | `a_lone_request_shows_in_the_rates` |
 | Review: **a mount that ran through a restore said `ENOENT` of restored names** | It kept a roster of a directory that it had emptied and begun to fill again. Rosters rely on cookies only rising, and a restore brings old ones back | Rosters, and cached grafts, end with the session | `files/backups.rs` |
 | Review: from the 32nd restore on, a mount could have taken one file for another | Eras reached the bit by which a mount marks its own names for the kernel | There are 31 restores | A constant assertion in `adapter/nodes.rs` |
-| Review: after a power cut, a chain with two good copies served nothing for ten minutes | Its third holder was up but cut off from the others, or out of room, and was waited for | Once two agree, only those that can join are | `a_witness_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree` |
+| Review: after a power cut, a chain with two good copies served nothing for ten minutes | Its third holder was up but cut off from the others, or out of room, and was waited for | Once two agree, only those that can join are | `an_unreconciled_replica_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree` |
 | Review: a drive that still worked could erase itself and leave one copy | With a bad sector in its index it started over if each chain had a second member. So two could go in a row, and writes stopped | Each chain must keep its least number of copies | `drives_that_find_damage_together_give_up_their_copies_one_at_a_time`, since the manager decides |
 | Review: a gap among one host's appends | It was silent through one failover and back after a second. Its first record had been passed over, but the next was still awaited | A writer that loses one record loses the rest | `a_writer_that_has_lost_one_append_loses_its_later_ones_too` |
 | The same, by another way | An append was lost after it had returned, and its writer came to own the file before it had heard | An owner buffers nothing until its earlier appends are accounted for | `an_append_that_is_lost_after_it_has_returned_is_reported_before_its_writer_may_own_the_file` |
@@ -121,11 +121,11 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a hung replacement drive blocked repair while spares were idle | Only clients' writes could put a drive under suspicion, and a joiner gets none | Any work that waits with nothing finishing is a symptom | `a_hung_replacement_drive_makes_way_for_spares`; `FaultyJoinerKept` |
 | Review: a demoted drive left its chains on two copies for ten minutes | Its chains waited for it as they do for a server that is restarting | They take spares after five seconds | `a_demoted_drive_is_replaced_without_the_wait_for_a_dead_one`; `FaultyPartAwaited` |
 | Review: a server that lost 30% of its packets was never taken out, and one on a slow link flapped | Only total silence counted against a link, and a heartbeat was enough to return | Links are probed by their neighbours, before leaving and before returning | `a_server_on_a_bad_link_leaves_once_is_replaced_and_returns_only_when_the_link_is_good`; `ReadmittedWithoutTrial` |
-| Separate machines: the first version of those probes parted dozens of healthy pairs of servers | Eight connections opened at one instant all fell into one burst of loss on a full link | [Forty attempts over two seconds](faulty-parts.md#what-full-links-did-to-the-first-version), and busy links are always excused | `on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_seconds` |
+| Separate machines: the first version of those probes parted dozens of healthy pairs of servers | Eight connections opened at one instant all fell into one burst of loss on a full link | [Forty attempts over two seconds](faulty-parts.md#what-full-links-did-to-the-first-version), and busy links are always excused | `on_a_full_link_a_long_silence_evicts_nobody_and_a_real_partition_does_within_three_seconds` |
 | A test on a busy machine: an append waited for another host's batch | After two idle seconds its writer was offered ownership, which waits for the backlog | [The file stays shared while others' appends are unwritten](appends-on-full-links.md#a-second-way-to-wait) | `a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_idle` |
 | Meta's simulation and `catena-test races`, before large appends were merged: `EIO` after a truncate and an append | Meta remembered the planned chain of the last chunk after a truncate had discarded that chunk, and gave it to the next appender | [No plan outlives the last pending record](large-appends.md#checking-it) | `no_client_ever_believes_what_is_not_so` |
 | Simulator, seed 7574: **one rolled-back drive could make a chain serve old data** | An absentee of an earlier outage merged with the suspect member, whose rollback had hidden the writes since, and the two counted as holders that agree | [An absentee waits while its chain is suspect](two-rolled-back-drives.md#an-absentee-is-no-second-opinion) | `an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next` |
-| Simulator, seeds 11966, 24646 and 28642: a chain waited for `catena trust` although a second holder was up | An outage during a move had left both holders on one server, and no target may join in a member's failure domain | [Such a witness joins once no other is to be expected](rolled-back-drives.md#two-holders-on-one-server) | `a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected` |
+| Simulator, seeds 11966, 24646 and 28642: a chain waited for `catena trust` although a second holder was up | An outage during a move had left both holders on one server, and no target may join in a member's failure domain | [Such a witness joins once no other is to be expected](rolled-back-drives.md#two-holders-on-one-server) | `an_unreconciled_replica_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected` |
 | Review: `catena status` said "healthy" while blocks were lost on every copy | The verdict counted only members, and a drive's remark about the loss expired after an hour | The verdict is `DATA LOST` until those chunks are deleted, overwritten or repaired, and also while a chain has lost writes | `media_errors_are_repaired_and_reported_and_give_eio_only_when_no_copy_is_readable` |
 | Chaos: **one full file system failed writes, and then some reads, while eleven drives had room** | The full drive stayed in its chains. A descriptor whose buffered writes are dropped then refuses reads with `EIO`, as it should | [The drive leaves its chains](drive-lifecycle.md) | `overwrites_see_no_error_when_one_file_system_fills_and_others_have_room` |
 | Review: the same `ENOSPC` while the manager was away | A writer's wait for the full drive to leave ran out while nobody could remove it | The wait is longer, and starts again after the chain was unavailable | `overwrites_see_no_error_when_a_file_system_fills_while_the_manager_is_frozen` |

@@ -1,21 +1,22 @@
-//! Lets any number of callers share an answer that is slow to make.
+//! Lets any number of callers share an answer that is slow to compute.
 //!
-//! At full size a status holds the planner's lock for 50 ms, so a few dozen operators who each asked once a second
-//! would leave heartbeats almost none of it.
+//! In the largest clusters, computing a status holds the planner's lock for 50 ms. A few dozen operators who
+//! each asked once a second would leave almost no time for heartbeats.
 //!
 //! Invariants:
-//! - A caller's answer was begun after it asked.
-//! - Making answers of up to 100 ms takes no more than a fifth of the time.
+//! - The computation of a caller's answer began after the caller asked.
+//! - If an answer takes up to 100 ms, computing answers takes no more than a fifth of the time.
 
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-const REST_FACTOR: u32 = 4;
-/// A process that was paused while it made an answer must not rest in proportion.
-const MAX_REST: Duration = Duration::from_millis(400);
+const PAUSE_FACTOR: u32 = 4;
+/// Limits the pause, in case the computation was slow only because the process was stopped meanwhile.
+const MAX_PAUSE: Duration = Duration::from_millis(400);
 
+/// The latest answer. Callers that wait during one computation share the next.
 #[derive(Default)]
 pub struct Cached<T>(Mutex<Option<Made<T>>>);
 
@@ -33,7 +34,7 @@ impl<T: Clone> Cached<T> {
             if *began > asked {
                 return answer.clone();
             }
-            sleep(((*ended - *began) * REST_FACTOR).min(MAX_REST).saturating_sub(ended.elapsed())).await;
+            sleep(((*ended - *began) * PAUSE_FACTOR).min(MAX_PAUSE).saturating_sub(ended.elapsed())).await;
         }
         let (began, answer) = (Instant::now(), make.await);
         latest.insert(Made { began, ended: Instant::now(), answer }).answer.clone()
@@ -47,11 +48,11 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_crowd_shares_fresh_answers_with_a_rest_between_them() {
+    async fn concurrent_callers_share_fresh_answers_with_a_pause_between_them() {
         const MAKING: Duration = Duration::from_millis(20);
-        let (cached, mut crowd) = (Arc::new(Cached(Mutex::default())), tokio::task::JoinSet::new());
+        let (cached, mut callers) = (Arc::new(Cached(Mutex::default())), tokio::task::JoinSet::new());
         for cached in vec![cached; 50] {
-            crowd.spawn(async move {
+            callers.spawn(async move {
                 let make = async {
                     let began = Instant::now();
                     sleep(MAKING).await;
@@ -62,10 +63,10 @@ mod tests {
                 began
             });
         }
-        let mut answers = crowd.join_all().await;
+        let mut answers = callers.join_all().await;
         answers.sort();
         answers.dedup();
         assert!(answers.len() < 10, "{}", answers.len());
-        assert!(answers.windows(2).all(|pair| pair[1] - pair[0] >= MAKING * (1 + REST_FACTOR)));
+        assert!(answers.windows(2).all(|pair| pair[1] - pair[0] >= MAKING * (1 + PAUSE_FACTOR)));
     }
 }

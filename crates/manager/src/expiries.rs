@@ -1,5 +1,5 @@
-//! Who is about to be locked out. Every node and every mount asks the manager something each second, so the
-//! status can name them all with no message of its own.
+//! Tracks whose credentials are about to expire. Every node and every mount calls the manager each second, so
+//! the status can list them all without any extra message.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -9,8 +9,8 @@ use catena_types::Moment;
 use catena_wire::{Expiry, Peer, RENEW, Role};
 use parking_lot::Mutex;
 
-/// A peer that has not asked for this long has renewed, or gone.
-const MEMORY: Duration = Duration::from_secs(5);
+/// A peer that has not called with those credentials for this long has renewed them, or has gone.
+const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_PEERS: usize = 16_384;
 const NAMED_HOSTS: usize = 5;
 
@@ -18,7 +18,7 @@ const NAMED_HOSTS: usize = 5;
 pub struct Expiries(Mutex<BTreeMap<(Expiry, IpAddr, Role), Moment>>);
 
 impl Expiries {
-    pub fn heard(&self, peer: Peer, now: Moment) {
+    pub fn record(&self, peer: Peer, now: Moment) {
         if !peer.expiry.is_near() {
             return;
         }
@@ -32,7 +32,7 @@ impl Expiries {
     /// One sentence for each role, with the most urgent hosts first.
     pub fn warnings(&self, now: Moment) -> Vec<String> {
         let mut peers = self.0.lock();
-        peers.retain(|_, heard_at| now - *heard_at < MEMORY);
+        peers.retain(|_, heard_at| now - *heard_at < REPORT_LIFETIME);
         let warning = |role| {
             let hosts: Vec<_> = peers.keys().filter(|peer| peer.2 == role).collect();
             let (expiry, ..) = hosts.first()?;

@@ -1,4 +1,4 @@
-//! Adds up what each server says of its busiest files.
+//! Adds up the servers' reports of their busiest files.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -9,13 +9,13 @@ use catena_types::heartbeat::{FileTraffic, Heartbeat};
 use parking_lot::Mutex;
 
 /// A server reports each second.
-const MEMORY: Duration = Duration::from_secs(3);
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct HotFiles(Mutex<HashMap<SocketAddr, (Moment, Vec<FileTraffic>)>>);
 
 impl HotFiles {
-    pub fn heard(&self, heartbeat: &Heartbeat, now: Moment) {
+    pub fn record(&self, heartbeat: &Heartbeat, now: Moment) {
         let mut lists = heartbeat.targets.iter().filter_map(|target| target.hot_files.as_ref()).peekable();
         if lists.peek().is_some() {
             let busiest = FileTraffic::busiest(lists.flatten().copied());
@@ -25,7 +25,7 @@ impl HotFiles {
 
     pub fn busiest(&self, now: Moment) -> Vec<FileTraffic> {
         let mut servers = self.0.lock();
-        servers.retain(|_, (heard_at, _)| now - *heard_at < MEMORY);
+        servers.retain(|_, (heard_at, _)| now - *heard_at < REPORT_LIFETIME);
         FileTraffic::busiest(servers.values().flat_map(|(_, files)| files.iter().copied()))
     }
 }

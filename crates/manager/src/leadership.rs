@@ -43,14 +43,15 @@ impl Leadership {
         Self { address, commits: Histogram::default(), term: Mutex::new(None), standby: Mutex::default() }
     }
 
-    /// Runs `act` if this process provably leads now.
+    /// Runs `act` if this process holds a valid leader lease now.
     pub fn while_leading<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
         let mut term = self.term.lock();
         let now = Moment::now();
         term.as_mut().filter(|term| term.leader.is_valid(now)).map(|term| act(&mut term.planner, now))
     }
 
-    /// A server times its lease from before now, so it does not matter how long the answer takes to leave.
+    /// Answers a heartbeat, or returns `None` unless this manager leads. A server times its lease from before
+    /// it sent the heartbeat, so a delay in sending the answer is safe.
     pub fn answer(&self, heartbeat: &Heartbeat) -> Option<Response> {
         let mut term = self.term.lock();
         let now = Moment::now();
@@ -61,6 +62,7 @@ impl Leadership {
         Some(planner.heartbeat(heartbeat, now, leader.anchor(now)?))
     }
 
+    /// Stands by until elected, then leads until deposed. An error means that the store is unusable.
     pub async fn hold_one_term(&self, role: &Role, settings: &Settings) -> anyhow::Result<()> {
         let elected = tokio::select! {
             elected = self.campaign(role) => elected?,
@@ -72,7 +74,7 @@ impl Leadership {
         let planner = planner.inherit(leader.inherited_anchor(), &std::mem::take(&mut self.standby.lock()));
         *self.term.lock() = Some(Term { leader: leader.clone(), planner });
 
-        let outcome = self.govern(&leader).await;
+        let outcome = self.lead(&leader).await;
         *self.term.lock() = None;
         if let Ok(reason) = outcome {
             bail!(reason);
@@ -81,9 +83,9 @@ impl Leadership {
         Ok(())
     }
 
-    /// Nothing, if the term ended before it could begin.
+    /// Waits to be elected and loads the records. Returns `None` if this manager was deposed meanwhile.
     async fn campaign(&self, role: &Role) -> anyhow::Result<Option<(Leader, Vec<Record>)>> {
-        // A manager that could not govern must not take the office from one that can.
+        // A manager that cannot read the records must not take the leadership from one that can.
         check_format(role).await?;
         let leader = role.campaign(&self.address.to_string()).await;
         let mut records = load(role).await?;
@@ -103,8 +105,9 @@ impl Leadership {
         }
     }
 
-    /// Returns only why the store is not fit to govern from.
-    async fn govern(&self, leader: &Leader) -> Result<String, Deposed> {
+    /// Plans and commits until this manager is deposed. Returns `Ok` with a reason if the store turns out to
+    /// be the wrong one.
+    async fn lead(&self, leader: &Leader) -> Result<String, Deposed> {
         loop {
             leader.valid().await?;
             if let Some(reason) = self.term.lock().as_ref().and_then(|term| term.planner.wrong_store()) {
@@ -155,13 +158,14 @@ fn decode_one(stored: &[u8]) -> postcard::Result<Record> {
     })
 }
 
+/// Decodes the store's records, and checks that they are consistent with each other.
 pub fn decode(stored: &[Vec<u8>]) -> anyhow::Result<Vec<Record>> {
     let records: Vec<Record> = stored.iter().map(|record| decode_one(record)).collect::<Result<_, _>>().context(
         "cannot read a record of the chain table; if a later version of Catena wrote it, run that version",
     )?;
     if let Some(key) = first_misfit(&records) {
         bail!(
-            "the chain table is damaged at {key:?}; put it back from a sound backup with `catena restore table`"
+            "the chain table is damaged at {key:?}; restore it from an intact backup with `catena restore table`"
         );
     }
     Ok(records)
@@ -196,7 +200,7 @@ mod tests {
     use crate::planner::ChainRecord;
 
     #[test]
-    fn a_chain_that_was_stored_before_chains_could_turn_is_still_read() {
+    fn a_chain_stored_before_reordering_existed_is_still_read() {
         let stored = vec![2, 0, 5, 9, 2, 0, 0, 0, 0, 0, 0, 0, 0, 1];
         let (version, revision) = (catena_types::ChainVersion(5), 9);
         let chain = ChainRecord { version, revision, min_copies: 2, abandoned: true, ..Default::default() };

@@ -2,7 +2,7 @@
 //!
 //! Every decision is made in [`planner`], which does no I/O. The rest of the crate is the process around it:
 //! `leadership` wins elections and commits the planner's batches, and `service` answers the network. `restore`
-//! fills a new store when the old one is lost. `metrics` and `page` show what `lookout` sees.
+//! fills a new store when the old one is lost. `metrics` and `page` show what `status_poller` collects.
 
 mod cached;
 mod expiries;
@@ -59,7 +59,7 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=8))]
     pub copies: u8,
 
-    /// A chain with fewer copies than this serves reads, but holds writes. Fixed when a chain is made
+    /// A chain with fewer copies than this serves reads, but blocks writes. Fixed when a chain is made
     /// [default: 2, or 1 with --copies 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
     pub min_copies: Option<u8>,
@@ -97,7 +97,7 @@ impl Config {
 
 /// Stands by or leads until the process is stopped.
 pub fn run(config: Config) -> anyhow::Result<()> {
-    // Heartbeats share one lock with all else that the manager does, so none of that may be left waiting with it.
+    // Heartbeats need the planner's lock, so no thread that holds the lock may be left waiting for a CPU.
     catena_wire::prioritise_connections();
     catena_wire::raise_priority();
     let settings = config.settings()?;
@@ -108,14 +108,14 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let as_user = endpoint.clone().with_source_ip(config.source_ip.or(Some(config.listen.ip())));
         let itself = LeaderClient::new(&as_user, &[listener.address()]);
         tokio::select! {
-            outcome = serve(listener, store, settings, |service| show(&config, &endpoint, service)) => outcome,
+            outcome = serve(listener, store, settings, |service| serve_http(&config, &endpoint, service)) => outcome,
             never = check_in_with_metas(&as_user, &itself) => match never {},
         }
     })
 }
 
-/// Starts what is served over HTTP.
-fn show(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> std::io::Result<()> {
+/// Starts the status page and the metrics endpoint.
+fn serve_http(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> std::io::Result<()> {
     let (leadership, latest) = (service.leadership.clone(), status_poller::start(service));
     page::serve(config.status_listen, endpoint, latest.clone())?;
     let (credentials, etcd_certificate) = (endpoint.credentials.clone(), config.store.certificate());
@@ -125,17 +125,17 @@ fn show(config: &Config, endpoint: &Endpoint, service: Arc<Service>) -> std::io:
     })
 }
 
-/// Dropping the future stops it.
+/// Runs the manager until the future is dropped.
 async fn serve(
     listener: Listener,
     store: Store,
     settings: Settings,
-    show: impl FnOnce(Arc<Service>) -> std::io::Result<()>,
+    serve_http: impl FnOnce(Arc<Service>) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
     let leadership = Arc::new(Leadership::new(listener.address()));
     let role = store.role("manager");
     let service = Arc::new(Service::new(leadership.clone(), role.clone()));
-    show(service.clone())?;
+    serve_http(service.clone())?;
     let _server = listener.serve::<Manager>(service)?;
     loop {
         leadership.hold_one_term(&role, &settings).await?;

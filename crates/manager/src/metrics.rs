@@ -1,4 +1,5 @@
-//! A manager's metrics: the verdicts that only it can give. Each server tells of its own drives' traffic.
+//! A manager's metrics: the state of the cluster as a whole. Each storage server exports its own drives'
+//! traffic.
 
 use std::time::Duration;
 
@@ -9,14 +10,14 @@ use crate::leadership::Leadership;
 
 #[rustfmt::skip]
 pub fn measure(leadership: &Leadership, status: Option<&Status>, encoder: &mut Encoder) {
-    encoder.gauge("catena_manager_leads", &[], status.is_some(), "It leads, and does not stand by.");
-    encoder.histogram("catena_manager_commit_seconds", &[], &leadership.commits, "Changes to chains, until the store has them.");
+    encoder.gauge("catena_manager_leads", &[], status.is_some(), "1 if this manager is the leader, 0 if it is a standby.");
+    encoder.histogram("catena_manager_commit_seconds", &[], &leadership.commits, "Time to commit a batch of changes to the store.");
     let Some(status) = status else { return };
-    encoder.gauge("catena_manager_term", &[], status.term, "Rises at each election.");
-    encoder.counter("catena_manager_sent_bytes_total", &[], status.sent_bytes, "Leases, chain tables and the rest.");
+    encoder.gauge("catena_manager_term", &[], status.term, "The leader's term, which rises at each election.");
+    encoder.counter("catena_manager_sent_bytes_total", &[], status.sent_bytes, "Bytes sent on control connections, such as leases and chain tables.");
     encoder.counter("catena_cluster_chain_changes_total", &[], status.revision, "Changes to the chain table.");
-    encoder.gauge("catena_cluster_capacity_bytes", &[], status.space.capacity_bytes, "Room for files, after replication.");
-    encoder.gauge("catena_cluster_free_bytes", &[], status.space.free_bytes, "The part of it that is free.");
+    encoder.gauge("catena_cluster_capacity_bytes", &[], status.space.capacity_bytes, "Capacity for file data, after replication.");
+    encoder.gauge("catena_cluster_free_bytes", &[], status.space.free_bytes, "Free space for file data, after replication.");
     encoder.gauge("catena_cluster_warnings", &[], status.warnings.len(), "Warnings in the status.");
     let diverged = status.rolled_back.iter().filter(|chain| !chain.preserved_on.is_empty()).count();
     for (state, count) in [("diverged", diverged), ("restored", status.rolled_back.len() - diverged)] {
@@ -49,9 +50,9 @@ fn measure_work(status: &Status, encoder: &mut Encoder) {
         let (chains, bytes) = activity.map_or((0, 0), |activity| (activity.chains_left, activity.bytes_left));
         let labels: Labels = &[("kind", &kind)];
         encoder.gauge("catena_cluster_work_chains", labels, chains, "Chains still to repair or move.");
-        encoder.gauge("catena_cluster_work_bytes", labels, bytes, "At most this much remains to copy.");
+        encoder.gauge("catena_cluster_work_bytes", labels, bytes, "Upper bound on the bytes still to copy.");
         if let Some(seconds) = activity.and_then(|activity| activity.seconds_left) {
-            encoder.gauge("catena_cluster_work_left_seconds", labels, Duration::from_secs(seconds), "At the present pace.");
+            encoder.gauge("catena_cluster_work_left_seconds", labels, Duration::from_secs(seconds), "Estimated time left, at the current copy rate.");
         }
     }
 }
@@ -63,14 +64,14 @@ fn measure_fleet(status: &Status, encoder: &mut Encoder) {
         encoder.gauge("catena_cluster_drives", &[("state", &state)], count, "Drives, as the manager sees them.");
     }
     for part in &status.faulty_parts {
-        encoder.gauge("catena_cluster_faulty_part", &[("part", &part.name)], true, "Drives and links that are up, but hold calls up.");
+        encoder.gauge("catena_cluster_faulty_part", &[("part", &part.name)], true, "Drives, links and paths that are up, but slow or stalled.");
     }
     for server in &status.servers {
         let labels: Labels = &[("server", &server.name), ("domain", &server.domain)];
-        encoder.gauge("catena_cluster_server_up", labels, server.up, "It sends its heartbeats.");
+        encoder.gauge("catena_cluster_server_up", labels, server.up, "1 if the storage server's heartbeats are arriving.");
         for target in server.targets.iter().filter(|target| server.up && target.state != TargetState::Up) {
             let labels: Labels = &[labels[0], ("drive", &target.drive_number), ("state", &target.state)];
-            encoder.gauge("catena_cluster_drive_state", labels, true, "Only for drives that are not simply up, on servers that are.");
+            encoder.gauge("catena_cluster_drive_state", labels, true, "The state of each drive that is not healthy, on servers that are up.");
         }
     }
 }

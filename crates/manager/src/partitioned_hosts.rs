@@ -25,8 +25,8 @@ struct Report {
 }
 
 impl PartitionedHosts {
-    /// Takes those of the servers in a report that are up.
-    pub fn heard(&self, address: IpAddr, servers: &[SocketAddr], now: Moment) {
+    /// Records a host's report. `servers` are the servers that it cannot reach although they are up.
+    pub fn record(&self, address: IpAddr, servers: &[SocketAddr], now: Moment) {
         let mut reports = self.0.lock();
         let Some(&example) = servers.first().filter(|_| reports.len() < MAX_HOSTS) else { return };
         let earlier = reports.get(&address).filter(|report| now - report.last_heard < REPORT_LIFETIME);

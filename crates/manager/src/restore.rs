@@ -1,4 +1,5 @@
-//! Puts a lost chain table into a new store. It listens in a manager's place, so that the storage servers find it.
+//! Rebuilds a lost chain table in a new store. The command listens at a manager's address, so that the
+//! storage servers send it their heartbeats.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -14,11 +15,12 @@ use parking_lot::Mutex;
 use crate::leadership::{CHAINS, FORMAT, decode, encode};
 use crate::planner::{Change, Record, TableRebuild};
 
-/// Every server that is running is heard within this long, even one that the backup does not know.
+/// Every running server sends a heartbeat within this long, even one that the backup does not list.
 const QUIET: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(20);
 const RECORDS_PER_BATCH: usize = 2048;
 
+/// The options of `catena restore table`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
     /// The store that the managers will use
@@ -35,7 +37,8 @@ pub struct Config {
     pub replace: bool,
 }
 
-/// Takes the records of a backup, and returns the numbers of servers and chains.
+/// Rebuilds the table from a backup's records and the servers' heartbeats. Returns the numbers of servers and
+/// chains.
 pub async fn run(
     config: &Config,
     endpoint: &Endpoint,
@@ -53,7 +56,7 @@ pub async fn run(
         "the store holds a chain table. If the managers refuse it as an old copy, add --replace"
     );
     let (era, records) =
-        hear_servers(config, endpoint, rebuild).await?.into_records().map_err(|why| anyhow!(why))?;
+        collect_heartbeats(config, endpoint, rebuild).await?.into_records().map_err(|why| anyhow!(why))?;
     let leader = role.take_and_clear(era.first_term()).await.context("stop every manager first")?;
     for records in records.chunks(RECORDS_PER_BATCH) {
         let change = |record: &Record| Change { key: record.key(), record: Some(record.clone()) };
@@ -67,28 +70,32 @@ pub async fn run(
     ))
 }
 
-async fn hear_servers(config: &Config, endpoint: &Endpoint, rebuild: TableRebuild) -> Result<TableRebuild> {
+async fn collect_heartbeats(
+    config: &Config,
+    endpoint: &Endpoint,
+    rebuild: TableRebuild,
+) -> Result<TableRebuild> {
     let service = Arc::new(RebuildService(Mutex::new((rebuild, Instant::now()))));
     let listener = Listener::bind(endpoint, config.listen)
         .with_context(|| format!("cannot listen on {}; stop the manager that is there", config.listen))?;
     let _server = listener.serve::<Manager>(service.clone())?;
-    let excused = BTreeSet::from_iter(config.without.iter().cloned());
+    let skipped = BTreeSet::from_iter(config.without.iter().cloned());
     loop {
         tokio::time::sleep(QUIET / 10).await;
-        let (rebuild, last_news) = &mut *service.0.lock();
-        let missing = Vec::from_iter(rebuild.missing().difference(&excused).cloned()).join(",");
-        if missing.is_empty() && last_news.elapsed() >= QUIET {
+        let (rebuild, last_arrival) = &mut *service.0.lock();
+        let missing = Vec::from_iter(rebuild.missing().difference(&skipped).cloned()).join(",");
+        if missing.is_empty() && last_arrival.elapsed() >= QUIET {
             return Ok(std::mem::take(rebuild));
         }
         ensure!(
-            last_news.elapsed() < TIMEOUT,
+            last_arrival.elapsed() < TIMEOUT,
             "nothing was changed, since these storage servers were not heard: {missing}. Start them, and stop every \
              manager. For any that is gone for good, add --without"
         );
     }
 }
 
-/// The count so far, and when it last gained a server.
+/// The rebuild so far, and when a new server last reported.
 struct RebuildService(Mutex<(TableRebuild, Instant)>);
 
 impl Handler<Manager> for RebuildService {
@@ -96,9 +103,9 @@ impl Handler<Manager> for RebuildService {
         let (Request::Heartbeat(heartbeat), Role::Server) = (request, peer.role) else {
             return Response::NotLeader;
         };
-        let (rebuild, last_news) = &mut *self.0.lock();
+        let (rebuild, last_arrival) = &mut *self.0.lock();
         if rebuild.hear(&heartbeat) {
-            *last_news = Instant::now();
+            *last_arrival = Instant::now();
         }
         Response::RebuildingTable
     }

@@ -1,4 +1,4 @@
-//! Answers the network, and checks who may ask what.
+//! Handles the manager's requests, and checks that the caller's role allows each.
 
 use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
@@ -23,14 +23,15 @@ use crate::unreachable::Reports;
 const META_EXPIRY: Duration = Duration::from_secs(10);
 const MAX_METAS: usize = 4096;
 
-/// How many times an order is looked at for having been committed, before the caller is told to ask again.
+/// How many times to check whether an order has been committed, before telling the caller to ask again.
 const ORDER_CHECKS: usize = 50;
 
-/// A dead rack is news of a quarter of all chains, for every client. Sent at once, it would fill the link that
-/// carries the leases. No call waits for these pages: one that is stuck asks for its own chain.
+/// Limits the rate of chain table pages. A dead rack changes a quarter of all chains, and every client
+/// fetches them. Sent at once, they would fill the link that carries the leases. No I/O waits for these
+/// pages, because a stuck call asks for its own chain.
 const PAGE_BYTES_PER_SECOND: f64 = 400e6;
 const PAGE_BURST: Duration = Duration::from_millis(10);
-/// A whole rack may be cut off, and its hosts must not crowd out the other warnings.
+/// A whole rack may be partitioned, and its hosts must not hide the other warnings.
 const MAX_HOSTS_NAMED: usize = 8;
 
 pub struct Service {
@@ -43,17 +44,17 @@ pub struct Service {
     partitioned_hosts: PartitionedHosts,
     statuses: Cached<Option<Status>>,
     /// Everything but a heartbeat queues here first, so a heartbeat finds at most one such request ahead.
-    turnstile: tokio::sync::Mutex<()>,
+    request_queue: tokio::sync::Mutex<()>,
     /// When the pages that have been handed out will all have left, at their rate.
     pages_sent_at: tokio::sync::Mutex<Instant>,
 }
 
 impl Handler<Manager> for Service {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
-        self.expiries.heard(peer, Moment::now());
+        self.expiries.record(peer, Moment::now());
         let answer = match (request, peer.role) {
             (Request::Heartbeat(heartbeat), Role::Server) => {
-                self.hot_files.heard(&heartbeat, Moment::now());
+                self.hot_files.record(&heartbeat, Moment::now());
                 self.leadership.answer(&heartbeat)
             }
             (Request::AnnounceMeta(meta), Role::Server) => self.announce(meta),
@@ -61,7 +62,7 @@ impl Handler<Manager> for Service {
                 Some(Response::CheckInAck(self.store.check_in(&peer, check_in)))
             }
             (Request::AskToReformat(target), Role::Server) => {
-                self.in_turn(|planner, now| planner.allow_reformat(target, now)).await
+                self.with_planner(|planner, now| planner.allow_reformat(target, now)).await
             }
             (Request::Admin(order), Role::Admin) => {
                 self.durably(|planner, now| planner.admin(&order, now)).await
@@ -77,25 +78,27 @@ impl Handler<Manager> for Service {
                 _,
             ) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Unreachable(leadership, server), _) => {
-                let now = self.in_turn(|_, now| now).await;
-                now.map(|now| self.unreachable.heard(leadership, server, peer.address.ip(), now))
+                let now = self.with_planner(|_, now| now).await;
+                now.map(|now| self.unreachable.record(leadership, server, peer.address.ip(), now))
                     .map(|()| Response::Done)
             }
             (Request::UnreachableStorage(servers), _) => {
                 let servers = HashSet::from_iter(servers);
-                let up = self.in_turn(|planner, now| (planner.up_among(&servers), now)).await;
-                up.map(|(up, now)| self.partitioned_hosts.heard(peer.address.ip(), &up, now))
+                let up = self.with_planner(|planner, now| (planner.up_among(&servers), now)).await;
+                up.map(|(up, now)| self.partitioned_hosts.record(peer.address.ip(), &up, now))
                     .map(|()| Response::Done)
             }
-            (Request::Volume(volume), _) => self.in_turn(|planner, _| planner.recall_volume(volume)).await,
+            (Request::Volume(volume), _) => {
+                self.with_planner(|planner, _| planner.recall_volume(volume)).await
+            }
             (Request::Table { since }, _) => self.page(since).await,
             (Request::Chains(ids), _) => {
-                self.in_turn(|planner, _| Response::Chains(planner.chains(&ids))).await
+                self.with_planner(|planner, _| Response::Chains(planner.chains(&ids))).await
             }
-            (Request::Era, _) => self.in_turn(|planner, _| Response::Era(planner.era())).await,
+            (Request::Era, _) => self.with_planner(|planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => {
-                self.in_turn(|_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
+                self.with_planner(|_, now| Response::Metas(within(&peer.scope, self.metas(now)))).await
             }
             (Request::Status, _) => self.status().await.map(|status| Response::Status(status.into())),
             (
@@ -133,32 +136,35 @@ impl Service {
             unreachable: Reports::default(),
             partitioned_hosts: PartitionedHosts::default(),
             statuses: Cached::default(),
-            turnstile: tokio::sync::Mutex::default(),
+            request_queue: tokio::sync::Mutex::default(),
             pages_sent_at: Instant::now().into(),
         }
     }
 
-    /// A page is made only when its turn has come, so a client that waits long skips the versions in between.
+    /// A page is built only after the wait for the rate limit, so a client that waits long skips the versions
+    /// in between.
     async fn page(&self, since: u64) -> Option<Response> {
         let mut sent_at = self.pages_sent_at.lock().await;
         if let Some(wait) = sent_at.checked_duration_since(Instant::now() + PAGE_BURST) {
             tokio::time::sleep(wait).await;
         }
-        let page = self.in_turn(|planner, _| planner.table(since)).await?;
+        let page = self.with_planner(|planner, _| planner.table(since)).await?;
         let bytes: usize = page.chains.iter().map(PackedChain::bytes).sum();
         *sent_at =
             Instant::now().max(*sent_at) + Duration::from_secs_f64(bytes as f64 / PAGE_BYTES_PER_SECOND);
         Some(Response::Table(page))
     }
 
-    async fn in_turn<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
-        let _guard = self.turnstile.lock().await;
+    async fn with_planner<T>(&self, act: impl FnOnce(&mut Planner, Moment) -> T) -> Option<T> {
+        let _guard = self.request_queue.lock().await;
         self.leadership.while_leading(act)
     }
 
+    /// Repeats an order until the planner says that it has been committed or refused, for up to
+    /// `ORDER_CHECKS` tries.
     async fn durably(&self, order: impl Fn(&mut Planner, Moment) -> Response) -> Option<Response> {
         for _ in 0..ORDER_CHECKS {
-            match self.in_turn(&order).await? {
+            match self.with_planner(&order).await? {
                 Response::NotYet => tokio::time::sleep(PLAN_INTERVAL).await,
                 answer => return Some(answer),
             }
@@ -166,14 +172,14 @@ impl Service {
         Some(Response::NotYet)
     }
 
-    /// Nothing, unless this manager leads.
+    /// Returns `None` unless this manager leads.
     pub async fn status(&self) -> Option<Status> {
         self.statuses.get(self.take_status()).await
     }
 
     async fn take_status(&self) -> Option<Status> {
-        let (status, founded, now) =
-            self.in_turn(|planner, now| (planner.status(now), planner.volumes(), now)).await?;
+        let (status, recorded, now) =
+            self.with_planner(|planner, now| (planner.status(now), planner.volumes(), now)).await?;
         let (leader, sent_bytes) = (self.leadership.address.to_string(), catena_wire::control_bytes_sent());
         let mut status = Status {
             leader,
@@ -189,7 +195,7 @@ impl Service {
             .warnings
             .extend(status.partitioned_hosts.iter().take(MAX_HOSTS_NAMED).map(ToString::to_string));
         let volumes = status.volumes();
-        status.warnings.extend(founded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
+        status.warnings.extend(recorded.iter().filter(|volume| !volumes.contains_key(volume)).map(|volume| {
             format!("no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store")
         }));
         status.warnings.extend(volumes.into_iter().flat_map(|(volume, usage)| usage.warnings(volume)));
@@ -197,7 +203,7 @@ impl Service {
         Some(status)
     }
 
-    /// Only a leader answers, since only its store has been vouched for.
+    /// Only a leader answers, since only a leader has checked its store against the drives' lineages.
     async fn back_up(&self) -> Option<Response> {
         let volumes = self.leadership.while_leading(|planner, _| planner.volumes())?;
         Some(Response::Backup { format: FORMAT, records: stored_records(&self.store).await, volumes })

@@ -11,11 +11,11 @@ use tokio::sync::watch;
 use crate::service::Service;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// However large the cluster is, looking takes no more than one part in so many of the manager's time.
-const REST_FACTOR: u32 = 100;
+/// However large the cluster is, polling takes no more than one part in this many of the manager's time.
+const PAUSE_FACTOR: u32 = 100;
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Nothing while this manager stands by.
+/// The latest status, or `None` while this manager is a standby.
 pub type Latest = watch::Receiver<Option<Arc<Status>>>;
 
 pub fn start(service: Arc<Service>) -> Latest {
@@ -24,7 +24,7 @@ pub fn start(service: Arc<Service>) -> Latest {
         while !publish.is_closed() {
             let began = Instant::now();
             publish.send_replace(service.status().await.map(Arc::new));
-            tokio::time::sleep((began.elapsed() * REST_FACTOR).clamp(INTERVAL, MAX_INTERVAL)).await;
+            tokio::time::sleep((began.elapsed() * PAUSE_FACTOR).clamp(INTERVAL, MAX_INTERVAL)).await;
         }
     });
     latest

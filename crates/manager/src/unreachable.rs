@@ -17,7 +17,7 @@ const MAX_REPORTS: usize = 100_000;
 pub struct Reports(Mutex<BTreeMap<(ServiceKind, SocketAddr, IpAddr), Moment>>);
 
 impl Reports {
-    pub fn heard(&self, service: ServiceKind, server: SocketAddr, from: IpAddr, now: Moment) {
+    pub fn record(&self, service: ServiceKind, server: SocketAddr, from: IpAddr, now: Moment) {
         let mut reports = self.0.lock();
         if reports.len() < MAX_REPORTS {
             reports.insert((service, server, from), now);

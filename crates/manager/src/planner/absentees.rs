@@ -1,16 +1,19 @@
-//! Notices when the replicas that brought a chain back had all lost writes, and protects the copy that has them.
+//! Detects that the replicas which brought a chain back had all lost writes, and protects the copy that has
+//! them.
 //!
-//! After an outage a chain resumes once two holders agree (`unreconciled`). Both may have lost their last writes, if
-//! their drives ignore flushes. So the chain records its newest version at that moment, and the former members that
-//! were away: its *absentees*. An absentee may not join, nor be told to discard its copy, until it has reported.
+//! After an outage a chain resumes once two holders agree (`reconcile`). Both may have lost their last
+//! writes, if their drives ignore flushes. So the chain records its newest version at that moment, and the
+//! former members that were still down: its *absentees*. An absentee may not join, nor be told to discard its
+//! copy, until it has reported its own newest version.
 //!
 //! A replica commits a version only after every member has it on disk. So an absentee that has committed a newer
 //! version than the recorded one proves that writes were lost, and the chain raises an alert. Then:
 //! - If the chain has taken no write since, it stops, and the absentee joins as an unreconciled replica. The newer data wins.
 //! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
 //!
-//! A chain that is suspect after a further outage cannot say whether it has taken a write since: its one member may
-//! have lost just those. An absentee lacks them too, so it waits until a holder or the operator ends the suspicion.
+//! A chain that is unproven after a further outage cannot tell whether it has taken a write since: its one
+//! member may have lost exactly those writes. The absentee lacks them too, so it waits until a second holder
+//! or the operator validates the chain.
 //!
 //! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the first
 //! case, and dropped in the second. It may have been acknowledged all the same, so the chain then raises a warning.
@@ -28,7 +31,7 @@ use super::record::{Absentee, AbsenteeStage, ChainRecord};
 const NAMED_CHAINS: usize = 10;
 
 impl Planner {
-    /// The newest version that a member has staged or committed. Nothing, if no member has reported yet.
+    /// The newest version that a member has staged or committed, or `None` if no member has reported yet.
     pub(super) fn newest_among_members(&self, chain: &ChainRecord) -> Option<Version> {
         chain.members.iter().filter_map(|membership| self.newest_on(membership.target, chain.id)).max()
     }
@@ -38,8 +41,9 @@ impl Planner {
         Some(inventory.get(&chain).map(|chain_inventory| chain_inventory.highest).unwrap_or_default())
     }
 
-    /// The chain is about to resume without its remaining unreconciled replicas. An absentee of an earlier outage stays as it is.
-    pub(super) fn note_absentees(&self, chain: &mut ChainRecord, resumed_at: Version) {
+    /// Records the absentees of a chain that is about to resume without its remaining unreconciled replicas.
+    /// An absentee of an earlier outage stays as it is.
+    pub(super) fn record_absentees(&self, chain: &mut ChainRecord, resumed_at: Version) {
         let unreconciled = chain.unreconciled.iter().map(|membership| membership.target);
         for target in Vec::from_iter(unreconciled.chain(chain.former.iter().copied())) {
             let is_known = chain.members_and_joiner().any(|membership| membership.target == target)
@@ -52,7 +56,7 @@ impl Planner {
     }
 
     /// Call it once the members are settled, and before a joiner is chosen.
-    pub(super) fn settle_absentees(&mut self, chain: &mut ChainRecord) {
+    pub(super) fn review_absentees(&mut self, chain: &mut ChainRecord) {
         let resolution = self.resolving.remove(&chain.id);
         chain.has_lost_writes &= resolution.is_none();
         chain.may_have_lost_writes &= resolution.is_none();
@@ -66,7 +70,7 @@ impl Planner {
         }
     }
 
-    /// Nothing, once the absentee needs no more protection.
+    /// Returns `None` once the absentee's copy needs no more protection.
     fn next_stage(
         &self,
         chain: &mut ChainRecord,
@@ -78,7 +82,7 @@ impl Planner {
             return None;
         }
         match (absentee.stage, resolution) {
-            (Away, _) if self.fleet.is_up(target) => self.judge_return(chain, absentee),
+            (Away, _) if self.fleet.is_up(target) => self.evaluate_return(chain, absentee),
             (Diverged, Some(Resolution::Merge)) => Some(Merging),
             (Diverged, Some(Resolution::Discard)) => None,
             (Away | Diverged, _) => Some(absentee.stage),
@@ -89,7 +93,7 @@ impl Planner {
         }
     }
 
-    fn judge_return(&self, chain: &mut ChainRecord, absentee: Absentee) -> Option<AbsenteeStage> {
+    fn evaluate_return(&self, chain: &mut ChainRecord, absentee: Absentee) -> Option<AbsenteeStage> {
         let Absentee { target, resumed_at, was_holder, .. } = absentee;
         let Some(newest) = self.newest_on(target, chain.id) else { return Some(Away) };
         let committed = self.fleet.targets[&target].report.newest_committed.get(&chain.id);
@@ -117,17 +121,18 @@ impl Planner {
         self.newest_among_members(chain) > Some(absentee.resumed_at)
     }
 
-    /// No write is in flight, so the members' reports are final. A chain that has heirs commits nothing anyway.
+    /// Whether no write is in flight, so that the members' reports are final. A chain that has heirs commits
+    /// nothing anyway.
     fn has_stopped(&self, chain: &ChainRecord) -> bool {
-        let is_drained = |&membership| self.fleet.has_noted(membership, chain, Note::Quiesced);
-        !chain.heirs.is_empty() || chain.members.iter().all(is_drained)
+        let is_quiesced = |&membership| self.fleet.has_noted(membership, chain, Note::Quiesced);
+        !chain.heirs.is_empty() || chain.members.iter().all(is_quiesced)
     }
 
     fn could_merge(&self, chain: &ChainRecord, target: TargetId) -> bool {
         let unreconciled = vec![self.fleet.membership(target)];
         let merging = ChainRecord { unreconciled, absentees: Vec::new(), ..chain.clone() };
         let target = &self.fleet.targets[&target];
-        !chain.is_suspect && self.fleet.is_up(target) && self.is_welcome(&merging, target)
+        !chain.is_suspect && self.fleet.is_up(target) && self.is_acceptable_joiner(&merging, target)
     }
 
     fn awaits_reconciliation(&self, chain: &ChainRecord, target: TargetId) -> bool {

@@ -1,4 +1,5 @@
-//! The operator's orders. One about drives only records an intent for their targets; `joins` does the rest.
+//! The operator's orders. An order about drives only records an intent for their targets, and `joins` moves
+//! the data.
 //!
 //! A chain whose data is lost is abandoned, never restarted empty: an empty chain could not tell a chunk that it
 //! has lost from one that was never written. New chains take its place as the table grows.
@@ -28,8 +29,8 @@ impl Planner {
         outcome.unwrap_or_else(Response::Refused)
     }
 
-    /// Answers `Done` if a drive that still works may give up its copies now. One goes at a time, so that drives which
-    /// find damage together do not each count on the others.
+    /// Answers `Done` if a damaged drive that still works may discard its copies now. Drives do so one at a
+    /// time, so that several which find damage together do not each rely on the others' copies.
     pub fn allow_reformat(&mut self, id: TargetId, now: Moment) -> Response {
         self.advance(now);
         let Some(target) = self.fleet.targets.get(&id) else { return Response::NotYet };
@@ -57,7 +58,7 @@ impl Planner {
     fn abandon(&mut self, chains: &[ChainId]) -> Result<Response, String> {
         for &id in chains {
             let chain = &self.table.get(id).ok_or_else(|| format!("there is no chain {id}"))?.record;
-            if let Some(holder) = self.hopeful_holder(chain) {
+            if let Some(holder) = self.holder_not_down(chain) {
                 let server = &self.fleet.host(holder).record.name;
                 return Err(format!(
                     "chain {id} is not lost: {server} holds it, and is not known to be down"
@@ -71,8 +72,8 @@ impl Planner {
     }
 
     /// A holder that may yet bring the chain back without the operator's help.
-    pub(super) fn hopeful_holder(&self, chain: &ChainRecord) -> Option<TargetId> {
-        let holders = chain.holders().filter(|&membership| !self.fleet.is_void(membership));
+    pub(super) fn holder_not_down(&self, chain: &ChainRecord) -> Option<TargetId> {
+        let holders = chain.holders().filter(|&membership| !self.fleet.is_old_copy(membership));
         holders.map(|membership| membership.target).find(|id| !self.is_down(&self.fleet.targets[id]))
     }
 
@@ -179,7 +180,8 @@ impl Planner {
 
     /// Deletes the retired targets that no chain mentions, and then the dead servers that have no targets.
     pub(super) fn drop_unused_records(&self, batch: &mut Batch) {
-        // Only in a batch that changes no chain and admits nobody is it plain that nothing refers to them.
+        // A batch that changes a chain or admits a server might refer to these records, so wait for one that
+        // does neither.
         if batch.chain_count > 0 || !batch.admitted.is_empty() {
             return;
         }

@@ -1,10 +1,10 @@
-//! Which process holds a server's name, and whether its drives are the ones that were last seen.
+//! Decides which process holds a server's name, and checks that its drives are not old copies.
 //!
-//! A process claims a name by quoting the incarnation that holds it. Only the manager can have told it that
-//! number, so it was alive after the incumbent started: a delayed heartbeat of a dead process never wins.
-//! If it also has the incumbent's address and one of its drives, both of which are exclusive, the incumbent
-//! is dead and its lease with it. Otherwise the two may be running side by side, and the claim waits until
-//! the incumbent is judged dead.
+//! A process registers for a name by quoting the incarnation that holds the name (the *incumbent*). Only the
+//! manager can have told it that number, so the process was alive after the incumbent started, and a dead
+//! process's delayed heartbeat never wins. If the process also has the incumbent's address and one of its
+//! drives, both of which are exclusive, the incumbent is dead and no longer uses its lease. Otherwise the two
+//! may be running side by side, and the registration waits until the incumbent is declared dead.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -23,9 +23,9 @@ pub(super) const MAX_REGISTRATIONS: usize = 4096;
 const MAX_TARGETS_PER_SERVER: usize = 256;
 pub(super) const MAX_NAME_BYTES: usize = 255;
 
-/// The marks that one survey records. A small cluster's are at most a second old, and a large one's cost
-/// the store no more than this many writes a second.
-const COMMIT_SEQUENCES_PER_SURVEY: usize = 128;
+/// The most commit sequences that are saved each second. A small cluster's are then at most a second old, and
+/// a large cluster's cost the store a bounded number of writes.
+const COMMIT_SEQUENCES_PER_SECOND: usize = 128;
 
 /// A process that waits for its name, or for a drive, to be recorded as its own.
 #[derive(Clone, Debug)]
@@ -36,7 +36,8 @@ pub(super) struct Registration {
 }
 
 impl Planner {
-    /// The server that sent a heartbeat, or the answer for a process that is not yet on record as it is.
+    /// Identifies the server that sent a heartbeat. If the process or one of its drives is not on record,
+    /// returns the response to send instead.
     pub(super) fn identify(&mut self, heartbeat: &Heartbeat) -> Result<ServerId, Response> {
         let holder = self.holder_of(&heartbeat.server);
         let is_incumbent = holder.is_some_and(|server| server.record.incarnation == heartbeat.incarnation);
@@ -45,7 +46,8 @@ impl Planner {
         {
             return Ok(server.record.id);
         }
-        // A process that has had a grant remembers chains, and nothing is known of what it has missed.
+        // A process that has had a grant caches chains, and the manager cannot tell which changes it has
+        // missed.
         let has_lost_drive = || {
             let mut hosts =
                 self.unrecorded(heartbeat).filter_map(|report| self.fleet.targets.get(&report.id));
@@ -97,7 +99,8 @@ impl Planner {
         let registration = Registration { heartbeat: heartbeat.clone(), first_at, last_at: self.now };
         self.registrations.insert(heartbeat.server.clone(), registration);
 
-        // A run of heartbeats, since a single one may be a dead process's straggler.
+        // Refuse only after a run of heartbeats from the rival, since a single one may be a dead process's
+        // delayed message.
         let persists =
             |rival: &&Server| rival.heard_at > first_at.max(rival.steady_since) + self.settings.lease;
         match self.rivals(heartbeat).filter(|rival| !rival.dead).find(persists) {
@@ -109,7 +112,7 @@ impl Planner {
         }
     }
 
-    /// The processes that may still be running with the name or a drive that this one claims.
+    /// The other processes that may still be running with the name or a drive that this heartbeat registers.
     fn rivals<'a>(&'a self, heartbeat: &'a Heartbeat) -> impl Iterator<Item = &'a Server> {
         let claimed = self.unrecorded(heartbeat).filter_map(|report| self.fleet.targets.get(&report.id));
         let in_use = claimed.filter(|target| self.fleet.is_present(target));
@@ -171,7 +174,7 @@ impl Planner {
         batch.admitted.push((id, heartbeat));
     }
 
-    /// The target that this same process had in the drive's slot. It must not count as present any longer.
+    /// The target that this same process had in the drive's bay before. It must no longer count as present.
     fn started_over_as(&self, report: &TargetReport, heartbeat: &Heartbeat) -> Option<&TargetRecord> {
         let mut records =
             self.holder_of(&heartbeat.server)?.targets.iter().map(|id| &self.fleet.targets[id].record);
@@ -204,7 +207,7 @@ impl Planner {
             record.unproven_in =
                 if is_unproven { record.drive_incarnation } else { before.record.unproven_in };
             if is_old_copy {
-                warn!(target = %report.id, "a drive is an old copy of itself, and must join its chains afresh");
+                warn!(target = %report.id, "a drive is an old copy of itself, and must resync all its chains");
                 record.trusted_from = record.drive_incarnation;
             }
             if before.record.intent == Intent::Drain {
@@ -215,11 +218,11 @@ impl Planner {
     }
 
     /// The batch that admitted this process has been committed.
-    pub(super) fn welcome(&mut self, id: ServerId, heartbeat: &Heartbeat) {
+    pub(super) fn finish_admission(&mut self, id: ServerId, heartbeat: &Heartbeat) {
         let server = self.fleet.server_mut(id);
         server.has_current_memberships = false;
         self.last_arrival = self.now;
-        self.fleet.hear(id);
+        self.fleet.record_heartbeat(id);
         self.absorb(id, heartbeat);
         self.watch_server(id);
     }
@@ -227,10 +230,11 @@ impl Planner {
     pub(super) fn record_commit_sequences(&mut self, batch: &mut Batch) {
         let targets = &self.fleet.targets;
         let later = targets.range((Bound::Excluded(self.commit_sequence_cursor), Bound::Unbounded));
-        let in_turn = later.chain(targets.range(..=self.commit_sequence_cursor)).map(|(_, target)| target);
-        for target in in_turn
+        let round_robin =
+            later.chain(targets.range(..=self.commit_sequence_cursor)).map(|(_, target)| target);
+        for target in round_robin
             .filter(|target| target.report.commit_sequence > target.record.commit_sequence)
-            .take(COMMIT_SEQUENCES_PER_SURVEY)
+            .take(COMMIT_SEQUENCES_PER_SECOND)
         {
             self.commit_sequence_cursor = target.record.id;
             if !batch.has(Key::Target(target.record.id)) {

@@ -1,9 +1,9 @@
-//! The servers and targets: their records, what they last said, and which of them count as dead.
+//! The servers and targets: their records, their latest reports, and which of them count as dead.
 //!
-//! An expired lease makes an eviction safe, but not wise: the fault may be the manager's. So silence is
-//! counted only while the manager itself was listening, and when much of the fleet falls silent together,
-//! the verdict waits. It only waits: a rack, or most of a small cluster, can really die. But while no server at all
-//! is heard, none is declared dead.
+//! An expired lease makes an eviction safe, but the eviction may be needless, because the fault may be the
+//! manager's. So a server's silence counts only while the manager itself was running. When many servers fall
+//! silent together, evictions are postponed. They are not cancelled, because a rack, or most of a small
+//! cluster, can really fail. While no heartbeats arrive at all, no server is declared dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,9 +22,11 @@ use super::progress::{LinkReport, WriteLag};
 use super::record::{ChainRecord, Intent, Key, Membership, ServerId, ServerRecord, TargetRecord};
 use super::standby::StandbyLiveness;
 
-/// What the repair of even an empty chain counts as, so that those spread out too.
+/// The size at which even an empty chain's repair is counted, so that such repairs are spread over the drives
+/// too.
 const MIN_REPAIR_BYTES: u64 = 256 << 10;
 
+/// All storage servers and targets that are on record.
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
     pub servers: BTreeMap<ServerId, Server>,
@@ -32,13 +34,14 @@ pub(super) struct Fleet {
     pub targets: BTreeMap<TargetId, Target>,
     /// The keys of `targets`, to draw samples from.
     pub target_list: Vec<TargetId>,
-    /// The size at which each chain was added to `Usage::repair_bytes`, so that the same is taken off again.
+    /// The size at which each chain was added to `Usage::repair_bytes`, so that the same amount is subtracted
+    /// later.
     counted_sizes: BTreeMap<ChainId, u64>,
     lease: Duration,
     now: Moment,
-    /// A clock that stands still while the manager is paused, starved or unsure that it leads.
-    listened: Duration,
-    /// On that clock: until when verdicts wait because too many servers were silent.
+    /// A clock that stops while the manager is paused, starved of CPU, or without a valid leader lease.
+    listening_time: Duration,
+    /// Measured on `listening_time`.
     evictions_postponed_until: Duration,
     rates_measured_at: Moment,
 }
@@ -49,19 +52,20 @@ pub(super) struct Server {
     pub targets: BTreeSet<TargetId>,
     /// The chains that have named one of its targets in this term.
     pub chains: BTreeSet<ChainId>,
-    /// It has spoken in this term.
-    pub greeted: bool,
+    /// A heartbeat from the server has arrived in this term.
+    pub has_reported: bool,
     pub heard_at: Moment,
-    heard_listened: Duration,
+    /// The fleet's `listening_time` at the last heartbeat.
+    listening_time_at_heartbeat: Duration,
     /// Since when its heartbeats have come without a gap.
     pub steady_since: Moment,
-    /// As its last heartbeat gave it, but at most a lease.
+    /// How late its heartbeats are, as the last one reported, but at most a lease.
     pub delay: Duration,
     pub link: LinkReport,
-    /// The probes that it is to make, by number, each with what it last said of it.
+    /// The probes that the server is to run, by number, each with its latest result.
     pub probes: BTreeMap<u64, (ProbeSubject, Probe)>,
     pub dead: bool,
-    /// When it last came back from the dead.
+    /// When the server last returned after being declared dead.
     pub revived_at: Option<Moment>,
     pub admitted_at: Moment,
     /// No lease that it may hold, from this leader or an earlier one, lasts beyond this.
@@ -86,7 +90,7 @@ pub(super) struct Target {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Usage {
     pub chains: BTreeSet<ChainId>,
-    /// The chains that it will be a member of once all repairs and moves are over.
+    /// The number of chains that the target will be a member of once all repairs and moves are over.
     pub load: i32,
     pub memberships: i32,
     pub heads: i32,
@@ -102,13 +106,14 @@ pub(super) struct Usage {
     pub outbound: Joins,
 }
 
+/// Counts of joins under way: all of them, and those in the copying stage.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Joins {
     pub all: i32,
     pub copying: i32,
 }
 
-/// What the current incarnation has said of a target.
+/// The latest report on a target from its server's current incarnation.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Report {
     pub commit_sequence: u64,
@@ -128,7 +133,7 @@ pub(super) struct Report {
 }
 
 impl Report {
-    /// A delayed heartbeat cannot lower the mark or undo a failure.
+    /// A delayed heartbeat cannot lower the commit sequence or undo a failure.
     pub fn absorb(&mut self, report: &TargetReport) {
         self.commit_sequence = self.commit_sequence.max(report.commit_sequence);
         self.free_bytes = report.free_bytes;
@@ -168,8 +173,8 @@ impl Target {
             || self.is_nearly_full() && self.report.refused_chains.contains(&chain)
     }
 
-    /// It is nearly full, and will still be after discarding the chains that it has left. It hands over one chain at
-    /// a time, so that no more data moves than is needed.
+    /// Whether the drive is nearly full, and will still be after discarding the chains that it has left. It
+    /// sheds one chain at a time, so that no more data moves than is needed.
     pub fn should_shed_a_chain(&self) -> bool {
         let will_have_bytes = || {
             let inventory = self.report.inventory.iter().flat_map(BTreeMap::values);
@@ -183,8 +188,9 @@ impl Target {
             && will_have_bytes() < low_space_bytes(self.record.capacity_bytes)
     }
 
-    /// It could take this many bytes of the chain, beside the copies that it is receiving, and still have twice the
-    /// space at which it would shed a chain. The margin keeps chains from moving back and forth.
+    /// Whether the drive could take `bytes` of the chain, besides the copies that it is receiving, and still
+    /// have twice the free space at which it would shed a chain. The margin keeps chains from moving back and
+    /// forth.
     pub fn has_ample_room(&self, chain: ChainId, bytes: u64) -> bool {
         let missing = bytes.saturating_sub(
             self.report.chain_inventory(chain).map_or(0, |chain_inventory| chain_inventory.bytes),
@@ -205,18 +211,18 @@ impl Fleet {
             counted_sizes: BTreeMap::new(),
             lease,
             now,
-            listened: Duration::ZERO,
+            listening_time: Duration::ZERO,
             evictions_postponed_until: Duration::ZERO,
             rates_measured_at: now,
         }
     }
 
     pub fn inherit(&mut self, anchor: Moment, standby: &StandbyLiveness) {
-        // Room on this clock for the silence that came before the term.
-        self.listened += self.lease;
+        // Advance the clock, so that silence from before this term can be subtracted from it.
+        self.listening_time += self.lease;
         for server in self.servers.values_mut() {
             let silence = standby.silence(&server.record.name, anchor, self.now);
-            server.heard_listened = self.listened - silence.min(self.lease);
+            server.listening_time_at_heartbeat = self.listening_time - silence.min(self.lease);
             server.lease_until = server.lease_until.min(anchor + with_drift(self.lease));
         }
     }
@@ -233,13 +239,14 @@ impl Fleet {
         &self.servers[&self.targets[&target].record.server]
     }
 
-    /// Its server's current incarnation came up with it.
+    /// Whether the server's current incarnation has this drive.
     pub fn is_present(&self, target: &Target) -> bool {
         target.record.incarnation == self.servers[&target.record.server].record.incarnation
     }
 
+    /// Whether a heartbeat has arrived from the server within half a lease.
     pub fn answers(&self, server: &Server) -> bool {
-        server.greeted && self.now - server.heard_at <= self.lease / 2
+        server.has_reported && self.now - server.heard_at <= self.lease / 2
     }
 
     pub fn is_up(&self, target: &Target) -> bool {
@@ -263,11 +270,11 @@ impl Fleet {
     }
 
     /// The target has since turned out to be an old copy of the one that took the membership.
-    pub fn is_void(&self, membership: Membership) -> bool {
+    pub fn is_old_copy(&self, membership: Membership) -> bool {
         membership.drive_incarnation < self.targets[&membership.target].record.trusted_from
     }
 
-    /// The drive that has taken a missing one's slot.
+    /// The drive that has replaced a missing one in its bay.
     pub fn replacement(&self, target: &Target) -> Option<&Target> {
         if self.is_present(target) {
             return None;
@@ -278,7 +285,7 @@ impl Fleet {
             .find(|other| other.record.drive_number == target.record.drive_number)
     }
 
-    /// Nobody expects it back.
+    /// Whether the target has been forgotten or replaced, so that it is not expected back.
     pub fn is_retired(&self, target: &Target) -> bool {
         target.record.intent == Intent::Forget || self.replacement(target).is_some()
     }
@@ -301,20 +308,20 @@ impl Fleet {
     }
 
     pub fn listen_until(&mut self, now: Moment) {
-        self.listened += (now - self.now).min(self.lease / 8);
+        self.listening_time += (now - self.now).min(self.lease / 8);
         self.now = now;
     }
 
-    /// Returns whether the server had been dead.
-    pub fn hear(&mut self, id: ServerId) -> bool {
-        let (now, listened, gap) = (self.now, self.listened, self.lease / 5);
+    /// Records that the server is alive. Returns whether it had been declared dead.
+    pub fn record_heartbeat(&mut self, id: ServerId) -> bool {
+        let (now, listening_time, gap) = (self.now, self.listening_time, self.lease / 5);
         let server = self.server_mut(id);
-        if !server.greeted || now - server.heard_at > gap + 2 * server.delay {
+        if !server.has_reported || now - server.heard_at > gap + 2 * server.delay {
             server.steady_since = now;
         }
-        server.greeted = true;
+        server.has_reported = true;
         server.heard_at = now;
-        server.heard_listened = listened;
+        server.listening_time_at_heartbeat = listening_time;
         if server.dead {
             info!(server = server.record.name, "a server is back");
             server.revived_at = Some(now);
@@ -323,32 +330,34 @@ impl Fleet {
     }
 
     fn is_silent(&self, server: &Server) -> bool {
-        self.listened - server.heard_listened > self.lease / 2
+        self.listening_time - server.listening_time_at_heartbeat > self.lease / 2
     }
 
     pub fn are_evictions_postponed(&self) -> bool {
-        self.listened < self.evictions_postponed_until
+        self.listening_time < self.evictions_postponed_until
     }
 
     pub fn postpone_evictions(&mut self) {
-        self.evictions_postponed_until = self.listened + self.lease / 2;
+        self.evictions_postponed_until = self.listening_time + self.lease / 2;
     }
 
     /// Returns the servers that count as dead from now on.
     ///
-    /// `hears_registrations` says that a process is waiting to be admitted. It may be waiting for a silent server's death.
-    pub fn judge(&mut self, hears_registrations: bool) -> Vec<ServerId> {
-        let (now, listened, lease) = (self.now, self.listened, self.lease);
-        let silence = |server: &Server| listened - server.heard_listened;
+    /// `has_registrations` says that a process is waiting to be admitted. That shows that the manager is
+    /// reachable, and the process may be waiting for its silent predecessor to be declared dead.
+    pub fn declare_deaths(&mut self, has_registrations: bool) -> Vec<ServerId> {
+        let (now, listening_time, lease) = (self.now, self.listening_time, self.lease);
+        let silence = |server: &Server| listening_time - server.listening_time_at_heartbeat;
         let living = || self.servers.values().filter(|server| !server.dead);
         let (count, silent) = (living().count(), living().filter(|&server| self.is_silent(server)).count());
         if silent > (count / 2).min((count / 4).max(3)) {
             self.postpone_evictions();
         }
-        if silent == count && count > 1 && !hears_registrations {
-            // This manager may be the one that is cut off, and evictions could revive no chain anyway.
+        if silent == count && count > 1 && !has_registrations {
+            // This manager may be the one that is partitioned, and evictions could revive no chain anyway.
             for server in self.servers.values_mut() {
-                server.heard_listened = server.heard_listened.max(listened.saturating_sub(lease * 3 / 4));
+                server.listening_time_at_heartbeat =
+                    server.listening_time_at_heartbeat.max(listening_time.saturating_sub(lease * 3 / 4));
             }
         }
         let timeout = if self.are_evictions_postponed() { lease * 5 / 2 } else { lease * 3 / 4 };
@@ -374,7 +383,7 @@ impl Fleet {
         }
     }
 
-    pub fn adopt_server(&mut self, record: ServerRecord) {
+    pub fn apply_server(&mut self, record: ServerRecord) {
         self.by_name.insert(record.name.clone(), record.id);
         let before = self.servers.remove(&record.id);
         let (targets, chains, dead) =
@@ -383,9 +392,9 @@ impl Fleet {
             record,
             targets,
             chains,
-            greeted: false,
+            has_reported: false,
             heard_at: self.now,
-            heard_listened: self.listened,
+            listening_time_at_heartbeat: self.listening_time,
             steady_since: self.now,
             delay: Duration::ZERO,
             link: LinkReport::default(),
@@ -407,7 +416,7 @@ impl Fleet {
         self.servers.insert(server.record.id, server);
     }
 
-    pub fn adopt_target(&mut self, record: TargetRecord) {
+    pub fn apply_target(&mut self, record: TargetRecord) {
         let (id, server) = (record.id, record.server);
         let target = match self.targets.remove(&id) {
             Some(before) if before.record.drive_incarnation == record.drive_incarnation => {
@@ -444,7 +453,7 @@ impl Fleet {
         }
     }
 
-    /// A chain's new version has been decided.
+    /// Updates the targets' usage for a chain version that has been decided, but perhaps not yet committed.
     pub fn account(&mut self, before: Option<&ChainRecord>, after: &ChainRecord) {
         if let Some(before) = before {
             before.targets().for_each(|target| _ = self.usage(target).chains.remove(&before.id));
@@ -454,7 +463,8 @@ impl Fleet {
         self.count(after, 1);
     }
 
-    /// A chain's new version has been committed. Grants now carry it, so its leavers need no withholding.
+    /// Call when a chain's new version has been committed. Grants now carry that version, so the leases of
+    /// the members that left need not be withheld any longer.
     pub fn publish(&mut self, before: Option<&ChainRecord>, after: &ChainRecord) {
         for membership in before.iter().flat_map(|before| &before.members) {
             if !after.members.contains(membership) {
@@ -523,7 +533,8 @@ impl Fleet {
         }
     }
 
-    /// As of a few seconds ago. Unknown until a member has reported its holdings in this term.
+    /// The chain's size a few seconds ago. It is unknown until a member has reported its inventory in this
+    /// term.
     pub fn size_of(&self, chain: &ChainRecord) -> Option<u64> {
         let inventory = chain
             .members
@@ -535,7 +546,7 @@ impl Fleet {
     }
 }
 
-/// To the nearest whole: rounded down, one request in 1,003 ms would be none.
+/// Rounds to the nearest whole number, since one request in 1,003 ms would otherwise show as none.
 fn rates(before: Counters, after: Counters, span_ms: u64) -> Counters {
     let rate = |count: u64| count.saturating_mul(1000).saturating_add(span_ms / 2) / span_ms;
     after.zip(before, |after, before| rate(after.saturating_sub(before)))

@@ -1,8 +1,9 @@
-//! Who joins a chain, and when: repair, draining and rebalancing are all one join at a time.
+//! Decides which target joins a chain, and when. Repair, draining and rebalancing all work one join at a
+//! time.
 //!
-//! A chain that is short of a copy first hopes for a former member, which needs only what it missed. It
-//! takes a spare once it has waited long enough, or at once if it cannot take writes. To move a copy, a chain
-//! with all its copies takes one more and then lets the outgoing member go, so it is never short.
+//! A chain that is short of a copy prefers a former member, which needs to copy only what it missed. The
+//! chain takes a spare after `rebuild_after`, or at once if it cannot take writes. To move a copy, a fully
+//! replicated chain adds one more member and then removes the outgoing one, so it is never short of copies.
 //!
 //! A joiner becomes a member only by reporting, as a live joiner, that it caught up with exactly the current
 //! version. It holds no lease, so it can be dropped at any time.
@@ -32,23 +33,23 @@ const BROKEN_JOINER_BACKOFF: Duration = Duration::from_secs(5);
 const REPAIR_LIMIT: Joins = Joins { all: 32, copying: 4 };
 const MOVE_LIMIT: Joins = Joins { all: 8, copying: 2 };
 
-/// How a join would start, and whether there is room for it.
+/// How a join would start, and which limit on concurrent joins applies to it.
 #[derive(Clone, Copy)]
-pub(super) struct Pass {
+pub(super) struct JoinPlan {
     stage: JoinStage,
-    /// It will not hold a drive for long, so it need not queue behind the joins that do.
+    /// The join will not keep a drive busy for long, so it need not queue behind the joins that do.
     is_brief: bool,
     limit: Joins,
 }
 
-impl Pass {
+impl JoinPlan {
     pub fn fits(self, joins: Joins) -> bool {
         joins.all < self.limit.all && (self.is_brief || joins.copying < self.limit.copying)
     }
 }
 
 impl Planner {
-    pub(super) fn settle_joiner(
+    pub(super) fn review_joiner(
         &mut self,
         chain: &mut ChainRecord,
         outcome: Outcome,
@@ -84,7 +85,8 @@ impl Planner {
         }
     }
 
-    /// The next failure would stop the chain's writes, or worse, so it does not wait its turn in the sweep.
+    /// Whether the chain needs a joiner without waiting for the next scan, because it cannot take writes or
+    /// is two copies short.
     pub(super) fn lacks_urgent_joiner(&self, chain: &ChainRecord) -> bool {
         self.is_endangered(chain)
             && chain.joiner.is_none()
@@ -100,17 +102,17 @@ impl Planner {
         chain.members.is_empty()
             || joiner.drive_incarnation != target.record.drive_incarnation
             || !self.fleet.is_presumed_up(target)
-            || !self.is_welcome(chain, target)
+            || !self.is_acceptable_joiner(chain, target)
     }
 
-    /// Whether a target may join a chain, room and failure domains aside. A chain that cannot take writes
-    /// accepts a draining, slow or suspect one, and a stalled one if there is no other. One that has unreconciled replicas waits
-    /// for those.
-    pub(super) fn is_welcome(&self, chain: &ChainRecord, target: &Target) -> bool {
+    /// Whether a target may join a chain, leaving aside join limits and failure domains. A chain that cannot
+    /// take writes accepts a draining, slow or suspect target, and a stalled one if there is no other. A
+    /// chain that has unreconciled replicas waits for those.
+    pub(super) fn is_acceptable_joiner(&self, chain: &ChainRecord, target: &Target) -> bool {
         let server = target.record.server;
         let barred = self.table.get(chain.id).and_then(|entry| entry.barred);
-        let is_cut = |membership: &Membership| {
-            self.suspects.separate(server, self.fleet.targets[&membership.target].record.server)
+        let is_partitioned = |membership: &Membership| {
+            self.suspects.are_partitioned(server, self.fleet.targets[&membership.target].record.server)
         };
         let is_last_resort = || {
             !chain.has_enough_to_write()
@@ -125,7 +127,7 @@ impl Planner {
             && !self.is_full_and_replaceable(chain, target)
             && !chain.protects(target.record.id)
             && barred.is_none_or(|(barred, until)| barred != target.record.id || self.now >= until)
-            && !chain.members.iter().any(is_cut)
+            && !chain.members.iter().any(is_partitioned)
     }
 
     pub(super) fn is_eligible(&self, target: &Target) -> bool {
@@ -164,11 +166,10 @@ impl Planner {
             }
         };
         if let Some(target) = choice {
-            let pass = self.pass(chain, Some(target.record.id), REPAIR_LIMIT);
-            let takes_a_spares_turn = chain.joiner.is_some();
-            if pass.fits(target.usage.inbound) && (takes_a_spares_turn || pass.fits(self.source_joins(chain)))
-            {
-                chain.joiner = Some((self.fleet.membership(target.record.id), pass.stage));
+            let join = self.plan_join(chain, Some(target.record.id), REPAIR_LIMIT);
+            let replaces_spare = chain.joiner.is_some();
+            if join.fits(target.usage.inbound) && (replaces_spare || join.fits(self.source_joins(chain))) {
+                chain.joiner = Some((self.fleet.membership(target.record.id), join.stage));
             }
         }
     }
@@ -176,23 +177,23 @@ impl Planner {
     fn repair_spare(&self, chain: &ChainRecord) -> Option<&Target> {
         let former = chain.former.iter().map(|target| &self.fleet.targets[target]);
         let awaited = former.filter(|target| {
-            let is_hopeless = target.report.failure.is_some()
+            let will_not_return = target.report.failure.is_some()
                 || target.refuses_writes_to(chain.id)
                 || self.fleet.is_retired(target)
                 || self.is_due_for_replacement(target, &chain.members)
                 || self.shares_domain(target.record.id, &chain.members);
-            target.record.intent == Intent::Serve && !is_hopeless
+            target.record.intent == Intent::Serve && !will_not_return
         });
         let members = chain.members.iter().map(|membership| &self.fleet.targets[&membership.target]);
         let lasting = members.filter(|target| !self.is_due_for_replacement(target, &[]));
         let is_worth_waiting = chain.has_enough_to_write()
             && lasting.count() + awaited.count() >= usize::from(self.settings.copies)
             && self.time_short(chain) < self.settings.rebuild_after;
-        let pass = self.pass(chain, None, REPAIR_LIMIT);
-        if is_worth_waiting || !pass.fits(self.source_joins(chain)) {
+        let join = self.plan_join(chain, None, REPAIR_LIMIT);
+        if is_worth_waiting || !join.fits(self.source_joins(chain)) {
             return None;
         }
-        self.pick_spare(chain, Some(pass))
+        self.pick_spare(chain, Some(join))
     }
 
     fn start_move(&self, chain: &mut ChainRecord, emptiest: Option<TargetId>) {
@@ -210,8 +211,9 @@ impl Planner {
         let nearly_full = members().find(|target| target.should_shed_a_chain() && bytes() > 0);
         let Some(outgoing) = misplaced.or(nearly_full).or_else(overloaded) else { return };
         // If small chains could jump the queue, a new server would get its share of chains but not of bytes.
-        let pass = Pass { is_brief: holds_small_chains(outgoing), ..self.pass(chain, None, MOVE_LIMIT) };
-        if !pass.fits(self.source_joins(chain)) {
+        let join =
+            JoinPlan { is_brief: holds_small_chains(outgoing), ..self.plan_join(chain, None, MOVE_LIMIT) };
+        if !join.fits(self.source_joins(chain)) {
             return;
         }
         let moving = ChainRecord { outgoing: Some(outgoing.record.id), ..chain.clone() };
@@ -219,15 +221,15 @@ impl Planner {
             spare.has_ample_room(chain.id, bytes())
                 && (nearly_full.is_some() || is_worth_moving(outgoing, spare))
         };
-        if let Some(spare) = self.pick_spare(&moving, Some(pass))
+        if let Some(spare) = self.pick_spare(&moving, Some(join))
             && (misplaced.is_some() || is_improvement(spare))
         {
             *chain =
-                ChainRecord { joiner: Some((self.fleet.membership(spare.record.id), pass.stage)), ..moving };
+                ChainRecord { joiner: Some((self.fleet.membership(spare.record.id), join.stage)), ..moving };
         }
     }
 
-    fn pass(&self, chain: &ChainRecord, joiner: Option<TargetId>, limit: Joins) -> Pass {
+    fn plan_join(&self, chain: &ChainRecord, joiner: Option<TargetId>, limit: Joins) -> JoinPlan {
         let former = joiner.filter(|target| chain.has_heir(*target) || chain.former.contains(target));
         let has_missed_little =
             former.is_some_and(|target| chain.has_heir(target) || self.time_short(chain) < SHORT_ABSENCE);
@@ -236,13 +238,14 @@ impl Planner {
         if !chain.has_enough_to_write()
             || is_brief && former.is_some_and(|target| self.is_within_reach(target))
         {
-            return Pass { stage: JoinStage::Live, is_brief: true, limit };
+            return JoinPlan { stage: JoinStage::Live, is_brief: true, limit };
         }
-        Pass { stage: JoinStage::Copying, is_brief, limit }
+        JoinPlan { stage: JoinStage::Copying, is_brief, limit }
     }
 
-    /// After a cut, other servers may take a second longer than the manager to get through again. A pass in the
-    /// background proves the way from the tail before any write depends on it.
+    /// Whether the target's server has been free of partitions lately. After a partition, other servers may
+    /// take a second longer than the manager to reach it again. Such a target first copies in the background,
+    /// which tests the path from the tail before any write depends on it.
     fn is_within_reach(&self, target: TargetId) -> bool {
         let server = self.fleet.host(target);
         let was_away = |back: Moment| back > server.admitted_at && self.now - back < SHORT_ABSENCE;
@@ -273,8 +276,8 @@ fn holds_small_chains(target: &Target) -> bool {
     })
 }
 
-/// After the move, and after one more like it, the source would still be the fuller of the two for its size.
-/// Each move thus evens things out, and none is ever undone by another.
+/// Whether the source would still be at least as full as the destination, for its size, after this move and
+/// after losing one more chain. Each move thus improves the balance, and no move undoes another.
 fn is_worth_moving(source: &Target, destination: &Target) -> bool {
     let weigh = |load: i32, other: &Target| i128::from(load) * i128::from(other.record.capacity_bytes.max(1));
     weigh(source.usage.load - 2, destination) >= weigh(destination.usage.load + 1, source)

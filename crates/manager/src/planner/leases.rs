@@ -1,8 +1,9 @@
-//! Grants, and how a replica's lease is got back.
+//! Grants storage servers their leases, and takes back the lease of a single replica.
 //!
-//! A server times its lease from when it asked, which is before the manager answers. So by the manager's
-//! clock the lease is over one lease after the answer, plus what the two clocks may drift apart.
-//! A grant is cut by the age of the manager's own last renewal, so that a successor can tell when all leases end.
+//! A server times its lease from when it sent the heartbeat, which is before the manager answers. By the
+//! manager's clock the lease is therefore over one lease after the answer, plus a margin for clock drift.
+//! Each grant is also shortened by the age of the manager's own last renewal, so that the next leader can
+//! tell when all leases end.
 //!
 //! To take one replica out, the manager withholds it from every later grant. The replica's lease is over
 //! once the server says that it applied such a grant, or once the last grant that covered it has run out.
@@ -29,10 +30,12 @@ fn without_drift(span: Duration) -> Duration {
     span / (DRIFT_DIVISOR + 1) * DRIFT_DIVISOR
 }
 
+/// A replica whose lease is no longer renewed.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Withheld {
     /// Every grant of this term after this one withholds the replica.
     after_serial: u64,
+    /// When the last grant that covered the replica expires.
     covered_until: Moment,
 }
 
@@ -46,7 +49,7 @@ impl Planner {
         let server = self.fleet.server_mut(id);
         let hears_us = heartbeat.applied > server.applied || heartbeat.applied >= server.granted;
         server.applied = server.applied.max(heartbeat.applied);
-        if hears_us && self.fleet.hear(id) {
+        if hears_us && self.fleet.record_heartbeat(id) {
             self.watch_server(id);
         }
         self.absorb(id, heartbeat);
@@ -102,7 +105,7 @@ impl Planner {
                 *known = probe;
             }
         }
-        self.hear_complaints(id, heartbeat);
+        self.record_silences(id, heartbeat);
     }
 
     fn has_current_memberships(&mut self, id: ServerId) -> bool {
@@ -144,19 +147,20 @@ impl Planner {
             id: grant_id,
             lineage_id: self.lineages.lineage_id,
             lease,
-            chains: self.news_for(server, heartbeat.applied),
+            chains: self.changed_chains_for(server, heartbeat.applied),
             withheld: withheld.collect(),
             discard: heartbeat.targets.iter().flat_map(|report| self.unneeded_copies(report)).collect(),
             probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
         }
     }
 
-    fn news_for(&self, server: &Server, applied: Option<GrantId>) -> Vec<Chain> {
+    fn changed_chains_for(&self, server: &Server, applied: Option<GrantId>) -> Vec<Chain> {
         let known = applied.map_or(0, |applied| applied.table);
         if known == self.table.revision() {
             Vec::new()
         } else if applied.is_some() && known < self.inherited_revision {
-            // Which chains an earlier leader took it out of is not on record.
+            // The store does not record which chains an earlier leader removed this server from, so send all
+            // changes.
             self.table.changed_since(known).map(ChainRecord::chain).collect()
         } else {
             let records = server.chains.iter().map(|&chain| &self.table[chain].record);
@@ -198,7 +202,7 @@ impl Planner {
             || applied.is_some_and(|applied| applied.serial > withheld.after_serial)
     }
 
-    /// Only for a member that no batch is removing.
+    /// Resumes renewing a member's lease. No batch may be removing that member.
     pub(super) fn cover_again(&mut self, chain: ChainId, membership: Membership) {
         self.fleet.target_mut(membership.target).withheld.remove(&chain);
     }

@@ -1,9 +1,9 @@
-//! Finds out a store that is empty, another cluster's, or an old copy.
+//! Detects a store that is empty, another cluster's, or an old copy.
 //!
-//! A manager on such a store would make chains anew over drives that hold data, or hand a chain to a drive that
-//! left it long ago, and would then order the true copies discarded. So every drive remembers the [`Lineage`] of
-//! the chain table, and a planner that meets a later one stops for good. In turn it remembers the lineage of
-//! each volume, by which a meta server finds out its own store.
+//! A manager on such a store would create chains over drives that hold data, or give a chain to a drive that
+//! left it long ago, and would then order the current copies discarded. So every drive remembers the
+//! [`Lineage`] of the chain table, and a planner that sees a later lineage than its own stops permanently.
+//! The manager likewise remembers each volume's lineage, which meta servers use to check their own stores.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ use super::{Batch, Planner};
 pub(super) struct Lineages {
     pub lineage_id: u64,
     pub volumes: BTreeMap<u32, Lineage>,
-    /// The latest of each volume that was heard in this term, durable or not.
+    /// The latest lineage of each volume that was reported in this term, whether committed or not.
     noted: BTreeMap<u32, Lineage>,
     wanted_era: Era,
     wrong_store: Option<String>,
@@ -30,16 +30,19 @@ impl Planner {
         self.lineages.wrong_store.as_deref()
     }
 
-    /// Answers `NotYet` until there are chains. Only then have the drives vouched for this store, and without
-    /// that a meta server whose store was lost along with it would found its volume anew.
+    /// The recorded lineage of a volume. Answers `NotYet` until there are chains, because only then have the
+    /// drives validated this store. Otherwise a meta server whose store was lost together with the manager's
+    /// would create its volume again, empty.
     pub fn recall_volume(&self, volume: u32) -> Response {
         if self.table.revision() == 0 { Response::NotYet } else { Response::Volume(self.volume(volume)) }
     }
 
+    /// The numbers of all volumes that have a recorded lineage.
     pub fn volumes(&self) -> Vec<u32> {
         self.lineages.volumes.keys().copied().collect()
     }
 
+    /// The era of the chain table, which rises with each restore from a backup.
     pub fn era(&self) -> Era {
         Era::of_revision(self.table.revision())
     }
@@ -49,7 +52,8 @@ impl Planner {
         if self.table.revision() >= era.first_revision() { Response::Done } else { Response::NotYet }
     }
 
-    /// The table's revision is that of its latest chain, so one chain gets a version that changes nothing else.
+    /// Moves the table's revision into the requested era. The revision is that of the latest chain, so chain
+    /// 0 gets a version that changes nothing else.
     pub(super) fn begin_era(&mut self, batch: &mut Batch) {
         let leap = self.lineages.wanted_era.first_revision().saturating_sub(self.table.revision());
         let first = self.table.get(ChainId(0)).filter(|_| leap > 0 && !batch.has(Key::Chain(ChainId(0))));
@@ -99,11 +103,11 @@ impl Planner {
         if let Some(reason) = self.wrong_store() {
             return Err(reason.into());
         }
-        // A stray drive must not stop a cluster that is in good order.
-        let is_stranger = |report: &&TargetReport| {
+        // A drive from another cluster gets its own server refused, but must not stop this manager.
+        let is_foreign = |report: &&TargetReport| {
             report.lineage.is_some_and(|lineage| lineage.lineage_id != self.lineages.lineage_id)
         };
-        heartbeat.targets.iter().find(is_stranger).map_or(Ok(()), |report| {
+        heartbeat.targets.iter().find(is_foreign).map_or(Ok(()), |report| {
             Err(format!(
                 "drive {} of {} holds data under another chain table. Either the manager was started on the \
                  wrong --store, or the drive must be emptied before it can be used here",

@@ -1,11 +1,13 @@
-//! Who leaves a chain, and who takes it over when nobody is left.
+//! Decides which members leave a chain, and which replica takes the chain over when all members have failed.
 //!
-//! While one member is sound, the others can go: the sound one has everything, and knows which writes are
-//! in flight. While none is, the chain stays as it is, since each of its members may be the only one to
-//! return. The first holders to come back then elect one of themselves, and the rest join from it.
+//! While one member is intact, the failed ones can be evicted: the intact member has all the data, and knows
+//! which writes are in flight. While none is intact, the chain stays as it is, because any of its members may
+//! be the only one to return. The planner then picks one of the first holders that return, and the rest join
+//! from it.
 //!
-//! A member that has gone quiet is neither sound nor dead, and the chain waits to learn which. Writes are
-//! stalled by it anyway, and members that fail together should leave together, so that all become heirs.
+//! A member whose heartbeats have just stopped is neither intact nor dead, and the chain waits to learn which
+//! it is. Writes are stalled by that member anyway, and members that fail together should leave together, so
+//! that all become heirs.
 
 use std::cmp::Reverse;
 
@@ -18,34 +20,38 @@ use super::fleet::Target;
 use super::progress::Verdict;
 use super::record::{ChainRecord, Intent, Membership};
 
+/// The state of one member, as far as the manager knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Condition {
-    /// Up, in the incarnation that took the membership.
+    /// Up, in the drive incarnation in which it joined.
     Intact,
     /// Up again with its drive as it left it, but nothing of what it held in memory.
     Restarted,
+    /// Its server has sent no recent heartbeat, but has not been declared dead.
     Quiet,
+    /// Its server has been declared dead.
     Dead,
     /// Its server is up, but the drive has failed or is missing.
     Lost,
-    /// It says that its copy does not match the chain's.
+    /// The replica reports that its copy does not match the chain's.
     Broken,
-    /// An old copy of the drive that took the membership.
-    Void,
+    /// The drive is an old copy of the one that joined.
+    OldCopy,
 }
 
+/// What the review of a chain's members found.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Outcome {
-    /// Something must leave or be heard from. The chain must be looked at again soon.
+    /// A lease must end or a heartbeat must arrive, so the chain must be reviewed again soon.
     pub waiting: bool,
     /// The members or the heirs changed.
     pub changed: bool,
 }
 
 impl Planner {
-    pub(super) fn settle_members(&mut self, chain: &mut ChainRecord) -> Outcome {
+    pub(super) fn review_members(&mut self, chain: &mut ChainRecord) -> Outcome {
         let before = (chain.members.clone(), chain.heirs.clone());
-        chain.heirs.retain(|&membership| !self.fleet.is_void(membership));
+        chain.heirs.retain(|&membership| !self.fleet.is_old_copy(membership));
         let since = self.heard_since(chain);
         let members: Vec<(Membership, Condition)> = chain
             .members
@@ -69,18 +75,19 @@ impl Planner {
         } else if let Some(successor) = self.successor(chain, &members) {
             let is_lease_out = self.take_over(chain, &members, successor);
             if !is_lease_out && members.len() > 1 {
-                // An unreconciled replica of an earlier outage has missed what these members did since, and is no second opinion.
+                // A replica left unreconciled by an earlier outage has missed these members' later writes, so
+                // it cannot validate them.
                 chain
                     .unreconciled
                     .retain(|replica| chain.heirs.iter().any(|heir| heir.target == replica.target));
             }
             is_lease_out
         } else {
-            let leavers = worthless(&members);
+            let leavers = invalid_copies(&members);
             self.remove(chain, &members, &leavers)
         };
 
-        // A withheld lease must never outlast the wish to have it back.
+        // Keep reviewing while a lease is withheld, so that it is renewed if the member is to stay after all.
         let waiting = waiting || self.has_withheld(chain);
         if let [(member, Condition::Intact)] = members[..]
             && self.fleet.has_noted(member, chain, Note::BlockedByHeirs)
@@ -97,8 +104,8 @@ impl Planner {
             .any(|membership| self.fleet.targets[&membership.target].withheld.contains_key(&chain.id))
     }
 
-    /// A member counts as up if it was heard after this. A power cut that restarted one member may have hit
-    /// the others too, so they must have spoken since.
+    /// A member counts as up only if its last heartbeat is later than this. A power cut that restarted one
+    /// member may have hit the others too, so they must have sent a heartbeat since that restart.
     fn heard_since(&self, chain: &ChainRecord) -> Moment {
         let restarted = chain.members.iter().filter(|membership| {
             membership.drive_incarnation != self.fleet.targets[&membership.target].record.drive_incarnation
@@ -109,15 +116,15 @@ impl Planner {
 
     fn condition(&self, chain: &ChainRecord, membership: Membership, since: Moment) -> Condition {
         let (target, server) = (&self.fleet.targets[&membership.target], self.fleet.host(membership.target));
-        if self.fleet.is_void(membership) {
-            Condition::Void
+        if self.fleet.is_old_copy(membership) {
+            Condition::OldCopy
         } else if !self.fleet.is_present(target) || target.report.failure.is_some() {
             Condition::Lost
         } else if self.fleet.has_noted(membership, chain, Note::Broken) {
             Condition::Broken
         } else if server.dead {
             Condition::Dead
-        } else if !server.greeted || server.heard_at < since {
+        } else if !server.has_reported || server.heard_at < since {
             Condition::Quiet
         } else if membership.drive_incarnation != target.record.drive_incarnation {
             Condition::Restarted
@@ -126,8 +133,8 @@ impl Planner {
         }
     }
 
-    /// Every holder that is up has only just returned. If it was the manager that was away, the rest will
-    /// follow in a moment, and the first one back must not evict them.
+    /// Whether every holder that is up has only just returned. If the manager was the one that was
+    /// unreachable, the rest will follow in a moment, and must not be evicted first.
     fn is_recovering(&self, chain: &ChainRecord) -> bool {
         let hosts = chain.holders().map(|membership| self.fleet.host(membership.target));
         let mut up = hosts.filter(|server| !server.dead).peekable();
@@ -135,10 +142,10 @@ impl Planner {
             && up.all(|server| server.revived_at.is_some_and(|at| self.now - at < self.settings.lease))
     }
 
-    /// Who should leave a chain that has a sound member. At least one sound member stays.
+    /// The members that should leave a chain that has an intact member. At least one intact member stays.
     fn leavers(&self, chain: &ChainRecord, members: &[(Membership, Condition)]) -> Vec<Membership> {
-        let sound = members.iter().filter(|(_, condition)| *condition == Condition::Intact);
-        let mut staying: Vec<Membership> = sound.map(|&(membership, _)| membership).collect();
+        let intact = members.iter().filter(|(_, condition)| *condition == Condition::Intact);
+        let mut staying: Vec<Membership> = intact.map(|&(membership, _)| membership).collect();
         while let Some(loser) = self.partitioned_among(&staying) {
             staying.retain(|&membership| membership != loser);
         }
@@ -164,8 +171,9 @@ impl Planner {
 
     /// The worst of these members, if it is faulty and the chain is better off without it.
     ///
-    /// A slow one stays until there are enough copies without it. A stalled one blocks the chain's writes and its repair
-    /// alike, so it leaves even a chain of two, provided that a healthy member remains and there is somewhere to rebuild.
+    /// A slow member stays until there are enough copies without it. A stalled member blocks both the chain's
+    /// writes and its repair, so it leaves even a chain of two, provided that a healthier member remains and
+    /// there is somewhere to rebuild.
     fn faulty_among(&self, chain: &ChainRecord, members: &[Membership]) -> Option<Membership> {
         let verdict =
             |membership: &Membership| self.suspects.verdict_on(&self.fleet.targets[&membership.target]);
@@ -195,16 +203,17 @@ impl Planner {
     }
 
     fn surplus(&self, chain: &ChainRecord, members: &[Membership]) -> TargetId {
-        let eagerness = |membership: &&Membership| {
+        let removal_priority = |membership: &&Membership| {
             let target = &self.fleet.targets[&membership.target];
             let shares_domain = self.shares_domain(membership.target, members);
             let is_draining = target.record.intent != Intent::Serve;
             (shares_domain, Some(membership.target) == chain.outgoing, is_draining, target.usage.load)
         };
-        members.iter().max_by_key(eagerness).expect("a surplus is never empty").target
+        members.iter().max_by_key(removal_priority).expect("a surplus is never empty").target
     }
 
-    /// The holder that has seen the most, among those that are up. Any would do, as the rest are its unreconciled replicas.
+    /// The holder with the newest version, among those that are up. Any would be correct, because the rest
+    /// become unreconciled replicas and are compared with it.
     fn successor(&self, chain: &ChainRecord, members: &[(Membership, Condition)]) -> Option<TargetId> {
         let restarted = members.iter().filter(|(_, condition)| *condition == Condition::Restarted);
         let evicted = chain.former.iter().copied().filter(|_| Bug::EvictedTakesOver.is_on());
@@ -215,7 +224,8 @@ impl Planner {
         })
     }
 
-    /// Returns whether a lease is still out.
+    /// Makes `successor` the only member, once all members' leases are over. Returns whether a lease is still
+    /// running.
     fn take_over(
         &mut self,
         chain: &mut ChainRecord,
@@ -225,7 +235,7 @@ impl Planner {
         let leases_out =
             members.iter().filter(|&&(membership, _)| !self.withhold(chain.id, membership)).count();
         if leases_out == 0 {
-            self.note_suspicion(chain, successor);
+            self.mark_if_unproven(chain, successor);
             chain.members = vec![self.fleet.membership(successor)];
             chain.joiner = None;
             record_departures(chain, members, !Bug::RecentCopyTrusted.is_on());
@@ -233,7 +243,7 @@ impl Planner {
         leases_out > 0
     }
 
-    /// Removes all the leavers in one version, or none. Returns whether a lease is still out.
+    /// Removes all the leavers in one version, or none. Returns whether a leaver's lease is still running.
     fn remove(
         &mut self,
         chain: &mut ChainRecord,
@@ -255,20 +265,22 @@ impl Planner {
     }
 }
 
-/// Who can go although no holder is up. A broken copy stays if it is all there is.
-fn worthless(members: &[(Membership, Condition)]) -> Vec<Membership> {
+/// The members that can be removed although no holder is up: old copies and broken ones. One broken copy
+/// stays if there is nothing better.
+fn invalid_copies(members: &[(Membership, Condition)]) -> Vec<Membership> {
     let with = |wanted| {
         members.iter().filter(move |(_, condition)| *condition == wanted).map(|&(membership, _)| membership)
     };
     let has_better = with(Condition::Dead).chain(with(Condition::Lost)).next().is_some();
-    with(Condition::Void).chain(with(Condition::Broken).skip(usize::from(!has_better))).collect()
+    with(Condition::OldCopy).chain(with(Condition::Broken).skip(usize::from(!has_better))).collect()
 }
 
-/// Those of the earlier members that are members no more become former ones, and heirs if nothing can be
-/// committed without them. If the chain `is_reconciling`, they and the heirs become unreconciled replicas.
+/// Records the `earlier` members that have left as former members, and also as heirs if the chain can commit
+/// nothing without them. If the chain `is_reconciling`, they and the existing heirs become unreconciled
+/// replicas.
 fn record_departures(chain: &mut ChainRecord, earlier: &[(Membership, Condition)], is_reconciling: bool) {
     let intact =
-        earlier.iter().filter(|(_, condition)| !matches!(condition, Condition::Void | Condition::Broken));
+        earlier.iter().filter(|(_, condition)| !matches!(condition, Condition::OldCopy | Condition::Broken));
     chain.heirs.extend(intact.map(|&(membership, _)| membership));
     for membership in chain.heirs.clone() {
         if is_reconciling && !chain.has_member(membership.target) && !chain.is_unreconciled(membership.target)

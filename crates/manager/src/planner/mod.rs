@@ -1,23 +1,64 @@
 //! Every decision of the manager, as a state machine with no I/O, clock or randomness.
 //!
-//! One planner lives for one term. Its driver passes it heartbeats and orders, but only while its
-//! leadership is provably valid, and calls [`Planner::plan`] every few tens of milliseconds. A plan is a
-//! batch of changes to [`Record`]s. The driver commits it and calls [`Planner::committed`]; heartbeats are
-//! answered meanwhile. If the outcome is in doubt it commits the same batch again, or drops the planner.
+//! One planner lives for one term. Its driver passes it heartbeats and operators' orders, but only while the
+//! leader lease is valid, and calls [`Planner::plan`] every few tens of milliseconds. A plan is a batch of
+//! changes to [`Record`]s. The driver commits the batch to the store and calls [`Planner::committed`].
+//! Heartbeats are answered meanwhile. If the commit is in doubt, the driver commits the same batch again or
+//! drops the planner.
 //!
-//! The planner remembers no half-done procedures. Each chain's next version follows from its record and
-//! from what its targets last said, so work may be split over batches anywhere, and a successor carries on.
+//! The planner keeps no half-finished procedures. Each chain's next version follows from the chain's record
+//! and from its targets' latest reports. Work can therefore be split over batches at any point, and a new
+//! leader can continue it.
 //!
-//! Invariants:
-//! - No answer shows a change before it is committed.
-//! - A member leaves a chain only after its lease has run out or been handed back, and from that decision
-//!   on no lease covers it (`leases`).
-//! - Once an incarnation is on record, no earlier one holds a lease (`admission`). It gets none itself
-//!   while a chain still counts on what its predecessor held in memory.
-//! - Every member and heir holds all that any client has seen or been promised (`membership`, `joins`).
-//! - After an outage of a whole chain, no holder gives up a version that the others lack, and none serves alone
-//!   unless something vouches for it (`unreconciled`). Nor is a holder that returns late overwritten unseen (`absentees`).
-//! - No server that has seen a table which this store lacks is ever granted or told anything (`lineage`).
+//! # Map
+//!
+//! The state is in three modules. The others add methods to [`Planner`], one module for each kind of
+//! decision.
+//!
+//! | Module | Contents |
+//! |---|---|
+//! | `record` | What is saved in the store: servers, targets, chains and volumes |
+//! | `table` | The committed chains, in memory |
+//! | `fleet` | The servers and targets, their latest reports, and failure detection |
+//!
+//! A heartbeat ([`Planner::heartbeat`]) passes through three modules:
+//!
+//! 1. `lineage` checks that this store is not empty, another cluster's or an old copy.
+//! 2. `admission` identifies the process, and registers it if it is new or has restarted.
+//! 3. `leases` records the server's report and answers with a grant.
+//!
+//! [`Planner::plan`] reviews each chain that an event has affected, and a slice of all the others. A review
+//! (`Planner::review`) computes the chain's next version in five steps:
+//!
+//! 1. `membership` evicts failed members, or picks a replica to take over if all have failed.
+//! 2. `absentees` checks replicas that return late from an outage for writes that the chain has lost.
+//! 3. `joins` starts, promotes or drops a joiner, to repair the chain or to move a copy.
+//! 4. `reconcile` decides when the chain may serve again after all its members were down.
+//! 5. `reorder` changes the members' order, to spread heads and tails evenly.
+//!
+//! | Supporting module | Purpose |
+//! |---|---|
+//! | `placement` | Creates chains, and chooses the targets for new chains, spares and moves |
+//! | `progress` | Detects drives, links and paths that are up but slow or stalled |
+//! | `admin` | Checks and records operators' orders |
+//! | `status` | Builds the status, and the pages of the chain table that clients fetch |
+//! | `standby` | Tracks heartbeats on a standby, so that it detects failures sooner once it leads |
+//! | `rebuild` | Recreates lost records for `catena restore table` |
+//!
+//! # Invariants
+//!
+//! - No answer shows a change before the change is committed.
+//! - A member leaves a chain only after its lease has expired or been handed back. From that decision on, no
+//!   grant covers the member (`leases`).
+//! - Once a server's incarnation is recorded, no earlier incarnation holds a lease (`admission`). The new one
+//!   gets no lease while a chain still relies on what the old one held in memory.
+//! - Every member and heir has all the data that any client has read or had acknowledged (`membership`,
+//!   `joins`).
+//! - After an outage of a whole chain, no holder discards a version that the others lack, and none serves
+//!   alone unless its continuity token or the operator validates it (`reconcile`). A holder that returns late
+//!   is compared before it is overwritten (`absentees`).
+//! - A server that has seen a chain table which this store lacks gets no grant and no instructions
+//!   (`lineage`).
 
 mod absentees;
 mod admin;
@@ -58,27 +99,35 @@ pub use self::standby::StandbyLiveness;
 use self::status::Overview;
 use self::table::Table;
 
-/// No step adds to a batch beyond this, but for one server's admission. It bounds a commit's size, and the
-/// time for which planning keeps heartbeats waiting.
+/// No step adds records to a batch beyond this number, except to finish admitting one server. This bounds a
+/// commit's size, and the time for which planning keeps heartbeats waiting.
 const BATCH_RECORDS: usize = 2048;
-/// A client whose call is stuck asks for its chain several times in this span.
+/// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks several
+/// times in this span.
 const AWAITED_FOR: Duration = Duration::from_millis(500);
 
-/// The chains that one sweep looks at for work that is not urgent.
-const SWEEP_CHAINS: usize = 1024;
+/// The number of chains that one scan reviews for work that is not urgent.
+const SCAN_CHAINS: usize = 1024;
 
+/// The cluster's replication policy and timeouts. Every manager of a cluster must have the same settings.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// The number of members in a fully replicated chain.
     pub copies: u8,
+    /// The number of members that a chain needs in order to take writes. It is fixed when the chain is
+    /// created.
     pub min_copies: u8,
-    /// Chains are first made once this many servers are up; without it, once arrivals have settled.
+    /// The first chains are created once this many servers are up. If `None`, they are created once servers
+    /// stop arriving.
     pub expect_servers: Option<usize>,
     /// How long a chain waits for a lost member before it takes a spare.
     pub rebuild_after: Duration,
-    /// Also the unit of every wait that concerns a failure.
+    /// The length of a storage server's lease. The timeouts for detecting failures are multiples of it.
     pub lease: Duration,
+    /// How many chains a target is in on average when chains are created.
     pub chains_per_target: usize,
-    /// How long after the last server's start chains may turn, so that a rolling restart can finish first.
+    /// How long after the last server's start chains may be reordered, so that a rolling restart can finish
+    /// first.
     pub reorder_after: Duration,
 }
 
@@ -96,6 +145,8 @@ impl Default for Settings {
     }
 }
 
+/// The state of the leading manager during one term: the committed records, the servers' latest reports, and
+/// the batch that is being committed. The module's documentation says how to drive it.
 #[derive(Clone, Debug)]
 pub struct Planner {
     settings: Settings,
@@ -111,7 +162,7 @@ pub struct Planner {
     orders: BTreeMap<TargetId, Intent>,
     /// Chains that the operator has asked to abandon.
     abandoning: BTreeSet<ChainId>,
-    /// Chains whose lone holder the operator has vouched for.
+    /// Unproven chains on which the operator has run `catena trust`.
     trusting: BTreeSet<ChainId>,
     /// What the operator has decided for chains that lost writes.
     resolving: BTreeMap<ChainId, Resolution>,
@@ -119,15 +170,15 @@ pub struct Planner {
     last_reformat: Option<(TargetId, Moment)>,
     suspects: Suspects,
     overview: Overview,
-    /// Chains that something has happened to, or that wait for something to happen soon.
+    /// Chains to review at the next plan, because an event has affected them or they are waiting for one.
     watched: BTreeSet<ChainId>,
     watch_cursor: ChainId,
     /// Chains that calls are stuck on, and when a client last said so.
     awaited: BTreeMap<ChainId, Moment>,
-    sweep_cursor: usize,
+    scan_cursor: usize,
     commit_sequence_cursor: TargetId,
-    next_sweep: Moment,
-    next_survey: Moment,
+    next_scan: Moment,
+    next_maintenance: Moment,
     /// Varies the sample from which spares are picked.
     round: u64,
     /// The number of chains to reach, while they are being made.
@@ -137,12 +188,13 @@ pub struct Planner {
     in_flight: Option<Batch>,
 }
 
+/// Changes to records that are committed together.
 #[derive(Clone, Debug, Default)]
 struct Batch {
     records: BTreeMap<Key, Option<Record>>,
     /// The heartbeats of the processes that it admits.
     admitted: Vec<(ServerId, Heartbeat)>,
-    /// Servers that lose their name or a drive by it, and so may be granted nothing meanwhile.
+    /// Servers that lose their name or a drive in this batch. They get no grants while it is being committed.
     displaced: BTreeSet<ServerId>,
     chain_count: u64,
 }
@@ -162,7 +214,8 @@ impl Batch {
 }
 
 impl Planner {
-    /// `now` must be later than the end of every earlier leader's validity.
+    /// Starts a term from the store's records. `now` must be later than the end of every earlier leader
+    /// lease.
     pub fn new(
         settings: Settings,
         term: u64,
@@ -189,10 +242,10 @@ impl Planner {
             watched: BTreeSet::new(),
             watch_cursor: ChainId::default(),
             awaited: BTreeMap::new(),
-            sweep_cursor: 0,
+            scan_cursor: 0,
             commit_sequence_cursor: TargetId::default(),
-            next_sweep: now,
-            next_survey: now,
+            next_scan: now,
+            next_maintenance: now,
             round: 0,
             growing_to: 0,
             last_arrival: now,
@@ -205,23 +258,23 @@ impl Planner {
             if let Record::Chain(chain) = &record {
                 planner.fleet.account(None, chain);
             }
-            planner.adopt(record);
+            planner.apply(record);
         }
         planner.inherited_revision = planner.table.revision();
         planner.update_advice();
         planner
     }
 
-    /// Shortens the waits that a new planner begins with, by what its process learnt as a standby. No earlier leader
-    /// timed a lease from later than `anchor`.
+    /// Shortens a new planner's initial waits, using the heartbeats that this process saw as a standby. No
+    /// earlier leader may have timed a lease from later than `anchor`.
     pub fn inherit(mut self, anchor: Moment, standby: &StandbyLiveness) -> Self {
         self.fleet.inherit(anchor, standby);
         self.update_advice();
         self
     }
 
-    /// Answers with `Grant`, `NameInUse`, `NotYet` or `Refused`. `now` is read after the heartbeat arrived, and the
-    /// lease ends no later than a whole one that began at `anchor`.
+    /// Answers a heartbeat with `Grant`, `NameInUse`, `NotYet`, `NotLeader` or `Refused`. `now` must be read
+    /// after the heartbeat arrived. The granted lease ends no later than a full lease that began at `anchor`.
     pub fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Moment, anchor: Moment) -> Response {
         self.advance(now);
         if let Err(reason) = self.check_lineage(heartbeat) {
@@ -236,13 +289,15 @@ impl Planner {
         }
     }
 
-    /// A standby reaches nodes that this manager does not, so silent servers get a few seconds more to be heard.
+    /// Gives silent servers a few seconds longer before they count as dead. The driver calls this when a
+    /// standby reaches nodes that this manager does not.
     pub fn postpone_evictions(&mut self, now: Moment) {
         self.advance(now);
         self.fleet.postpone_evictions();
     }
 
-    /// The next changes to commit, all or none. There are none while an earlier batch is out.
+    /// The next changes, to be committed atomically. Returns `None` if there are none, or if an earlier batch
+    /// is still being committed.
     pub fn plan(&mut self, now: Moment) -> Option<Vec<Change>> {
         self.advance(now);
         if self.in_flight.is_some() || self.wrong_store().is_some() {
@@ -250,7 +305,7 @@ impl Planner {
         }
         self.round += 1;
         self.notice_deaths();
-        self.weigh_complaints();
+        self.evaluate_silences();
 
         let mut batch = Batch::default();
         self.admit_registrations(&mut batch);
@@ -259,15 +314,15 @@ impl Planner {
         self.review_awaited(&mut batch);
         self.review_watched(&mut batch);
         self.grow(&mut batch);
-        if self.now >= self.next_sweep {
-            self.next_sweep = self.now + self.settings.lease / 20;
-            self.judge_progress();
+        if self.now >= self.next_scan {
+            self.next_scan = self.now + self.settings.lease / 20;
+            self.evaluate_suspects();
             self.update_advice();
-            self.sweep(&mut batch);
+            self.scan(&mut batch);
         }
-        if self.now >= self.next_survey {
-            self.next_survey = self.now + Duration::from_secs(1);
-            self.survey(&mut batch);
+        if self.now >= self.next_maintenance {
+            self.next_maintenance = self.now + Duration::from_secs(1);
+            self.maintain(&mut batch);
         }
         self.begin_era(&mut batch);
 
@@ -285,12 +340,12 @@ impl Planner {
         let batch = self.in_flight.take().expect("a batch was planned");
         for (key, record) in batch.records {
             match record {
-                Some(record) => self.adopt(record),
+                Some(record) => self.apply(record),
                 None => self.fleet.remove(key),
             }
         }
         for (server, heartbeat) in batch.admitted {
-            self.welcome(server, &heartbeat);
+            self.finish_admission(server, &heartbeat);
         }
         self.forget_old_suspicions();
     }
@@ -305,23 +360,23 @@ impl Planner {
         self.fleet.listen_until(self.now);
     }
 
-    fn adopt(&mut self, record: Record) {
+    fn apply(&mut self, record: Record) {
         match record {
-            Record::Server(record) => self.fleet.adopt_server(record),
-            Record::Target(record) => self.fleet.adopt_target(record),
+            Record::Server(record) => self.fleet.apply_server(record),
+            Record::Target(record) => self.fleet.apply_target(record),
             Record::LineageId(lineage_id) => self.lineages.lineage_id = lineage_id,
             Record::Volume(volume, lineage) => _ = self.lineages.volumes.insert(volume, lineage),
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
                 self.watched.insert(record.id);
                 self.last_chain_change = self.now;
-                self.table.adopt(record, self.settings.copies, self.now);
+                self.table.apply(record, self.settings.copies, self.now);
             }
         }
     }
 
     fn notice_deaths(&mut self) {
-        for server in self.fleet.judge(!self.registrations.is_empty()) {
+        for server in self.fleet.declare_deaths(!self.registrations.is_empty()) {
             self.watch_server(server);
         }
     }
@@ -332,7 +387,8 @@ impl Planner {
         }
     }
 
-    /// A dead rack takes several commits, and these go in the first.
+    /// Reviews first the chains that clients are stuck on, because evicting a whole rack takes several
+    /// commits.
     fn review_awaited(&mut self, batch: &mut Batch) {
         self.awaited.retain(|_, asked_at| self.now - *asked_at < AWAITED_FOR);
         let urgent = self.awaited.keys().filter(|id| self.watched.contains(id));
@@ -344,8 +400,9 @@ impl Planner {
     }
 
     fn review_watched(&mut self, batch: &mut Batch) {
-        let in_turn = self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
-        for id in in_turn.copied().take(2 * BATCH_RECORDS).collect::<Vec<_>>() {
+        let round_robin =
+            self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
+        for id in round_robin.copied().take(2 * BATCH_RECORDS).collect::<Vec<_>>() {
             if batch.is_full() {
                 break;
             }
@@ -356,13 +413,14 @@ impl Planner {
         }
     }
 
-    /// Starts the repairs and moves that had to wait, those of the chains with the fewest copies first.
-    fn sweep(&mut self, batch: &mut Batch) {
+    /// Reviews the next slice of the table, to start the repairs and moves that had to wait. The chains with
+    /// the fewest copies go first.
+    fn scan(&mut self, batch: &mut Batch) {
         let count = self.table.len();
-        let window = (0..count.min(SWEEP_CHAINS)).map(|step| (self.sweep_cursor + step) % count);
+        let window = (0..count.min(SCAN_CHAINS)).map(|step| (self.scan_cursor + step) % count);
         let mut window: Vec<ChainId> = window.map(|index| ChainId(index as u32)).collect();
-        self.sweep_cursor = (self.sweep_cursor + window.len()) % count.max(1);
-        // The largest next, so that the small ones can even out the spares' work.
+        self.scan_cursor = (self.scan_cursor + window.len()) % count.max(1);
+        // Among those, the largest go first, so that the small ones can even out the spares' work.
         window.sort_by_cached_key(|&id| {
             let chain = &self.table[id].record;
             (chain.members.len(), Reverse(chain.former.first().and_then(|_| self.fleet.size_of(chain))))
@@ -378,17 +436,17 @@ impl Planner {
     /// Works out one chain's next version, if it needs one. Given the emptiest target, it also rebalances.
     fn review(&mut self, id: ChainId, emptiest: Option<TargetId>, batch: &mut Batch) {
         let mut next = self.table[id].record.clone();
-        if self.abandoning.remove(&id) && self.hopeful_holder(&next).is_none() {
+        if self.abandoning.remove(&id) && self.holder_not_down(&next).is_none() {
             let ChainRecord { version, revision, min_copies, .. } = next;
             next =
                 ChainRecord { id, version, revision, min_copies, abandoned: true, ..ChainRecord::default() };
         }
         next.is_suspect &= !self.trusting.remove(&id);
-        let outcome = self.settle_members(&mut next);
-        self.settle_absentees(&mut next);
-        self.settle_joiner(&mut next, outcome, emptiest);
-        self.settle_reconciliation(&mut next);
-        self.settle_reorder(&mut next, outcome, emptiest.is_some());
+        let outcome = self.review_members(&mut next);
+        self.review_absentees(&mut next);
+        self.review_joiner(&mut next, outcome, emptiest);
+        self.review_reconciliation(&mut next);
+        self.review_reorder(&mut next, outcome, emptiest.is_some());
 
         if outcome.waiting
             || next.is_reordering
@@ -413,8 +471,8 @@ impl Planner {
         batch.put(Record::Chain(next));
     }
 
-    /// Once a second, all that looks at every target.
-    fn survey(&mut self, batch: &mut Batch) {
+    /// The periodic tasks that visit every target. They run once a second.
+    fn maintain(&mut self, batch: &mut Batch) {
         self.fleet.measure_rates();
         self.update_progress();
         self.record_commit_sequences(batch);

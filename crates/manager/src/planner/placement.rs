@@ -1,9 +1,10 @@
-//! Where copies go.
+//! Creates chains, and chooses the targets for their copies.
 //!
 //! One rule places new chains, spares and moves: take the target with the fewest chains for its size, among
 //! those in a failure domain that the chain does not use yet. A large fleet is sampled, not searched. Ties
-//! fall by a hash, which is what gives every target many different partners. A repair alone puts speed before
-//! balance, and takes the target with the least repair work. A target that the copy would leave short of space comes last.
+//! are broken by a hash, so that every target shares chains with many different servers. Only a repair puts
+//! speed before balance, and takes the target with the least repair work. A target that the copy would leave
+//! short of space comes last.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{ChainId, TargetId};
 
 use super::fleet::Target;
-use super::joins::Pass;
+use super::joins::JoinPlan;
 use super::progress::Part;
 use super::record::{ChainRecord, Membership};
 use super::{Batch, Planner};
@@ -29,7 +30,7 @@ pub(super) fn mix(seed: u64, step: u64) -> u64 {
     value ^ (value >> 31)
 }
 
-/// Chains for each byte of the drive, in a fixed point that orders any real sizes.
+/// Chains for each byte of the drive, as a fixed-point number that is precise enough for any real drive size.
 fn fullness(target: &Target, extra: i32) -> i128 {
     (i128::from(target.usage.load + extra) << 80) / i128::from(target.record.capacity_bytes.max(1))
 }
@@ -44,7 +45,7 @@ impl Planner {
         if count >= self.growing_to {
             let living = count - self.table.abandoned.len();
             if living * 2 > wanted(self.fleet.targets.len())
-                || living > 0 && !self.is_at_rest()
+                || living > 0 && !self.has_finished_moves()
                 || self.obstacle_to_growth().is_some()
             {
                 return;
@@ -61,8 +62,9 @@ impl Planner {
         }
     }
 
-    /// New chains wait for this, or they would fill new servers with nothing and leave the data where it is.
-    fn is_at_rest(&self) -> bool {
+    /// Whether rebalancing has finished. New chains wait for that: otherwise they would fill new servers with
+    /// empty chains, and the existing data would stay where it is.
+    fn has_finished_moves(&self) -> bool {
         self.now - self.last_chain_change.max(self.last_arrival) >= self.settings.lease * 5
             && self.fleet.targets.values().all(|target| target.usage.inbound.all == 0)
     }
@@ -114,11 +116,11 @@ impl Planner {
         Some(chain)
     }
 
-    /// The best target for one more copy, among those with room for the pass that would bring it there.
-    pub(super) fn pick_spare(&self, chain: &ChainRecord, pass: Option<Pass>) -> Option<&Target> {
-        let bytes = pass.and_then(|_| self.fleet.size_of(chain)).unwrap_or(0);
+    /// The best target for one more copy, among those that have the space and are within the join's limit.
+    pub(super) fn pick_spare(&self, chain: &ChainRecord, join: Option<JoinPlan>) -> Option<&Target> {
+        let bytes = join.and_then(|_| self.fleet.size_of(chain)).unwrap_or(0);
         let seed = mix(mix(chain.id.0.into(), chain.members.len() as u64), self.round);
-        let is_repair = pass.is_some() && chain.outgoing.is_none();
+        let is_repair = join.is_some() && chain.outgoing.is_none();
         let rank = |target: &Target| {
             // What is left of an interrupted join need not be copied again.
             let is_new = target.report.chain_inventory(chain.id).is_none();
@@ -130,13 +132,13 @@ impl Planner {
                 is_new,
                 traffic,
                 fullness(target, 1),
-                self.acquaintance(chain, target),
+                self.overlap(chain, target),
                 mix(seed, target.record.id.0),
             )
         };
         let has_room = |target: &Target| {
             let needed = bytes.saturating_mul(1 + target.usage.inbound.copying as u64);
-            pass.is_none_or(|pass| pass.fits(target.usage.inbound) && target.report.free_bytes >= needed)
+            join.is_none_or(|join| join.fits(target.usage.inbound) && target.report.free_bytes >= needed)
         };
         let is_fit = |target: &&Target| has_room(target) && self.can_join(chain, target);
 
@@ -150,11 +152,12 @@ impl Planner {
             return best(&mut list.iter());
         }
         // A join that finds nothing is tried again with another sample. A new chain cannot wait for that.
-        best(&mut { sample }).or_else(|| pass.is_none().then(|| best(&mut list.iter())).flatten())
+        best(&mut { sample }).or_else(|| join.is_none().then(|| best(&mut list.iter())).flatten())
     }
 
-    /// How much the target and the chain's members already depend on each other's servers.
-    fn acquaintance(&self, chain: &ChainRecord, target: &Target) -> i32 {
+    /// A score that grows with the number of chains that the target and the members already share with each
+    /// other's servers.
+    fn overlap(&self, chain: &ChainRecord, target: &Target) -> i32 {
         let address = self.fleet.host(target.record.id).record.address;
         let shared =
             |target: &Target, with| target.usage.partners.get(&with).map_or(0, |count| count * count);
@@ -176,7 +179,7 @@ impl Planner {
             && !chain.has_member(id)
             && (staying.all(|membership| self.fleet.host(membership.target).record.domain != *domain)
                 || self.may_share_domain(chain, id))
-            && self.is_welcome(chain, target)
+            && self.is_acceptable_joiner(chain, target)
     }
 
     /// Whether some healthy target could join the chain in the place of `leaver`.

@@ -1,12 +1,14 @@
-//! Makes a manager's records anew, from a backup and from what the storage servers say now.
+//! Rebuilds the manager's records from a backup and from what the storage servers report now.
 //!
-//! A backup's chains cannot be trusted: a member may have left since, and missed writes. So every drive remembers
-//! the last version that it saw of each of its chains, and the highest of all counts. The backup says which servers
-//! must be heard, and supplies the marks, the operator's orders and the volumes' lineages.
+//! A backup's chains cannot be trusted: a member may have left since, and missed writes. So every drive
+//! remembers the last version that it saw of each of its chains, and the highest version wins. The backup
+//! says which servers must report, and supplies the commit sequences, the operator's orders and the volumes'
+//! lineages.
 //!
 //! Invariants:
 //! - Every version, revision and term is in an [`Era`] that no drive has been in.
-//! - A membership stands only if its process had a grant from the lost manager. Any other is admitted as a restart.
+//! - A membership stays current only if its process had a grant from the lost manager. Any other process is
+//!   admitted as a restart.
 //! - A joiner is never kept: nothing says how far it had come.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,11 +18,13 @@ use catena_types::{Chain, ChainId, ChainVersion, Era, TargetId};
 
 use super::record::{ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord};
 
-/// For a process that has had no grant. It then claims its name as any restarted one does.
+/// Recorded for a process that has had no grant, so that it registers as any restarted process does.
 const EARLIER_INCARNATION: u64 = 0;
 /// For a drive that its server no longer has.
 const ABSENT_INCARNATION: u64 = 1;
 
+/// A table rebuild in progress. Pass it heartbeats until no server is [missing](Self::missing), then take its
+/// records.
 #[derive(Debug, Default)]
 pub struct TableRebuild {
     lineage_id: u64,
@@ -34,6 +38,7 @@ pub struct TableRebuild {
 }
 
 impl TableRebuild {
+    /// Starts from the records of a backup.
     pub fn new(backup: impl IntoIterator<Item = Record>) -> Self {
         let mut rebuild = Self::default();
         for record in backup {
@@ -51,7 +56,8 @@ impl TableRebuild {
         rebuild
     }
 
-    /// Returns whether the server is news.
+    /// Takes in a heartbeat that lists its drives' chains. Returns whether it is the first such heartbeat
+    /// from that server.
     pub fn hear(&mut self, heartbeat: &Heartbeat) -> bool {
         if heartbeat.targets.iter().any(|report| report.chains.is_none()) {
             return false;
@@ -66,7 +72,7 @@ impl TableRebuild {
         self.heard.insert(heartbeat.server.clone(), heartbeat).is_none()
     }
 
-    /// The servers that may know of a later version than any that was heard: by name, or else by address.
+    /// The servers that have not reported and may know a later chain version: by name, or else by address.
     pub fn missing(&self) -> BTreeSet<String> {
         let wanted: BTreeSet<_> =
             self.targets.values().filter(|it| it.intent != Intent::Forget).map(|it| it.server).collect();
@@ -85,7 +91,8 @@ impl TableRebuild {
         named.chain(unknown.map(|member| member.address.to_string())).collect()
     }
 
-    /// The founding comes last, so that a store is not taken for the cluster's until it has the rest.
+    /// The new era and its records. The lineage ID comes last, so that a partly written store is not taken
+    /// for the cluster's.
     pub fn into_records(mut self) -> Result<(Era, Vec<Record>), &'static str> {
         if self.reports().all(|report| report.lineage.is_none()) {
             return Err("no drive has served under the chain table of this backup; is it another cluster's?");
@@ -94,7 +101,7 @@ impl TableRebuild {
         self.targets.values_mut().for_each(|target| {
             (target.drive_incarnation, target.trusted_from, target.unproven_in) = (0, 0, 0)
         });
-        self.heard.clone().values().for_each(|heartbeat| self.enrol(heartbeat));
+        self.heard.clone().values().for_each(|heartbeat| self.add_server(heartbeat));
         let chains = self.chain_records(era);
         let servers = self.servers.into_values().map(Record::Server);
         let targets = self.targets.into_values().map(Record::Target);
@@ -114,7 +121,7 @@ impl TableRebuild {
         }
     }
 
-    fn enrol(&mut self, heartbeat: &Heartbeat) {
+    fn add_server(&mut self, heartbeat: &Heartbeat) {
         let Heartbeat { server: name, domain, address, .. } = heartbeat.clone();
         let unused = || ServerId(self.servers.values().map(|server| server.id.0 + 1).max().unwrap_or(0));
         let id = self.servers.get(&name).map_or_else(unused, |server| server.id);
@@ -126,7 +133,7 @@ impl TableRebuild {
         }
         for report in &heartbeat.targets {
             let before = self.targets.get(&report.id);
-            // Its admission has yet to find out whether it is an old copy.
+            // Keep the backup's values, so that admission can still detect that the drive is an old copy.
             let unvetted = before.filter(|_| !was_granted);
             let record = TargetRecord {
                 continuity_token: unvetted.map_or(report.continuity_token, |before| before.continuity_token),
@@ -162,7 +169,7 @@ impl TableRebuild {
         }
         let Some((last, model)) = self.chains.last_key_value() else { return Vec::new() };
         let record = |id: ChainId| {
-            // Every drive that knew of this one is gone.
+            // Used if every drive that knew of this chain is gone.
             let lost = Chain { id, min_copies: model.min_copies, ..Chain::default() };
             let chain = self.chains.get(&id).unwrap_or(&lost);
             let holders = holders.get(&id).into_iter().flatten().copied();

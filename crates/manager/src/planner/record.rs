@@ -7,14 +7,14 @@ use catena_types::heartbeat::{Lineage, TargetReport};
 use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId, Version};
 use serde::{Deserialize, Serialize};
 
-/// A record to write, or with none, to delete.
+/// A record to write, or to delete if `record` is `None`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub key: Key,
     pub record: Option<Record>,
 }
 
-/// In this order, a record refers only to records before it.
+/// Identifies a record in the store. Keys sort so that a record refers only to records before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     Server(ServerId),
@@ -24,14 +24,16 @@ pub enum Key {
     Volume(u32),
 }
 
-/// A stored format: a new layout is a new variant, added at the end.
+/// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
+/// the end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record {
     Server(ServerRecord),
     Target(TargetRecord),
     Chain(ChainRecord),
-    /// Tells this store's chain table from any other. The first leader draws it.
+    /// Distinguishes this store's chain table from any other. The first leader chooses it at random.
     LineageId(u64),
+    /// The latest known lineage of a volume's store.
     Volume(u32, Lineage),
 }
 
@@ -47,7 +49,8 @@ impl Record {
     }
 }
 
-/// A record that no planner can have written beside the others. A planner takes all of this for granted.
+/// Finds a record that is inconsistent with the others, which means that the store is damaged. The planner
+/// assumes that its records have passed this check.
 pub fn first_misfit(records: &[Record]) -> Option<Key> {
     let mut records = Vec::from_iter(records);
     records.sort_by_key(|record| record.key());
@@ -68,9 +71,11 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
     misfit.map(Record::key)
 }
 
+/// The manager's number for a storage server. It survives the server's restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerId(pub u32);
 
+/// A storage server's name, with the process that currently holds the name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ServerRecord {
     pub id: ServerId,
@@ -80,32 +85,36 @@ pub struct ServerRecord {
     pub incarnation: u64,
 }
 
+/// One drive's contents: where the drive is, and what is needed to detect that it has lost writes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TargetRecord {
     pub id: TargetId,
     pub server: ServerId,
     pub drive_number: u16,
     pub capacity_bytes: u64,
-    /// As old as `commit_sequence`. It stands in until a new leader hears from the server.
+    /// Saved together with `commit_sequence`. A new leader uses it until the server's first heartbeat.
     pub free_bytes: u64,
     /// The last incarnation of the server that came up with this drive.
     pub incarnation: u64,
-    /// Counts the times that an incarnation has opened it.
+    /// The number of times that the drive has been opened again since it was first recorded.
     pub drive_incarnation: u32,
-    /// The life in which it last turned out to be an old copy. Memberships from before that are void.
+    /// The last drive incarnation in which the drive turned out to be an old copy. Earlier memberships are
+    /// invalid.
     pub trusted_from: u32,
-    /// The last life that began with nothing to vouch for the drive. It may lack the last writes of earlier ones.
+    /// The last drive incarnation that began with a new continuity token. The drive may lack the last writes
+    /// of earlier incarnations.
     pub unproven_in: u32,
     pub continuity_token: u64,
-    /// A mark that it has reported, though seldom the latest.
+    /// A commit sequence that the drive has reported, though seldom the latest.
     pub commit_sequence: u64,
     pub intent: Intent,
-    /// Which opening of the drive by that incarnation began this life. Last, since older records end before it.
+    /// Which of the server process's openings of the drive began this drive incarnation. The field is last
+    /// because older records end before it.
     pub open_sequence: u32,
 }
 
 impl TargetRecord {
-    /// A drive with no past, taken at its word.
+    /// The record of a drive that has no history, so that its report is accepted as it is.
     pub(super) fn new(report: &TargetReport, server: ServerId, incarnation: u64) -> Self {
         Self {
             id: report.id,
@@ -133,8 +142,8 @@ pub enum Intent {
     Forget,
 }
 
-/// A target's place in a chain. It names the life in which the target took it, so that one record that
-/// admits a restart marks all of the target's memberships at once.
+/// A target's place in a chain. It names the drive incarnation in which the target joined, so that recording
+/// a restart in the target's record makes all its memberships out of date at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     pub target: TargetId,
@@ -148,11 +157,13 @@ impl Membership {
     }
 }
 
+/// One version of a chain as it is stored: the [`Chain`] that servers and clients see, and the facts that
+/// only the manager needs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainRecord {
     pub id: ChainId,
     pub version: ChainVersion,
-    /// Of the whole table, when this version was made. No two chains have the same.
+    /// The revision of the whole table when this version was made. No two chains have the same revision.
     pub revision: u64,
     pub min_copies: u8,
     pub members: Vec<Membership>,
@@ -160,9 +171,11 @@ pub struct ChainRecord {
     pub heirs: Vec<Membership>,
     pub unreconciled: Vec<Membership>,
     pub withholds_reads: bool,
-    /// Nothing vouched for the holder that took it over, and neither a second holder nor the operator has yet.
+    /// The chain is unproven: the holder that took it over may have lost writes, and neither a second holder
+    /// nor the operator has validated it yet.
     pub is_suspect: bool,
-    /// Who has left since the chain last had all its copies. They are the cheapest to bring back.
+    /// The targets that have left since the chain was last fully replicated. They are the cheapest to bring
+    /// back.
     pub former: Vec<TargetId>,
     /// The member that leaves once the chain has one copy too many.
     pub outgoing: Option<TargetId>,
@@ -170,7 +183,7 @@ pub struct ChainRecord {
     /// Older records end before this field, or after it.
     pub is_reordering: bool,
     pub absentees: Vec<Absentee>,
-    /// It has served without writes that it had committed, and the operator has not yet responded.
+    /// The chain has served without writes that it had committed, and the operator has not yet responded.
     pub has_lost_writes: bool,
     /// An absentee's newer versions were dropped, as nothing showed that they were ever committed. The operator has not
     /// yet responded.

@@ -1,9 +1,10 @@
-//! Shares out the duties of head and tail again, after restarts have left the returning servers at the ends.
+//! Spreads heads and tails evenly again. A restarted replica rejoins as the tail, so heads accumulate on the
+//! servers that stayed up.
 //!
-//! Members are in order of what they know, so they may change places only when all know the same. A chain *turns*
-//! in two versions. Under the first its head holds new writes back. Once every member has said that nothing is
-//! pending, the second puts them in any order. Nobody leaves, so the chain never has fewer copies, and reads go on
-//! throughout.
+//! Each member has every write that its successors have, so members may change places only when no write is
+//! in flight. A reorder therefore takes two chain versions. Under the first, the head holds new writes back.
+//! Once every member has reported that nothing is pending, the second version sets the new order. No member
+//! leaves, so the chain never has fewer copies, and reads continue throughout.
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
@@ -12,34 +13,38 @@ use super::Planner;
 use super::membership::Outcome;
 use super::record::{ChainRecord, Membership};
 
-/// A turn costs writers a moment, so it must even out more than this share of a drive's chains.
+/// A reorder pauses writes briefly, so it must correct an imbalance of more than `chains_per_target` divided
+/// by this.
 const MIN_GAIN_DIVISOR: usize = 16;
 
 impl Planner {
-    /// Call it last. A turn begins only if `may_begin`, and is given up as soon as the chain has other business.
-    pub(super) fn settle_reorder(&self, chain: &mut ChainRecord, outcome: Outcome, may_begin: bool) {
-        let is_at_ease = !outcome.waiting
+    /// The last step of a review. A reorder begins only if `may_begin`, and is cancelled as soon as the chain
+    /// needs any other change.
+    pub(super) fn review_reorder(&self, chain: &mut ChainRecord, outcome: Outcome, may_begin: bool) {
+        let is_unchanged = !outcome.waiting
             && *chain == self.table[chain.id].record
             && chain.joiner.is_none()
             && chain.members.len() == usize::from(self.settings.copies)
             && chain.members.iter().all(|&membership| self.fleet.is_serving(membership));
-        let is_drained = |&membership: &Membership| {
+        let is_quiesced = |&membership: &Membership| {
             self.fleet.has_noted(membership, chain, Note::Quiesced) || Bug::ReorderUnderWrites.is_on()
         };
-        if !is_at_ease {
+        if !is_unchanged {
             chain.is_reordering = false;
         } else if !chain.is_reordering {
-            chain.is_reordering = may_begin && self.is_calm(chain) && self.fairer_order(chain).is_some();
-        } else if chain.members.iter().all(is_drained) {
+            chain.is_reordering = may_begin && self.is_stable(chain) && self.fairer_order(chain).is_some();
+        } else if chain.members.iter().all(is_quiesced) {
             chain.members = self.fairer_order(chain).unwrap_or_else(|| chain.members.clone());
             chain.is_reordering = false;
         }
     }
 
-    /// Each drive has one chain turning at a time, and none while another awaits a member that will change the shares.
-    fn is_calm(&self, chain: &ChainRecord) -> bool {
+    /// A drive is in one reorder at a time, and in none while a repair or a move is about to change its share
+    /// of heads and tails.
+    fn is_stable(&self, chain: &ChainRecord) -> bool {
         let mut usages = chain.members.iter().map(|membership| &self.fleet.targets[&membership.target].usage);
-        // A server that has only just come back from a cut may not last, and its connections may still be dead.
+        // A server that has only just returned from a partition may fail again, and its connections may still
+        // be dead.
         let returns =
             chain.members.iter().filter_map(|membership| self.fleet.host(membership.target).revived_at);
         self.now - returns.fold(self.last_arrival, Ord::max) >= self.settings.reorder_after
@@ -48,7 +53,8 @@ impl Planner {
             })
     }
 
-    /// Every turn lowers the sum of the squares of all drives' excess duties, so none undoes another.
+    /// A better order, if one is worth the pause. Every reorder lowers the sum of the squares of all drives'
+    /// excess heads and tails, so none undoes another.
     fn fairer_order(&self, chain: &ChainRecord) -> Option<Vec<Membership>> {
         let (count, copies) = (chain.members.len(), i32::from(self.settings.copies));
         let usage = |place: usize| &self.fleet.targets[&chain.members[place].target].usage;

@@ -1,8 +1,8 @@
-//! What a standby hears while it waits, so that it need not listen all over again once it leads.
+//! Tracks heartbeats on a standby, so that failure detection need not start from zero once the standby leads.
 //!
-//! A server that gets no grant asks every manager in turn. So soon after the old leader's last renewal,
-//! a standby hears from every healthy server, and can count a server's silence as a leader does. This bears only on
-//! whether an eviction is wise. Leases alone make it safe.
+//! A server that gets no grant asks every manager in turn. Soon after the old leader's last renewal, a
+//! standby therefore gets heartbeats from every healthy server, and can measure a server's silence as a
+//! leader does. This affects only how soon a server is evicted. Leases alone make the eviction safe.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,23 +11,26 @@ use catena_types::Moment;
 
 use super::admission::{MAX_NAME_BYTES, MAX_REGISTRATIONS};
 
-/// After a longer gap the standby was paused or starved, and what it did not hear proves nothing.
+/// After a longer gap the standby was paused or starved of CPU, so missing heartbeats prove nothing.
 const MAX_GAP: Duration = Duration::from_millis(250);
 
+/// When a standby last had a heartbeat from each server. [`Planner::inherit`](super::Planner::inherit) takes
+/// it over at the start of a term.
 #[derive(Clone, Debug, Default)]
 pub struct StandbyLiveness {
-    /// Since when, and until when, it has been awake without a gap.
+    /// Since when, and until when, this process has been running without a gap.
     awake: Option<(Moment, Moment)>,
     heard_at: BTreeMap<String, Moment>,
 }
 
 impl StandbyLiveness {
-    /// To be called every few tens of milliseconds.
+    /// Records that this process is running. Call it every few tens of milliseconds.
     pub fn listen(&mut self, now: Moment) {
         let unbroken = self.awake.filter(|&(_, until)| now - until <= MAX_GAP);
         self.awake = Some((unbroken.map_or(now, |(since, _)| since), now));
     }
 
+    /// Records a heartbeat from the named server.
     pub fn hear(&mut self, server: &str, now: Moment) {
         if self.heard_at.len() >= MAX_REGISTRATIONS {
             *self = Self::default();
@@ -37,7 +40,8 @@ impl StandbyLiveness {
         }
     }
 
-    /// For how long a server has not called, though it had reason to from `since` on.
+    /// How long a server has been silent, counting from no earlier than `since`, when it had reason to call
+    /// this standby.
     pub(super) fn silence(&self, server: &str, since: Moment, now: Moment) -> Duration {
         let awake_since =
             self.awake.filter(|&(_, until)| now - until <= MAX_GAP).map_or(now, |(since, _)| since);

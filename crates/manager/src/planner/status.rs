@@ -1,4 +1,4 @@
-//! What clients and operators are told. Nothing here decides anything.
+//! Builds the status for operators and the chain table for clients. Nothing here changes a chain.
 
 use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
@@ -16,7 +16,7 @@ use super::record::Intent;
 
 const CHAINS_PER_PAGE: usize = 4096;
 
-/// What takes a look at every target or chain to know, as of the last survey.
+/// Figures that take a pass over every target or chain, cached from their last periodic update.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Overview {
     avoid: Vec<TargetId>,
@@ -52,14 +52,16 @@ impl Planner {
         }
     }
 
-    /// Those of `ids` that exist. Calls are stuck on them, so they are the first to be changed.
+    /// The chains among `ids` that exist. A client's calls are stuck on them, so the next plan reviews them
+    /// first.
     pub fn chains(&mut self, ids: &[ChainId]) -> Vec<PackedChain> {
         let known = ids.iter().take(MAX_CHAINS_ASKED).filter_map(|&id| Some((id, self.table.packed(id)?)));
         self.awaited.extend(known.clone().map(|(id, _)| (id, self.now)));
         known.map(|(_, chain)| chain.clone()).collect()
     }
 
-    /// All but the leader's address and the metas, which the planner does not know.
+    /// The cluster's status, without the parts that the planner does not know, such as the leader's address
+    /// and the meta servers.
     pub fn status(&mut self, now: Moment) -> Status {
         self.advance(now);
         let (chains, unavailable) = self.health();
@@ -147,7 +149,7 @@ impl Planner {
                 chain.members.iter().filter(|&&membership| self.fleet.is_serving(membership)).count();
             if serving == 0 {
                 health.unavailable += 1;
-                let holders = chain.holders().filter(|&membership| !self.fleet.is_void(membership));
+                let holders = chain.holders().filter(|&membership| !self.fleet.is_old_copy(membership));
                 let waiting_for = holders.map(|membership| membership.target).collect();
                 unavailable.push(UnavailableChain { chain: chain.id, waiting_for });
             } else if serving < usize::from(chain.min_copies) || !chain.unreconciled.is_empty() {
@@ -272,8 +274,9 @@ impl Planner {
         } else if let Some(reason) = self.slowness_of(target) {
             (TargetState::Slow, Some(reason))
         } else if self.suspects.blames(target.record.server) {
-            let opponents = self.opponents(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
-            let names: Vec<&str> = opponents.map(|server| server.record.name.as_str()).collect();
+            let partitioned_from =
+                self.partitioned_from(target.record.server).filter_map(|id| self.fleet.servers.get(&id));
+            let names: Vec<&str> = partitioned_from.map(|server| server.record.name.as_str()).collect();
             (
                 TargetState::Partitioned,
                 Some(format!("nothing gets through between it and {}", names.join(", "))),

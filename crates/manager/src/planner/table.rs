@@ -1,4 +1,4 @@
-//! The committed chains, by number and in the order of their last change.
+//! The committed chains, indexed by number and by the revision of their last change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
@@ -18,9 +18,9 @@ pub(super) struct Table {
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
     pub record: ChainRecord,
-    /// Since when, in this term, it has been short of copies.
+    /// Since when, in this term, the chain has been short of copies.
     pub short_since: Option<Moment>,
-    /// Since when, in this term, it has had unreconciled replicas.
+    /// Since when, in this term, the chain has had unreconciled replicas.
     pub reconciling_since: Option<Moment>,
     /// A joiner that gave up, and when it may try again.
     pub barred: Option<(TargetId, Moment)>,
@@ -48,7 +48,7 @@ impl Table {
         self.by_revision.range(after(revision)).map(|(_, &(id, _))| &self[id].record)
     }
 
-    /// The same as clients get it, with each one's revision.
+    /// Like [`Self::changed_since`], but encoded for clients, and with each chain's revision.
     pub fn packed_since(&self, revision: u64) -> impl Iterator<Item = (u64, &PackedChain)> {
         self.by_revision.range(after(revision)).map(|(&revision, (_, packed))| (revision, packed))
     }
@@ -57,7 +57,7 @@ impl Table {
         self.get(id).map(|entry| &self.by_revision[&entry.record.revision].1)
     }
 
-    pub fn adopt(&mut self, record: ChainRecord, copies: u8, now: Moment) {
+    pub fn apply(&mut self, record: ChainRecord, copies: u8, now: Moment) {
         let is_short = record.members.len() < usize::from(copies);
         let is_reconciling = !record.unreconciled.is_empty();
         self.by_revision.insert(record.revision, (record.id, PackedChain::new(&record.chain())));

@@ -8,7 +8,8 @@
 //! | Link | The share with its median neighbour, in the worse direction | The median link |
 //! | Path | The share between its ends, in the worse direction | All the other traffic of each end |
 //!
-//! One link that is full while the others are not also stands out. `trials` excuses it, because it carries more than they do.
+//! A link that is full while the others are not also stands out. `trials` exempts it, because it carries more
+//! data than they do.
 
 use std::collections::BTreeMap;
 
@@ -25,24 +26,24 @@ const HARMLESS_PERCENT: u64 = 20;
 const MIN_SENT: u32 = 8;
 /// A path has no second neighbour to confirm its share, and so needs more evidence than a link.
 const MIN_RESENT_ON_A_PATH: u32 = 8;
-const LINK_OVER_USUAL: u64 = 3;
-const PATH_OVER_USUAL: u64 = 8;
+const LINK_OVER_PEERS: u64 = 3;
+const PATH_OVER_PEERS: u64 = 8;
 
 /// The shares of segments that are sent again.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Loss {
     percent: u64,
-    usual_percent: u64,
+    peer_percent: u64,
 }
 
 impl Loss {
     pub fn describe(self) -> String {
-        format!("it loses {}% of its packets, where its peers lose {}%", self.percent, self.usual_percent)
+        format!("it loses {}% of its packets, where its peers lose {}%", self.percent, self.peer_percent)
     }
 
-    fn is_over_usual(self, times: u64) -> bool {
+    fn exceeds_peers(self, times: u64) -> bool {
         self.percent >= HARMLESS_PERCENT
-            && (self.percent >= self.usual_percent * times || Bug::LossWithoutPeers.is_on())
+            && (self.percent >= self.peer_percent * times || Bug::LossWithoutPeers.is_on())
     }
 }
 
@@ -78,10 +79,9 @@ fn lossy_links(servers: &BTreeMap<ServerId, Directions>) -> impl Iterator<Item =
         confirmed.filter_map(|flows| median(flows.iter().map(|&(_, segments)| percent(segments)))).max()
     };
     let links: Vec<_> = servers.iter().filter_map(|(&id, it)| Some((id, link_percent(it)?))).collect();
-    let usual_percent = median(links.iter().map(|&(_, percent)| percent)).unwrap_or(0);
-    let losses =
-        links.into_iter().map(move |(id, percent)| (Part::Link(id), Loss { percent, usual_percent }));
-    losses.filter(|(_, loss)| loss.is_over_usual(LINK_OVER_USUAL))
+    let peer_percent = median(links.iter().map(|&(_, percent)| percent)).unwrap_or(0);
+    let losses = links.into_iter().map(move |(id, percent)| (Part::Link(id), Loss { percent, peer_percent }));
+    losses.filter(|(_, loss)| loss.exceeds_peers(LINK_OVER_PEERS))
 }
 
 fn lossy_path(flow: &Flow, servers: &BTreeMap<ServerId, Directions>) -> Option<(Part, Loss)> {
@@ -89,9 +89,9 @@ fn lossy_path(flow: &Flow, servers: &BTreeMap<ServerId, Directions>) -> Option<(
         let others = flows.iter().filter(|(neighbour, _)| ![flow.from, flow.to].contains(neighbour));
         percent(others.map(|&(_, segments)| segments).sum())
     };
-    let usual_percent = [flow.from, flow.to].iter().flat_map(|end| &servers[end]).map(elsewhere).max()?;
-    let loss = Loss { percent: percent(flow.segments), usual_percent };
-    let is_lossy = flow.segments.resent >= MIN_RESENT_ON_A_PATH && loss.is_over_usual(PATH_OVER_USUAL);
+    let peer_percent = [flow.from, flow.to].iter().flat_map(|end| &servers[end]).map(elsewhere).max()?;
+    let loss = Loss { percent: percent(flow.segments), peer_percent };
+    let is_lossy = flow.segments.resent >= MIN_RESENT_ON_A_PATH && loss.exceeds_peers(PATH_OVER_PEERS);
     is_lossy.then_some((Part::path(flow.from, flow.to), loss))
 }
 

@@ -2,16 +2,19 @@
 //!
 //! A [`Part`] is a drive, a server's link, or the path between two servers. All three go through the same stages:
 //!
-//! 1. **Suspicion** (`symptoms`, `complaints`, `losses`). Real traffic fares worse on the part than on its peers. That is
-//!    quick to see and often wrong, so it costs little: at most, clients prefer other replicas.
+//! 1. **Suspicion** (`symptoms`, `partitions`, `losses`). Real traffic does worse on the part than on its
+//!    peers. That is quick to detect and often wrong, so a suspicion costs little: at most, clients prefer
+//!    other replicas.
 //! 2. **Trials** (`trials`). The part moves a fixed amount of data, and so do some of its peers at the same moment.
-//!    Nothing is slow when all are, and a part that is busy with other traffic is excused.
-//! 3. **A verdict**, once trials have failed for two seconds. The part leaves its chains, as a member or as a joiner
-//!    (`membership`, `joins`), and spares replace it unless it recovers within [`REPLACE_AFTER`].
+//!    Nothing is slow when all are, and a part that is busy with other traffic is exempt.
+//! 3. **A verdict**, once trials have failed for two seconds. The part is *excluded*: it leaves its chains,
+//!    as a member or as a joiner (`membership`, `joins`). Spares replace it unless it recovers within
+//!    [`REPLACE_AFTER`].
 //! 4. **Readmission**, after several good trials in a row. Each relapse doubles their number.
 //!
-//! A verdict only says who *should* leave. `membership` still waits for the lease, keeps at least one member, and
-//! leaves the copy on the drive until the chain is whole again. So a wrong verdict costs time, and never data.
+//! A verdict only says which replica *should* leave. `membership` still waits for the lease and keeps at
+//! least one member, and the copy stays on the drive until the chain is fully replicated again. So a wrong
+//! verdict costs time, and never data.
 
 mod losses;
 mod partitions;
@@ -27,7 +30,7 @@ use catena_types::{Moment, TargetId};
 use catena_wire::manager::FaultyPart;
 
 use self::losses::Loss;
-use self::partitions::Complaint;
+use self::partitions::SilenceReport;
 pub(super) use self::symptoms::{LinkReport, WriteLag};
 use self::trials::{Outcome, Trial};
 use super::Planner;
@@ -41,14 +44,15 @@ const MIN_EXCLUSION: Duration = Duration::from_secs(4);
 const REPLACE_AFTER: Duration = Duration::from_secs(5);
 
 /// The good trials in a row that end an exclusion.
-const PROOFS: u32 = 3;
-const MAX_PROOFS: u32 = 96;
+const READMISSION_TRIALS: u32 = 3;
+const MAX_READMISSION_TRIALS: u32 = 96;
 const RELAPSE_WITHIN: Duration = Duration::from_secs(900);
 const PAUSE_AFTER_GOOD_TRIAL: Duration = Duration::from_millis(500);
-/// Failed trials thin out as a suspicion ages, to a tenth of its age apart, so that they do not wear a drive out.
+/// The pause after a failed trial is a tenth of the suspicion's age, up to this limit, so that probes do not
+/// wear a drive out.
 const MAX_TRIAL_PAUSE: Duration = Duration::from_secs(60);
 /// A part that has been cleared is not tried again for at least this long, unless its symptoms are strong.
-const MIN_RESPITE: Duration = Duration::from_secs(1);
+const MIN_COOLDOWN: Duration = Duration::from_secs(1);
 
 /// Something that can hold calls up while every server still sends its heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +70,7 @@ impl Part {
     }
 }
 
-/// From better to worse.
+/// Why a part is excluded from its chains, from better to worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Verdict {
     /// Writes still get through, so it stays in a chain that would otherwise have too few copies.
@@ -76,12 +80,13 @@ pub(super) enum Verdict {
     Stalled,
 }
 
+/// The parts that are under suspicion, and those that recently were.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Suspects {
     open: BTreeMap<Part, Suspect>,
     cleared: BTreeMap<Part, Cleared>,
-    /// By accuser and accused.
-    complaints: BTreeMap<(ServerId, ServerId), Complaint>,
+    /// By reporting server and reported server.
+    silences: BTreeMap<(ServerId, ServerId), SilenceReport>,
     /// The servers that leave chains because of a faulty path.
     blamed: BTreeSet<ServerId>,
     /// The parts that are losing far more packets than their peers at the moment, and since when they have without a break.
@@ -102,17 +107,18 @@ struct Suspect {
     /// What the last failed trial showed, for the operator.
     finding: Option<String>,
     has_stalled: bool,
-    /// It has failed for long enough to be named, though there may be no room in the budget to take it out.
+    /// The part has failed for long enough to appear in the status, even if the limit on exclusions keeps it
+    /// in its chains.
     has_lasted: bool,
     verdict: Option<Verdict>,
     excluded_at: Moment,
     /// Of a path: the end that leaves the chains which the two share.
-    culprit: Option<ServerId>,
+    blamed_end: Option<ServerId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Cleared {
-    respite_until: Moment,
+    cooldown_until: Moment,
     /// The good trials that ended its last exclusion, and when.
     readmission: Option<(u32, Moment)>,
 }
@@ -132,8 +138,9 @@ impl Suspects {
         self.about(target).any(|suspect| suspect.is_avoided)
     }
 
-    pub fn separate(&self, one: ServerId, other: ServerId) -> bool {
-        self.culprit(one, other).is_some()
+    /// Whether the path between the two servers is excluded, so that they must not share a chain.
+    pub fn are_partitioned(&self, one: ServerId, other: ServerId) -> bool {
+        self.blamed_end(one, other).is_some()
     }
 
     pub fn blames(&self, server: ServerId) -> bool {
@@ -145,34 +152,34 @@ impl Suspects {
         parts.into_iter().filter_map(|part| self.open.get(&part))
     }
 
-    fn culprit(&self, one: ServerId, other: ServerId) -> Option<ServerId> {
-        self.open.get(&Part::path(one, other)).filter(|path| path.verdict.is_some())?.culprit
+    fn blamed_end(&self, one: ServerId, other: ServerId) -> Option<ServerId> {
+        self.open.get(&Part::path(one, other)).filter(|path| path.verdict.is_some())?.blamed_end
     }
 
     fn suspect(&mut self, part: Part, now: Moment) -> &mut Suspect {
         self.open.entry(part).or_insert_with(|| Suspect { since: now, next_trial: now, ..Suspect::default() })
     }
 
-    fn proofs_needed(&self, part: Part, suspect: &Suspect) -> u32 {
+    fn good_trials_needed(&self, part: Part, suspect: &Suspect) -> u32 {
         let readmission = self.cleared.get(&part).and_then(|cleared| cleared.readmission);
         match readmission {
             _ if suspect.verdict.is_none() => 1,
-            Some((proofs, _)) => MAX_PROOFS.min(2 * proofs),
-            None => PROOFS,
+            Some((trials, _)) => MAX_READMISSION_TRIALS.min(2 * trials),
+            None => READMISSION_TRIALS,
         }
     }
 }
 
 impl Planner {
     /// Takes every suspicion one step further.
-    pub(super) fn judge_progress(&mut self) {
+    pub(super) fn evaluate_suspects(&mut self) {
         self.forget_old_suspicions();
         self.notice_symptoms();
         for part in Vec::from_iter(self.suspects.open.keys().copied()) {
             let mut suspect = self.suspects.open.remove(&part).expect("it was just listed");
             self.try_suspect(part, &mut suspect);
             let has_served = suspect.verdict.is_none() || self.now - suspect.excluded_at >= MIN_EXCLUSION;
-            let is_proven = suspect.good_trials >= self.suspects.proofs_needed(part, &suspect)
+            let is_proven = suspect.good_trials >= self.suspects.good_trials_needed(part, &suspect)
                 || suspect.verdict.is_some() && Bug::ReadmittedWithoutTrial.is_on();
             if has_served && is_proven {
                 self.clear(part, suspect);
@@ -200,7 +207,7 @@ impl Planner {
         gone.into_iter().for_each(|(_, suspect)| self.end_trial(suspect.trial));
         self.suspects.cleared.retain(|_, cleared| {
             cleared.readmission.take_if(|(_, at)| self.now - *at >= RELAPSE_WITHIN);
-            cleared.readmission.is_some() || self.now < cleared.respite_until
+            cleared.readmission.is_some() || self.now < cleared.cooldown_until
         });
     }
 
@@ -250,7 +257,7 @@ impl Planner {
         }
         suspect.has_lasted = true;
         let verdict = if suspect.has_stalled { Verdict::Stalled } else { Verdict::Slow };
-        if failure.may_exclude && Some(verdict) > suspect.verdict && self.has_room_for(part, verdict) {
+        if failure.may_exclude && Some(verdict) > suspect.verdict && self.may_exclude_another(part, verdict) {
             self.pass_verdict(part, suspect, verdict);
         }
     }
@@ -264,25 +271,25 @@ impl Planner {
             Part::Drive(id) => self.watched.extend(&self.fleet.targets[&id].usage.chains),
             Part::Link(id) => self.watch_server(id),
             Part::Path(low, high) => {
-                suspect.culprit.get_or_insert(high);
+                suspect.blamed_end.get_or_insert(high);
                 let [low, high] = [low, high].map(|id| &self.fleet.servers[&id].chains);
                 self.watched.extend(low.intersection(high));
             }
         }
     }
 
-    /// When many parts fail together the cause is more likely a shared one, such as a congested switch, and rebuilding
-    /// them all would add to it.
-    fn has_room_for(&self, part: Part, verdict: Verdict) -> bool {
+    /// Limits the number of excluded parts. When many parts fail together the cause is more likely a shared
+    /// one, such as a congested switch, and rebuilding them all would add to the load.
+    fn may_exclude_another(&self, part: Part, verdict: Verdict) -> bool {
         let (drives, links) = (self.fleet.targets.len(), self.fleet.servers.len());
-        let most = match (part, verdict) {
+        let limit = match (part, verdict) {
             (Part::Drive(_), Verdict::Slow) => (drives / 8).max(1),
             (Part::Drive(_), Verdict::Stalled) => (drives / 4).max(2),
             (Part::Link(_), Verdict::Slow) => (links / 16).max(1),
             (Part::Link(_), Verdict::Stalled) => (links / 16).max(2),
             (Part::Path(..), _) => return true,
         };
-        self.count_like(part, |suspect| suspect.verdict >= Some(verdict)) < most
+        self.count_like(part, |suspect| suspect.verdict >= Some(verdict)) < limit
     }
 
     /// Counts the suspects of the same kind as `part`, leaving out those that are down anyway.
@@ -310,7 +317,7 @@ impl Planner {
             cleared.readmission = Some((suspect.good_trials, self.now));
         }
         // Trials on full links are long, and take bandwidth from clients.
-        cleared.respite_until = self.now + (self.now - suspect.since).clamp(MIN_RESPITE, VERDICT_AFTER);
+        cleared.cooldown_until = self.now + (self.now - suspect.since).clamp(MIN_COOLDOWN, VERDICT_AFTER);
         self.end_trial(suspect.trial);
         if let Part::Drive(id) = part {
             self.fleet.target_mut(id).write_lag = WriteLag::default();
@@ -328,7 +335,7 @@ impl Planner {
         self.suspects.about(target).chain(paths).any(is_due) && !Bug::FaultyPartAwaited.is_on()
     }
 
-    /// Why a target is slow, if it has been for long enough to say so.
+    /// Why a target is slow, once it has been slow for long enough to appear in the status.
     pub(super) fn slowness_of(&self, target: &Target) -> Option<String> {
         let reason = |part| self.suspects.open.get(&part)?.reason();
         let of_link = || {
@@ -337,7 +344,7 @@ impl Planner {
         reason(Part::Drive(target.record.id)).or_else(of_link)
     }
 
-    /// The parts that have been faulty for long enough to say so. A bad link is named even while it keeps its server down.
+    /// The faulty parts that appear in the status. A bad link is listed even while its server counts as dead.
     pub(super) fn faulty_parts(&self) -> impl Iterator<Item = FaultyPart> {
         let is_shown = |part| matches!(part, Part::Link(_)) || self.is_in_service(part);
         let shown = self.suspects.open.iter().filter(move |&(&part, _)| is_shown(part));

@@ -4,11 +4,12 @@
 //! |---|---|
 //! | Drive | Its writes fall behind. Or requests are waiting, and none finishes |
 //! | Link | Its heartbeats are late. Or transfers to and from it are, with more neighbours than is usual |
-//! | Path | Transfers between its ends are late, and no others are. See also `complaints` |
+//! | Path | Transfers between its ends are late, and no others are. See also `partitions` |
 //! | Link or path | It loses packets. See `losses` |
 //!
-//! A drive's speed is a *pace*, the time that it takes over each byte while it has work to do. Unlike the time that a
-//! write takes, it does not grow with the queue, so a drive that is merely busy is not slow.
+//! A drive's speed is measured as *service time*: the time that it takes for each byte while it has work to
+//! do. Unlike a write's latency, that does not grow with the queue, so a drive that is merely busy does not
+//! count as slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -29,10 +30,10 @@ const WRITE_OVERHEAD_US: u64 = 1_000;
 const HARMLESS_LAG_US: u64 = 150_000;
 /// Writes that share a sync end together, so every drive lags until then, by as much as its queue is deep.
 /// A suspicion takes this many times the worst lag that the median drive has lately had.
-const LAG_OVER_USUAL: u64 = 3;
+const LAG_OVER_MEDIAN: u64 = 3;
 /// The worst lag fades over about this much work.
 const WORST_LAG_MEMORY_US: u64 = 10_000_000;
-/// A drive's usual pace is that of about this much of its latest work.
+/// A drive's service time is averaged over about this much of its latest work.
 const REMEMBERED_US: u64 = 1_000_000;
 /// Clients avoid at most one drive in this many for its lag.
 const AVOIDED_ONE_IN: usize = 4;
@@ -40,7 +41,7 @@ const AVOIDED_ONE_IN: usize = 4;
 /// A wait is a symptom beyond one of these, plus this many times the median wait.
 const HARMLESS_DRIVE_WAIT_US: u64 = 500_000;
 const HARMLESS_HEARTBEAT_WAIT_US: u64 = 100_000;
-const WAIT_OVER_USUAL: u64 = 3;
+const WAIT_OVER_MEDIAN: u64 = 3;
 /// Waits are weak evidence, so they put at most one part in this many on trial at a time, or two parts.
 const TRIED_ONE_IN: usize = 32;
 
@@ -72,7 +73,7 @@ impl LinkReport {
 
 impl WriteLag {
     /// Takes in what the drive has done since the last call. Returns whether it has been writing.
-    fn count(&mut self, counters: Counters, usual_service_time: Option<u64>) -> bool {
+    fn count(&mut self, counters: Counters, peer_service_time: Option<u64>) -> bool {
         let before = self.counted.replace(counters).unwrap_or(counters);
         let grown = |of: fn(&Counters) -> u64| of(&counters).saturating_sub(of(&before));
         let (us, bytes) = (grown(|it| it.busy_us), grown(|it| it.busy_bytes));
@@ -82,7 +83,7 @@ impl WriteLag {
         self.recent.us = self.recent.us.saturating_add(us);
         self.recent.bytes = self.recent.bytes.saturating_add(bytes);
         let overhead_us = grown(|it| it.writes).saturating_mul(WRITE_OVERHEAD_US);
-        let allowed_us = usual_service_time
+        let allowed_us = peer_service_time
             .map_or(0, |service_time| tolerance_us(service_time, bytes))
             .saturating_add(overhead_us);
         self.lag_us = self.lag_us.saturating_add(us).saturating_sub(allowed_us);
@@ -92,8 +93,8 @@ impl WriteLag {
     }
 }
 
-fn tolerance_us(usual_service_time: u64, bytes: u64) -> u64 {
-    usual_service_time.saturating_mul(bytes).saturating_mul(AVOIDED_SLOWNESS) >> 20
+fn tolerance_us(peer_service_time: u64, bytes: u64) -> u64 {
+    peer_service_time.saturating_mul(bytes).saturating_mul(AVOIDED_SLOWNESS) >> 20
 }
 
 /// The lower of the two middle values, so that one faulty part among few does not raise it.
@@ -103,10 +104,10 @@ pub(super) fn median(values: impl Iterator<Item = u64>) -> Option<u64> {
     Some(*values.select_nth_unstable(middle).1)
 }
 
-/// The parts that are waited for far longer than the median one.
+/// The parts whose waits are far longer than the median.
 fn outliers(mut waits_us: Vec<(u64, Part)>, harmless_us: u64) -> Vec<(u64, Part)> {
-    let usual_us = median(waits_us.iter().map(|&(us, _)| us)).unwrap_or(0);
-    waits_us.retain(|&(us, _)| us > usual_us.saturating_mul(WAIT_OVER_USUAL).saturating_add(harmless_us));
+    let median_us = median(waits_us.iter().map(|&(us, _)| us)).unwrap_or(0);
+    waits_us.retain(|&(us, _)| us > median_us.saturating_mul(WAIT_OVER_MEDIAN).saturating_add(harmless_us));
     waits_us
 }
 
@@ -129,18 +130,18 @@ impl Planner {
         self.notice_losses(&by_address);
     }
 
-    /// Those that are up, and that clients are not told to avoid.
+    /// The drives that are up, and that clients are not told to avoid.
     pub(super) fn trusted_drives(&self) -> impl Iterator<Item = &Target> {
         self.fleet.targets.values().filter(|target| self.fleet.is_up(target) && !self.suspects.avoids(target))
     }
 
     fn living_servers(&self) -> impl Iterator<Item = &Server> {
-        self.fleet.servers.values().filter(|server| server.greeted && !server.dead)
+        self.fleet.servers.values().filter(|server| server.has_reported && !server.dead)
     }
 
     fn may_be_suspected(&self, part: Part) -> bool {
-        let is_resting = self.suspects.cleared.get(&part).is_some_and(|it| self.now < it.respite_until);
-        !self.suspects.has(part) && !is_resting
+        let is_cooling_down = self.suspects.cleared.get(&part).is_some_and(|it| self.now < it.cooldown_until);
+        !self.suspects.has(part) && !is_cooling_down
     }
 
     /// Takes the parts with the highest scores first. `fleet_size` is the number of parts of their kind.
@@ -155,24 +156,26 @@ impl Planner {
         }
     }
 
-    /// Lag is strong evidence, so clients avoid the drive without waiting for a trial. Peers count by their last work,
-    /// however long ago: a stalled drive soon holds up every writer, and would have nobody to be compared with.
+    /// Lag is strong evidence, so clients avoid the drive without waiting for a trial. Peers are measured by
+    /// their last work, however long ago: a stalled drive soon blocks every writer, and would then have no
+    /// busy peer to be compared with.
     fn notice_lagging_drives(&mut self) {
         let peers = self.trusted_drives().map(|target| target.write_lag.recent).filter(|work| work.bytes > 0);
-        let usual_service_time = median(peers.map(Work::service_time));
+        let peer_service_time = median(peers.map(Work::service_time));
         let mut writing = Vec::new();
         for target in self.fleet.targets.values_mut() {
-            if target.write_lag.count(target.report.counters, usual_service_time)
+            if target.write_lag.count(target.report.counters, peer_service_time)
                 && !self.suspects.avoids(target)
             {
                 writing.push((target.write_lag.lag_us, Part::Drive(target.record.id)));
             }
         }
-        let usual_lag_us = median(self.trusted_drives().map(|target| target.write_lag.worst_lag_us));
-        let Some((usual_service_time, usual_lag_us)) = usual_service_time.zip(usual_lag_us) else { return };
+        let median_lag_us = median(self.trusted_drives().map(|target| target.write_lag.worst_lag_us));
+        let Some((peer_service_time, median_lag_us)) = peer_service_time.zip(median_lag_us) else { return };
         // A write shows only when it is complete, so the largest must have had time to end.
-        let bearable_us = tolerance_us(usual_service_time, PROBE_BYTES.into()).max(HARMLESS_LAG_US);
-        writing.retain(|&(lag_us, _)| lag_us > bearable_us.max(usual_lag_us.saturating_mul(LAG_OVER_USUAL)));
+        let bearable_us = tolerance_us(peer_service_time, PROBE_BYTES.into()).max(HARMLESS_LAG_US);
+        writing
+            .retain(|&(lag_us, _)| lag_us > bearable_us.max(median_lag_us.saturating_mul(LAG_OVER_MEDIAN)));
         writing.sort_unstable();
         let most = (self.fleet.targets.len() / AVOIDED_ONE_IN).max(1);
         while let Some((lag_us, part)) = writing.pop()
@@ -184,7 +187,8 @@ impl Planner {
         }
     }
 
-    /// On full links the trials that waits may start are all taken by healthy parts, so loss does not queue behind them.
+    /// Lossy parts bypass the limit on concurrent trials, because on full links healthy parts with long waits
+    /// use it all up.
     fn notice_losses(&mut self, by_address: &BTreeMap<SocketAddr, ServerId>) {
         let flows = self.living_servers().flat_map(|server| {
             server.link.segments.iter().filter_map(|&(address, segments)| {
@@ -203,14 +207,15 @@ impl Planner {
         }
     }
 
-    /// A late transfer accuses both ends, and the one that more neighbours are waiting for is tried.
+    /// A late transfer may be the fault of either end. The end that more neighbours are waiting for goes on
+    /// trial.
     fn notice_late_transfers(&mut self, by_address: &BTreeMap<SocketAddr, ServerId>) {
         let late_paths = self.living_servers().flat_map(|server| {
             let neighbours = server.link.late.iter().filter_map(|address| by_address.get(address));
             neighbours.map(|&neighbour| (server.record.id, neighbour))
         });
         let late: BTreeSet<_> = late_paths.filter(|(one, other)| one != other).collect();
-        let silent = self.suspects.complaints.keys().copied().filter(|&(one, other)| {
+        let silent = self.suspects.silences.keys().copied().filter(|&(one, other)| {
             [one, other].iter().all(|id| self.fleet.servers.get(id).is_some_and(|server| !server.dead))
         });
         let silent: BTreeSet<_> = silent.collect();
@@ -228,14 +233,14 @@ impl Planner {
             .flat_map(|&(low, high)| [low, high])
             .for_each(|end| *counts.entry(end).or_default() += 1);
         let count_of = |server: &Server| counts.get(&server.record.id).copied().unwrap_or(0);
-        let usual = median(self.living_servers().map(count_of)).unwrap_or(0);
+        let peers = median(self.living_servers().map(count_of)).unwrap_or(0);
         let (mut links, mut paths) = (BTreeSet::new(), Vec::new());
         for &(low, high) in &pairs {
             let most = counts[&low].max(counts[&high]);
-            let ends = [low, high].into_iter().filter(|end| counts[end] == most && most >= 2 * usual);
+            let ends = [low, high].into_iter().filter(|end| counts[end] == most && most >= 2 * peers);
             links.extend(ends.map(|end| (most, Part::Link(end))));
             paths.extend(
-                (pairs.len() == 1 || most == 1 && usual == 0).then_some((most, Part::Path(low, high))),
+                (pairs.len() == 1 || most == 1 && peers == 0).then_some((most, Part::Path(low, high))),
             );
         }
         self.put_on_trial(Vec::from_iter(links), self.fleet.servers.len());

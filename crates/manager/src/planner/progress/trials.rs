@@ -6,13 +6,15 @@
 //! | Link of X | P and Q each exchange a chunk with X | P and Q exchange chunks with each other |
 //! | Path from A to B | A exchanges a chunk with B | A and B each exchange one with P |
 //!
-//! A full link can drop half of all packets, more than many a bad cable, and differs from one only in carrying data at
-//! its full rate. So a busy link is excused, and a path between congested servers is only asked to let a connection through.
-//! A part whose packet loss stands out from its peers' (`losses`) fails, unless it is a link that carries as much as they do.
+//! A full link can drop half of all packets, which is more than many bad cables do. It differs from a bad one
+//! only in carrying data at its full rate. So a busy link is exempt, and a path between congested servers
+//! only has to let a connection through. A part whose packet loss stands out from its peers' (`losses`)
+//! fails, unless it is a link that carries as much data as they do.
 //!
-//! Probes need no clients, so they also show when a part that gets no traffic has recovered. A link is probed by its
-//! neighbours, because its own reports may not get through. Every doubt favours the suspect: its fastest probe counts,
-//! against the second fastest of the controls, and one that is unfinished is assumed to be about to end.
+//! Probes need no clients, so they also show when a part that gets no traffic has recovered. A link is probed
+//! by its neighbours, because its own reports may not get through. The comparison favours the suspect: its
+//! fastest probe is compared with the second fastest control, and an unfinished probe of its own is assumed
+//! to be about to end.
 
 use std::time::Duration;
 
@@ -27,27 +29,29 @@ use crate::planner::fleet::{Server, Target};
 use crate::planner::placement::mix;
 use crate::planner::record::ServerId;
 
-/// A part is avoided at this many times its peers' pace, and taken out at the second.
+/// Clients avoid a part whose service time is this many times its peers'. At `EXCLUDED_SLOWNESS` it leaves
+/// its chains.
 pub(super) const AVOIDED_SLOWNESS: u64 = 3;
 const EXCLUDED_SLOWNESS: u64 = 4;
-/// Nobody minds a probe that takes less than this, whatever the controls do.
+/// A probe that takes less than this passes, however fast the controls are.
 const HARMLESS_DRIVE_PROBE_US: u64 = 10_000;
 const HARMLESS_NETWORK_PROBE_US: u64 = 300_000;
-/// A probe is excused this many times its wait for a processor: the threads ahead of it at the drive wait too.
+/// This many times a probe's wait for a CPU is subtracted from its time, because the threads ahead of it at
+/// the drive wait too.
 const STARVATION_EXEMPTION: u64 = 2;
 /// On full links, loss must last longer than the two seconds for which servers report a single burst of it.
 const MAX_LOSS_BURST: Duration = Duration::from_millis(2500);
 
 const CONTROL_DRIVES: usize = 3;
 /// A trial that has decided nothing by then begins again with other peers.
-const MAX_TRIAL: Duration = Duration::from_secs(6);
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(6);
 /// No network trial begins that would give a server more probes than this to make at once.
 const MAX_PROBES_FOR_A_SERVER: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Trial {
     began: Moment,
-    /// If not, its probes only connect.
+    /// If false, the probes only open a connection.
     moves_data: bool,
     /// Each probe by the server that makes it, and its number.
     own: Vec<(ServerId, u64)>,
@@ -60,25 +64,25 @@ pub(super) struct Trial {
 pub(super) enum Outcome {
     Undecided,
     Good,
-    /// It has not shown the part to be faulty, nor to be sound.
+    /// The trial has shown the part to be neither faulty nor healthy.
     Exempt,
     Bad(Failure),
 }
 
 #[derive(Debug)]
 pub(super) struct Failure {
-    /// Nothing while the probes are too young to be quoted.
+    /// What to tell the operator. `None` while the probes have run too briefly to give a figure.
     pub finding: Option<String>,
     pub is_stalled: bool,
     pub is_unreachable: bool,
-    /// False if the part is only a little slow, or has an excuse.
+    /// False if the part is only a little slow, or if other traffic explains its slowness.
     pub may_exclude: bool,
 }
 
 impl Failure {
-    fn of(probe: Probe, usual_service_time: u64, may_exclude: bool) -> Self {
+    fn of(probe: Probe, peer_service_time: u64, may_exclude: bool) -> Self {
         let is_overdue = Duration::from_micros(probe.elapsed_us) >= PROBE_TIMEOUT;
-        let finding = (probe.is_finished || is_overdue).then(|| describe(probe, usual_service_time));
+        let finding = (probe.is_finished || is_overdue).then(|| describe(probe, peer_service_time));
         Self {
             finding,
             is_stalled: is_overdue && probe.moved_bytes < PROBE_BYTES.into(),
@@ -114,7 +118,7 @@ impl Work {
 type Orders = Vec<(ServerId, ProbeSubject)>;
 
 /// What a trial is to consist of.
-struct Design {
+struct TrialPlan {
     own: Orders,
     controls: Orders,
     /// The servers whose links it uses.
@@ -122,14 +126,14 @@ struct Design {
 }
 
 impl Planner {
-    /// Nothing, if the part cannot be tried now.
+    /// Returns `None` if the part cannot be tried now.
     pub(super) fn begin_trial(&mut self, part: Part) -> Option<Trial> {
         if !self.is_in_service(part) {
             return None;
         }
         let moves_data = self.suspects.lossy.contains_key(&part)
             || !matches!(part, Part::Path(low, high) if self.is_congested(low) || self.is_congested(high));
-        let Design { own, controls, ends } = match part {
+        let TrialPlan { own, controls, ends } = match part {
             Part::Drive(id) => self.drive_probes(id),
             Part::Link(id) => self.link_probes(id),
             Part::Path(low, high) => self.path_probes(low, high, moves_data)?,
@@ -162,27 +166,27 @@ impl Planner {
         orders.into_iter().map(give).collect()
     }
 
-    fn drive_probes(&self, id: TargetId) -> Design {
+    fn drive_probes(&self, id: TargetId) -> TrialPlan {
         let order = |target: &Target| (target.record.server, ProbeSubject::Drive(target.record.id));
         let is_fit = |peer: &&Target| {
             peer.record.id != id && !peer.is_nearly_full() && !self.suspects.has(Part::Drive(peer.record.id))
         };
         let peers = self.draw(self.trusted_drives().filter(is_fit).collect(), CONTROL_DRIVES);
         let (own, controls) = (vec![order(&self.fleet.targets[&id])], peers.into_iter().map(order).collect());
-        Design { own, controls, ends: Vec::new() }
+        TrialPlan { own, controls, ends: Vec::new() }
     }
 
-    fn link_probes(&self, id: ServerId) -> Design {
+    fn link_probes(&self, id: ServerId) -> TrialPlan {
         let partners = self.partners(&[id], 2);
         let own = partners.iter().map(|&partner| self.exchange(partner, id)).collect();
         let controls = match partners[..] {
             [one, other] => vec![self.exchange(one, other), self.exchange(other, one)],
             _ => Vec::new(),
         };
-        Design { own, controls, ends: partners.into_iter().chain([id]).collect() }
+        TrialPlan { own, controls, ends: partners.into_iter().chain([id]).collect() }
     }
 
-    fn path_probes(&self, low: ServerId, high: ServerId, moves_data: bool) -> Option<Design> {
+    fn path_probes(&self, low: ServerId, high: ServerId, moves_data: bool) -> Option<TrialPlan> {
         let probe = |from, to: ServerId| match moves_data {
             true => self.exchange(from, to),
             false => (from, ProbeSubject::Connection(self.fleet.servers[&to].record.address)),
@@ -192,7 +196,7 @@ impl Planner {
             partners.iter().flat_map(|&partner| [low, high].map(|end| probe(end, partner))).collect();
         let are_free = [low, high].iter().all(|end| self.can_probe(&self.fleet.servers[end]));
         let ends = partners.into_iter().chain([low, high]).collect();
-        are_free.then(|| Design { own: vec![probe(low, high)], controls, ends })
+        are_free.then(|| TrialPlan { own: vec![probe(low, high)], controls, ends })
     }
 
     fn exchange(&self, from: ServerId, with: ServerId) -> (ServerId, ProbeSubject) {
@@ -203,7 +207,8 @@ impl Planner {
         self.fleet.answers(server) && server.probes.len() + 2 <= MAX_PROBES_FOR_A_SERVER
     }
 
-    /// Servers with nothing known against them, or against their paths to `ends`.
+    /// Picks servers to probe with, among those whose links are not avoided and that are not blamed for a
+    /// faulty path.
     fn partners(&self, ends: &[ServerId], count: usize) -> Vec<ServerId> {
         let is_fit = |&id: &ServerId| {
             self.can_probe(&self.fleet.servers[&id])
@@ -237,13 +242,13 @@ impl Planner {
             return (Outcome::Undecided, true);
         };
         let is_finished = |probes: &[Probe]| probes.iter().all(|probe| probe.is_finished);
-        let outcome = if !self.can_be_judged(part, trial) {
+        let outcome = if !self.can_be_evaluated(part, trial) {
             Outcome::Undecided
         } else if matches!(part, Part::Drive(_)) {
             self.compare_speeds(part, trial, &own, &controls)
         } else if !own.iter().any(|probe| probe.has_connected) && is_finished(&own) {
-            judge_unreachable(&own, &controls)
-        } else if let Some(failure) = self.judge_loss(part, trial, &own, &controls) {
+            evaluate_unreachable(&own, &controls)
+        } else if let Some(failure) = self.evaluate_loss(part, trial, &own, &controls) {
             Outcome::Bad(failure)
         } else if trial.moves_data {
             self.compare_speeds(part, trial, &own, &controls)
@@ -258,7 +263,7 @@ impl Planner {
             Outcome::Undecided => {
                 is_finished(&own) && is_finished(&controls)
                     || !self.is_in_service(part)
-                    || self.now - trial.began >= MAX_TRIAL
+                    || self.now - trial.began >= TRIAL_TIMEOUT
             }
         };
         (outcome, is_over)
@@ -280,7 +285,7 @@ impl Planner {
 
     /// A lossy part fails whatever the controls do, since on full links they are as slow as its own probes.
     /// The probes still matter: a full queue can starve one connection, and their eight new ones even that out.
-    fn judge_loss(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Option<Failure> {
+    fn evaluate_loss(&self, part: Part, trial: &Trial, own: &[Probe], controls: &[Probe]) -> Option<Failure> {
         let (loss, since) = self.suspects.lossy.get(&part).filter(|_| trial.moves_data)?;
         let is_quick = |probe: &Probe| probe.elapsed_us < HARMLESS_NETWORK_PROBE_US;
         let may_be_full = matches!(part, Part::Link(id) if self.carries_as_much_as_a_partner(id, trial));
@@ -318,10 +323,9 @@ impl Planner {
         if best.elapsed_us < harmless_us || controls.is_empty() {
             return if best.is_finished && best.moved_bytes > 0 { Outcome::Good } else { Outcome::Undecided };
         }
-        let usual_service_time = usual_service_time(controls, min_control_bytes(part));
-        let slowness = |usual_service_time| Work::at_best(best).service_time() / usual_service_time;
-        let Some(usual_service_time) =
-            usual_service_time.filter(|&usual| slowness(usual) >= AVOIDED_SLOWNESS)
+        let peer_service_time = peer_service_time(controls, min_control_bytes(part));
+        let slowness = |peer_service_time| Work::at_best(best).service_time() / peer_service_time;
+        let Some(peer_service_time) = peer_service_time.filter(|&peers| slowness(peers) >= AVOIDED_SLOWNESS)
         else {
             let has_had_time = |control: &Probe| control.is_finished || control.elapsed_us >= best.elapsed_us;
             return match best.is_finished && controls.iter().all(has_had_time) {
@@ -331,18 +335,18 @@ impl Planner {
                 true => Outcome::Exempt,
             };
         };
-        let is_busy = self.is_busy(part, trial, usual_service_time);
+        let is_busy = self.is_busy(part, trial, peer_service_time);
         if is_busy && !is_drive && best.is_finished {
             return Outcome::Exempt;
         }
         Outcome::Bad(Failure::of(
             best,
-            usual_service_time,
-            slowness(usual_service_time) >= EXCLUDED_SLOWNESS && !is_busy,
+            peer_service_time,
+            slowness(peer_service_time) >= EXCLUDED_SLOWNESS && !is_busy,
         ))
     }
 
-    /// Nothing, if a probe will never be reported, because its server has restarted or fallen silent.
+    /// Returns `None` if a probe will never be reported, because its server has restarted or fallen silent.
     fn results(&self, probes: &[(ServerId, u64)]) -> Option<Vec<Probe>> {
         let result = |(id, number): &(ServerId, u64)| {
             let server = self.fleet.servers.get(id)?;
@@ -356,7 +360,7 @@ impl Planner {
     }
 
     /// A server that has not been heard since the trial began may simply be dead.
-    fn can_be_judged(&self, part: Part, trial: &Trial) -> bool {
+    fn can_be_evaluated(&self, part: Part, trial: &Trial) -> bool {
         let is_heard = |id| self.fleet.servers[&id].heard_at > trial.began;
         match part {
             Part::Drive(_) => self.is_in_service(part),
@@ -367,9 +371,9 @@ impl Planner {
 
     /// Whether other traffic explains a slow probe. Such a part is not at fault, and its load would only follow its
     /// chains elsewhere.
-    fn is_busy(&self, part: Part, trial: &Trial, usual_service_time: u64) -> bool {
+    fn is_busy(&self, part: Part, trial: &Trial, peer_service_time: u64) -> bool {
         let ends = match part {
-            Part::Drive(id) => return self.is_swamped_by_reads(&self.fleet.targets[&id], usual_service_time),
+            Part::Drive(id) => return self.is_swamped_by_reads(&self.fleet.targets[&id], peer_service_time),
             Part::Link(id) => [id, id],
             Part::Path(low, high) => [low, high],
         };
@@ -382,15 +386,16 @@ impl Planner {
             .iter()
             .map(link_service_time)
             .max()
-            .map_or(usual_service_time, |service_time| service_time.min(usual_service_time));
+            .map_or(peer_service_time, |service_time| service_time.min(peer_service_time));
         own.iter().any(|end| link_service_time(end) / full_service_time < EXCLUDED_SLOWNESS)
     }
 
     /// A drive's probe counts all that the drive moves meanwhile, except the reads that may have come from memory.
-    fn is_swamped_by_reads(&self, target: &Target, usual_service_time: u64) -> bool {
+    fn is_swamped_by_reads(&self, target: &Target, peer_service_time: u64) -> bool {
         let reads = target.report.rates.read_bytes;
-        let usual_reads = median(self.trusted_drives().map(|peer| peer.report.rates.read_bytes)).unwrap_or(0);
-        reads / 2 > usual_reads && usual_service_time.saturating_mul(reads) >> 20 > 500_000
+        let median_reads =
+            median(self.trusted_drives().map(|peer| peer.report.rates.read_bytes)).unwrap_or(0);
+        reads / 2 > median_reads && peer_service_time.saturating_mul(reads) >> 20 > 500_000
     }
 }
 
@@ -401,8 +406,9 @@ fn discount_starvation(probe: Probe) -> Probe {
     }
 }
 
-/// No attempt to connect has succeeded. That counts if those of the controls have.
-fn judge_unreachable(own: &[Probe], controls: &[Probe]) -> Outcome {
+/// Decides a trial in which none of the part's own probes connected. That is a failure only if the controls
+/// did connect.
+fn evaluate_unreachable(own: &[Probe], controls: &[Probe]) -> Outcome {
     if own.is_empty() {
         return Outcome::Exempt;
     }
@@ -413,8 +419,8 @@ fn judge_unreachable(own: &[Probe], controls: &[Probe]) -> Outcome {
     Outcome::Bad(Failure { finding, is_stalled: true, is_unreachable: true, may_exclude: true })
 }
 
-/// On full links a probe moves little, and how little is luck, so controls like that are no measure of anything. A path
-/// has only one probe of its own, and needs the better evidence.
+/// The data that a control must move in order to count. On full links a probe moves little, and the amount is
+/// mostly chance. A path has only one probe of its own, so its controls must move more.
 fn min_control_bytes(part: Part) -> u64 {
     match part {
         Part::Drive(_) => 1,
@@ -423,23 +429,24 @@ fn min_control_bytes(part: Part) -> u64 {
     }
 }
 
-/// The pace that two of the controls have reached, or the only one. Nothing, if they have moved too little.
-fn usual_service_time(controls: &[Probe], least_bytes: u64) -> Option<u64> {
+/// The service time that two of the controls have reached, or that of the only one. `None` if they have moved
+/// too little.
+fn peer_service_time(controls: &[Probe], min_bytes: u64) -> Option<u64> {
     if Bug::TrialWithoutControls.is_on() {
         return Some(Work { us: HARMLESS_DRIVE_PROBE_US, bytes: PROBE_BYTES.into() }.service_time());
     }
-    let moving = controls.iter().filter(|probe| probe.moved_bytes >= least_bytes);
+    let moving = controls.iter().filter(|probe| probe.moved_bytes >= min_bytes);
     let mut service_times: Vec<u64> = moving.map(|&probe| Work::done_by(probe).service_time()).collect();
     service_times.sort_unstable();
     service_times.get(usize::from(controls.len() > 1)).copied()
 }
 
-fn describe(probe: Probe, usual_service_time: u64) -> String {
+fn describe(probe: Probe, peer_service_time: u64) -> String {
     let mibps = |service_time: u64| 1e6 / service_time as f64;
-    let usual = format!("where its peers move {:.1} MiB/s", mibps(usual_service_time));
+    let peers = format!("where its peers move {:.1} MiB/s", mibps(peer_service_time));
     if probe.moved_bytes == 0 {
-        format!("it has moved nothing for {:.1} s, {usual}", probe.elapsed_us as f64 / 1e6)
+        format!("it has moved nothing for {:.1} s, {peers}", probe.elapsed_us as f64 / 1e6)
     } else {
-        format!("it moves {:.1} MiB/s, {usual}", mibps(Work::done_by(probe).service_time()))
+        format!("it moves {:.1} MiB/s, {peers}", mibps(Work::done_by(probe).service_time()))
     }
 }

@@ -25,7 +25,7 @@ fn beat_bytes(mibps: u64) -> u64 {
 pub enum State {
     Running,
     Killed,
-    /// Or cut off: it sends nothing, but believes in its lease.
+    /// Or partitioned: it sends nothing, but believes in its lease.
     Paused,
     /// Its heartbeats arrive, and their answers do not.
     Deaf,
@@ -86,7 +86,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Formed and whole, with two drives to each server.
+    /// Formed and fully replicated, with two drives to each server.
     pub fn of(servers: usize) -> Self {
         Self::with(servers, 2, Settings { rebuild_after: seconds(20), ..Settings::default() })
     }
@@ -338,14 +338,14 @@ impl Cluster {
         let path: Vec<usize> = chain.write_path().map(|member| self.owner(member.target)).collect();
         chain.takes_writes()
             && chain.write_path().all(|member| is_ready(member.target))
-            && !path.windows(2).any(|hop| self.is_cut(hop[0], hop[1]))
+            && !path.windows(2).any(|hop| self.is_partitioned(hop[0], hop[1]))
     }
 
     pub fn all_take_writes(&self) -> bool {
         self.committed.keys().all(|&id| self.takes_writes(id))
     }
 
-    fn is_cut(&self, one: usize, other: usize) -> bool {
+    fn is_partitioned(&self, one: usize, other: usize) -> bool {
         self.cuts.contains(&(one, other)) || self.cuts.contains(&(other, one))
     }
 
@@ -530,7 +530,7 @@ impl Cluster {
             }
             ProbeSubject::Neighbour(address) | ProbeSubject::Connection(address) => {
                 let other = usize::from(address.port() - 7000);
-                if self.nodes[other].state == State::Running && !self.is_cut(index, other) {
+                if self.nodes[other].state == State::Running && !self.is_partitioned(index, other) {
                     probe.has_connected = true;
                     probe.moved_bytes += beat_bytes(node.link_mibps.min(self.nodes[other].link_mibps));
                 }
@@ -551,7 +551,7 @@ impl Cluster {
                 && node.speed_of(joiner.member.target) > 0
                 && self.nodes[self.owner(tail.target)].speed_of(tail.target) > 0
                 && self.nodes[self.owner(tail.target)].state == State::Running
-                && !self.is_cut(index, self.owner(tail.target))
+                && !self.is_partitioned(index, self.owner(tail.target))
                 && (joiner.stage == JoinStage::Live || self.now - *since >= self.copy_time)
             {
                 let is_ahead = node.is_ahead && chain.unreconciled.contains(&joiner.member.target);
@@ -564,7 +564,7 @@ impl Cluster {
                 continue;
             }
             for (from, to) in chain.write_path().zip(chain.write_path().skip(1)) {
-                if node.has_drive(from.target) && self.is_cut(index, self.owner(to.target)) {
+                if node.has_drive(from.target) && self.is_partitioned(index, self.owner(to.target)) {
                     notes.push((from.target, note(Note::Silent(to.target))));
                 }
             }

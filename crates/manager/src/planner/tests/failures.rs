@@ -94,7 +94,7 @@ fn a_server_learns_of_an_eviction_that_an_earlier_leader_made() {
 }
 
 #[test]
-fn a_manager_that_was_paused_or_cut_off_evicts_nobody() {
+fn a_manager_that_was_paused_or_partitioned_evicts_nobody() {
     let mut cluster = Cluster::of(6);
     let before = versions(&cluster);
     cluster.manager_paused = true;
@@ -159,7 +159,7 @@ fn a_failed_drive_takes_out_only_its_own_target_and_is_rebuilt_at_once() {
 }
 
 #[test]
-fn a_cut_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
+fn a_partition_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
     let mut cluster = Cluster::of(6);
     let before: Vec<usize> = (0..6).map(|index| cluster.memberships(index)).collect();
     cluster.cuts = vec![(1, 2)];
@@ -179,7 +179,7 @@ fn a_cut_between_two_neighbours_costs_one_of_them_the_chains_that_they_share() {
 }
 
 #[test]
-fn on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_seconds() {
+fn on_a_full_link_a_long_silence_evicts_nobody_and_a_real_partition_does_within_three_seconds() {
     for slow in [1, 2] {
         let mut cluster = Cluster::of(6);
         let before = versions(&cluster);
@@ -197,7 +197,7 @@ fn on_a_full_link_a_long_silence_parts_nobody_and_a_real_cut_does_within_three_s
 }
 
 #[test]
-fn a_server_at_odds_with_everyone_evicts_only_itself() {
+fn a_server_partitioned_from_all_others_evicts_only_itself() {
     for only_accuses in [false, true] {
         let mut cluster = Cluster::of(6);
         let before: Vec<usize> = (0..6).map(|index| cluster.memberships(index)).collect();
@@ -218,7 +218,7 @@ fn a_server_at_odds_with_everyone_evicts_only_itself() {
 }
 
 #[test]
-fn a_complaint_about_a_neighbour_that_was_only_paused_evicts_nobody() {
+fn a_silence_report_about_a_neighbour_that_was_only_paused_evicts_nobody() {
     let mut cluster = Cluster::of(6);
     let before = versions(&cluster);
     for pause in [ms(800), ms(1400)] {
@@ -235,7 +235,7 @@ fn a_complaint_about_a_neighbour_that_was_only_paused_evicts_nobody() {
 }
 
 #[test]
-fn any_mixture_of_faults_keeps_the_lease_invariant_and_ends_whole() {
+fn any_mixture_of_faults_keeps_the_lease_invariant_and_ends_fully_replicated() {
     for seed in 0..40_u64 {
         let mut state = seed;
         let mut draw = |below: u64| {

@@ -105,7 +105,7 @@ fn a_client_follows_the_table_by_its_changes_across_a_failover() {
     assert!(cluster.planner.table(delta.revision).chains.is_empty());
 }
 
-/// `batch_data test --release -p catena-manager full_size -- --ignored --nocapture`
+/// `cargo test --release -p catena-manager full_size -- --ignored --nocapture`
 #[test]
 #[ignore = "a measurement"]
 fn full_size() {

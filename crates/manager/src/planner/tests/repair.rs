@@ -197,7 +197,7 @@ fn a_former_member_whose_failure_domain_is_taken_is_not_waited_for() {
 }
 
 #[test]
-fn a_drive_that_starts_over_in_a_running_server_leaves_no_ghost() {
+fn a_drive_that_starts_over_in_a_running_server_leaves_no_stale_target() {
     let mut cluster = Cluster::of(3);
     cluster.nodes[0].heartbeat.targets[0].failure = Some("its index is damaged".into());
     cluster.run(seconds(1));

@@ -109,7 +109,7 @@ fn a_lone_survivor_of_an_outage_serves_reads_and_takes_a_spare_only_after_the_wa
 }
 
 #[test]
-fn a_survivor_that_nothing_vouches_for_serves_alone_only_at_the_operators_word() {
+fn an_unproven_survivor_serves_alone_only_once_the_operator_trusts_it() {
     let (mut cluster, [_, middle, tail]) = head_returns_first(true);
     cluster.restart_with_empty_drives(middle);
     cluster.fail_over(true);
@@ -125,7 +125,7 @@ fn a_survivor_that_nothing_vouches_for_serves_alone_only_at_the_operators_word()
 }
 
 #[test]
-fn a_witness_that_has_more_takes_the_chain_over_and_nothing_is_served_meanwhile() {
+fn an_unreconciled_replica_that_has_more_takes_the_chain_over_and_nothing_is_served_meanwhile() {
     let (mut cluster, [head, middle, _]) = head_returns_first(false);
     cluster.nodes[middle].is_ahead = true;
     cluster.restart(middle);
@@ -137,7 +137,7 @@ fn a_witness_that_has_more_takes_the_chain_over_and_nothing_is_served_meanwhile(
 }
 
 #[test]
-fn a_witness_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree() {
+fn an_unreconciled_replica_that_is_up_but_cannot_join_does_not_hold_back_two_that_agree() {
     let (mut cluster, [head, middle, tail]) = head_returns_first(true);
     cluster.cuts = vec![(head, tail), (middle, tail)];
     cluster.restart(middle);
@@ -273,7 +273,7 @@ fn a_drive_from_under_another_chain_table_is_refused_and_stops_nobody_else() {
 }
 
 #[test]
-fn a_witness_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
+fn an_unreconciled_replica_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
     let (mut cluster, [head, middle, tail]) = head_returns_first(true);
     [middle, tail].into_iter().for_each(|index| cluster.restart(index));
     cluster.until(seconds(2), |cluster| cluster.members(CHAIN).len() == 2);
@@ -341,7 +341,7 @@ fn an_absentee_of_an_earlier_outage_is_no_second_opinion_in_the_next() {
 }
 
 #[test]
-fn a_witness_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected() {
+fn an_unreconciled_replica_in_the_members_failure_domain_joins_once_no_other_is_to_be_expected() {
     for is_third_wiped in [true, false] {
         let mut cluster = Cluster::of(6);
         let [head, middle, tail] = cluster.members(CHAIN).try_into().unwrap();

@@ -32,7 +32,7 @@ fn the_drives_have_the_last_word_on_members_and_on_chains_that_the_backup_lacks(
 }
 
 #[test]
-fn a_joiner_is_not_seated_and_a_silent_server_is_named_though_the_backup_never_knew_it() {
+fn a_joiner_is_not_kept_and_a_silent_server_is_named_though_the_backup_never_knew_it() {
     let mut cluster = Cluster::of(3);
     let backup = cluster.back_up();
     let new = cluster.add("rack-3", 2);

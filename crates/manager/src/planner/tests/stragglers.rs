@@ -60,7 +60,7 @@ fn a_demoted_drive_returns_when_it_has_recovered_and_not_before_and_later_each_t
 }
 
 #[test]
-fn a_hiccup_is_avoided_and_forgiven() {
+fn a_briefly_slow_drive_is_avoided_and_then_cleared() {
     let mut cluster = writing(Cluster::of(6));
     let before = cluster.chains();
     cluster.nodes[3].mibps[1] = 0;
