@@ -9,6 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use catena_lab::Lab;
 use catena_wire::{Credentials, Endpoint, Expiry, RENEW, Role};
 use serde::Serialize;
 
@@ -18,6 +19,9 @@ use crate::{Arguments, Command};
 
 #[derive(clap::Args)]
 pub struct Options {
+    /// A lab's directory, to check that lab instead of what the configuration file describes
+    #[arg(value_name = "DIR")]
+    lab: Option<PathBuf>,
     /// Every manager's address
     #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
     managers: Vec<SocketAddr>,
@@ -47,13 +51,14 @@ struct Findings(Vec<Finding>);
 
 pub fn run(options: &Options, settings: &Settings) -> Result<()> {
     let mut findings = Findings::default();
-    let mut endpoints = Vec::new();
-    let mut held = findings.servers(settings);
-    for (section, role) in [("mount", Role::Client), (ADMIN, Role::Admin)] {
-        let path = settings.values(section, "credentials").and_then(<[_]>::first).map(PathBuf::from);
-        held.extend(path.filter(|path| !matches!(path.try_exists(), Ok(false))).map(|path| (path, role)));
-    }
-    held.dedup();
+    let (held, managers) = match &options.lab {
+        Some(directory) => {
+            let lab = Lab::open(directory, &std::env::current_exe()?)?;
+            lab.check_managed()?;
+            (Role::ALL.map(|role| (lab.credentials(role), role)).into(), lab.plan().managers())
+        }
+        None => (findings.configured_credentials(settings), options.managers.clone()),
+    };
     if held.is_empty() {
         let path = settings.path.display();
         findings.problem(
@@ -65,9 +70,9 @@ pub fn run(options: &Options, settings: &Settings) -> Result<()> {
         findings.fuse();
     }
     findings.limits();
-    endpoints.extend(held.iter().filter_map(|(path, role)| findings.credentials(path, *role)));
+    let endpoints = Vec::from_iter(held.iter().filter_map(|(path, role)| findings.credentials(path, *role)));
     if let Some(endpoint) = endpoints.first() {
-        findings.cluster(endpoint, &options.managers);
+        findings.cluster(endpoint, &managers);
     }
     options.output.report(&findings, &findings)?;
     let problems = findings.0.iter().filter(|finding| finding.verdict == Verdict::Problem).count();
@@ -93,6 +98,17 @@ impl Findings {
 
     fn problem(&mut self, subject: &'static str, detail: impl Display) {
         self.note(Verdict::Problem, subject, detail);
+    }
+
+    /// The credentials that this machine's servers, mount and commands use. Checks the servers' settings too.
+    fn configured_credentials(&mut self, settings: &Settings) -> Vec<(PathBuf, Role)> {
+        let mut held = self.servers(settings);
+        for (section, role) in [("mount", Role::Client), (ADMIN, Role::Admin)] {
+            let path = settings.values(section, "credentials").and_then(<[_]>::first).map(PathBuf::from);
+            held.extend(path.filter(|path| !matches!(path.try_exists(), Ok(false))).map(|path| (path, role)));
+        }
+        held.dedup();
+        held
     }
 
     /// Checks each server that the file gives an address, and returns the credentials that they need.

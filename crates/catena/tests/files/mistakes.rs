@@ -120,6 +120,8 @@ fn assert_doctor_finds_one_wrong_manager_among_right_ones(cluster: &Cluster, man
         problems.iter().map(|problem| problem["detail"].to_string()).collect::<Vec<_>>()
     };
     assert_eq!(problems(manager), [""; 0]);
+    let (of_the_lab, complaint) = cluster.attempt("", "doctor .");
+    assert!(complaint.is_none() && of_the_lab.contains("3 of 3 storage servers answered"), "{complaint:?}");
     let found = problems(&format!("{manager},127.0.0.1:1"));
     assert!(found.len() == 1 && found[0].contains("cannot reach 127.0.0.1:1"), "{found:?}");
 }
