@@ -37,7 +37,10 @@ pub fn run() -> Result<()> {
     let healthy = train(&lab, &["--seconds=6"], None)?;
     let rate = figure(&healthy.json(), "gib_per_second")? * LOAD;
 
-    say(format!("\n2. The same at {rate:.2} GiB/s, and {VICTIM} is killed in the middle.\n"))?;
+    say(format!(
+        "\n2. The same job, now asking for {:.0}% of that rate ({rate:.2} GiB/s). {VICTIM} is killed during the run.\n",
+        LOAD * 100.0
+    ))?;
     let wounded = train_through_a_kill(&lab, rate)?;
 
     say(format!("\n3. {VICTIM} returns, and catches up on what it missed.\n"))?;
@@ -45,12 +48,7 @@ pub fn run() -> Result<()> {
     lab::wait(&lab, Goal::FullyReplicated, TIMEOUT)?;
     drop(lab);
 
-    say(format!(
-        "\n{:<18}{:>8}{:>19}{:>13}{:>15}",
-        "Result", "GiB/s", "accelerators busy", "read p99.9", "longest read"
-    ))?;
-    say(row("healthy", &healthy.json())?)?;
-    say(row("a server killed", &wounded.json())?)?;
+    summarise(&healthy.json(), &wounded.json(), rate)?;
     say("Every byte was verified, and no call failed. The cluster has been removed.")?;
     say(format!(
         "\nTo keep one up:\n  {0} lab up /tmp/lab     # files go in /tmp/lab/mnt/0 and /tmp/lab/mnt/1\n  \
@@ -86,9 +84,24 @@ fn train_through_a_kill(lab: &Lab, gibps: f64) -> Result<Report> {
     })
 }
 
-fn row(name: &str, result: &Value) -> Result<String> {
+/// The second run was limited to `asked_gibps`, so its rate is compared with that, and not with the first run's.
+fn summarise(healthy: &Value, with_kill: &Value, asked_gibps: f64) -> Result<()> {
+    say(format!(
+        "\n{:<18}{:>13}{:>11}{:>19}{:>13}{:>15}",
+        "Result", "GiB/s asked", "delivered", "accelerators busy", "read p99.9", "longest read"
+    ))?;
+    say(row("healthy", "maximum", healthy)?)?;
+    say(row("a server killed", &format!("{asked_gibps:.2}"), with_kill)?)?;
+    say(format!(
+        "The second run asked for {:.0}% of the maximum. With a server killed, it got {:.0}% of what it asked for.",
+        LOAD * 100.0,
+        100.0 * figure(with_kill, "gib_per_second")? / asked_gibps
+    ))
+}
+
+fn row(name: &str, asked: &str, result: &Value) -> Result<String> {
     Ok(format!(
-        "  {name:<16}{:>8.2}{:>18.1}%{:>10.0} ms{:>12.0} ms",
+        "  {name:<16}{asked:>13}{:>11.2}{:>18.1}%{:>10.0} ms{:>12.0} ms",
         figure(result, "gib_per_second")?,
         figure(result, "accelerator_use_percent")?,
         figure(result, "p999_ms")?,
