@@ -145,3 +145,4 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: a host that was cut off from the storage servers alone blocked a shared file for every other host | It kept its lease, so others waited for its large append or its buffered writes, which it could not write | [Meta relays its writes](relayed-writes.md), and the status names it | `a_host_that_reaches_only_meta_holds_nobody_up_loses_nothing_and_is_named` |
 | A profile: a full host cache kept allocating memory, and random samples flushed it | A sample that overlapped a finished one was taken for the leader of several ranks, which may evict early | [A follower must have read since the leader began](loader-bottlenecks.md#small-calls) | `a_sample_that_overlaps_a_finished_one_does_not_flush_the_cache` |
 | `testing/measure/partial-failures`: a lossy path stalled an overwrite for 7.1 s. Separate machines: a lossy link among full ones was never taken out | Trials compared only speeds, and excused a part whose server was busy with other traffic | [They compare retransmissions too](lossy-links.md) | The simulator's `LossIgnored` |
+| A new user: the status gave a growing time left for a repair that was only waiting for its server | The estimate used an average of the cluster's copy rate, which decays slowly after earlier copying has ended | Work has a rate only while one of its chains has a joiner, and the average resets when copying stops | `a_repair_that_is_waiting_for_its_server_has_no_time_left` |

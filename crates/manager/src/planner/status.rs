@@ -34,6 +34,8 @@ pub(super) struct Overview {
 struct Work {
     chains: u32,
     bytes: u64,
+    /// Whether any of these chains has a joiner. If none has, the work is waiting for a server or for space.
+    has_joiner: bool,
 }
 
 impl Planner {
@@ -110,7 +112,10 @@ impl Planner {
     pub(super) fn update_progress(&mut self) {
         let rates = self.fleet.targets.values().map(|target| target.report.rates.copied_bytes);
         let (rate, before) = (rates.fold(0, u64::saturating_add), self.overview.copied_bytes_per_second);
-        self.overview.copied_bytes_per_second = if before == 0 { rate } else { before / 4 * 3 + rate / 4 };
+        // An average that decayed towards zero would predict ever longer times for copying that has stopped.
+        let is_start_or_end = before == 0 || rate == 0;
+        self.overview.copied_bytes_per_second =
+            if is_start_or_end { rate } else { before / 4 * 3 + rate / 4 };
         if self.overview.has_work || self.overview.revision != self.table.revision() {
             let peak = |kind, work: Work| {
                 self.overview.peaks.get(&kind).map_or(work.chains, |&peak| work.chains.max(peak))
@@ -193,6 +198,7 @@ impl Planner {
             let bytes = self.fleet.size_of(chain).unwrap_or(0).saturating_mul(missing as u64);
             let work = work.entry(kind).or_default();
             work.chains += 1;
+            work.has_joiner |= chain.joiner.is_some();
             work.bytes = work.bytes.saturating_add(
                 bytes.saturating_sub(copied.map_or(0, |chain_inventory| chain_inventory.bytes)),
             );
@@ -208,7 +214,7 @@ impl Planner {
     }
 
     fn activity(&self, kind: ActivityKind, work: Work) -> Activity {
-        let bytes_per_second = self.overview.copied_bytes_per_second;
+        let bytes_per_second = if work.has_joiner { self.overview.copied_bytes_per_second } else { 0 };
         Activity {
             kind,
             chains_done: self.overview.peaks.get(&kind).map_or(0, |peak| peak.saturating_sub(work.chains)),

@@ -43,6 +43,19 @@ fn a_dead_server_is_waited_for_and_then_rebuilt_across_the_fleet() {
 }
 
 #[test]
+fn a_repair_that_is_waiting_for_its_server_has_no_time_left() {
+    let mut cluster = with_large_chains(6);
+    cluster.set([2], State::Killed);
+    for _ in 0..50 {
+        cluster.nodes[0].heartbeat.targets[0].counters.copied_bytes += 1 << 20;
+        cluster.run(ms(100));
+    }
+    assert!(cluster.drives(0)[0].rates.copied_bytes > 0);
+    let activity = cluster.status().activities.remove(0);
+    assert_eq!((activity.kind, activity.seconds_left), (ActivityKind::Repair, None));
+}
+
+#[test]
 fn a_chain_that_cannot_take_writes_gets_a_spare_at_once() {
     let mut cluster = with_large_chains(6);
     cluster.set(0..2, State::Killed);
