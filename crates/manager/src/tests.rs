@@ -105,8 +105,20 @@ async fn a_cluster_forms_and_the_next_leader_finds_it() {
 async fn each_role_may_do_only_its_own_part() {
     let ([admin, server, client], directory) = (Credentials::ephemeral(), tempfile::tempdir().unwrap());
     let manager = Running::start(&server, &open(directory.path()));
-    let standby = MetaServer { volume: 0, address: ([10, 0, 1, 1], 7000).into(), term: None, usage: None };
-    let leader = MetaServer { volume: 0, address: ([10, 0, 1, 2], 7000).into(), term: Some(3), usage: None };
+    let standby = MetaServer {
+        volume: 0,
+        address: ([10, 0, 1, 1], 7000).into(),
+        term: None,
+        usage: None,
+        calls_per_second: 0,
+    };
+    let leader = MetaServer {
+        volume: 0,
+        address: ([10, 0, 1, 2], 7000).into(),
+        term: Some(3),
+        usage: None,
+        calls_per_second: 0,
+    };
 
     for (credentials, request) in [
         (&client, Request::Heartbeat(heartbeat(0))),

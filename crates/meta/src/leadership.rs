@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
-use crate::metrics::Metrics;
+use crate::metrics::{CallRate, Metrics};
 use crate::relay::Relay;
 use crate::term::Term;
 use crate::volume::Settings;
@@ -147,12 +147,13 @@ impl Leadership {
 
     /// Tells the manager where this server is, and whether it leads.
     pub async fn announce(self: Arc<Self>) {
-        let mut changes = self.term.subscribe();
+        let (mut changes, mut call_rate) = (self.term.subscribe(), CallRate::new());
         loop {
             let term = changes.borrow_and_update().clone();
             let usage = term.as_ref().map(|term| term.with_volume(|volume| volume.usage()));
             let (volume, term) = (self.settings.volume.0.into(), term.map(|term| term.number()));
-            let server = MetaServer { volume, address: self.address, term, usage };
+            let calls_per_second = call_rate.sample(&self.metrics);
+            let server = MetaServer { volume, address: self.address, term, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
             let deadline = Instant::now() + 4 * ANNOUNCE_ATTEMPT;
             if let Err(error) = self.chunks.manager().call(&request, ANNOUNCE_ATTEMPT, deadline).await {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use catena_monitor::{Encoder, Histogram, Labels, Timer};
 use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};
@@ -17,6 +18,32 @@ pub struct Metrics {
     pub commits: Arc<Histogram>,
     calls: [Histogram; KINDS.len()],
     refusals: [AtomicU64; REASONS.len()],
+}
+
+/// Derives calls a second from [`Metrics`], for the status page.
+pub struct CallRate {
+    window_start: Instant,
+    calls_at_start: u64,
+    per_second: u64,
+}
+
+impl CallRate {
+    const WINDOW: Duration = Duration::from_secs(1);
+
+    pub fn new() -> Self {
+        Self { window_start: Instant::now(), calls_at_start: 0, per_second: 0 }
+    }
+
+    /// The rate in the last complete window.
+    pub fn sample(&mut self, metrics: &Metrics) -> u64 {
+        let elapsed = self.window_start.elapsed();
+        if elapsed >= Self::WINDOW {
+            let calls: u64 = metrics.calls.iter().map(Histogram::count).sum();
+            let per_second = ((calls - self.calls_at_start) as f64 / elapsed.as_secs_f64()).round() as u64;
+            *self = Self { window_start: Instant::now(), calls_at_start: calls, per_second };
+        }
+        self.per_second
+    }
 }
 
 impl Metrics {

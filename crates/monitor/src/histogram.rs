@@ -28,6 +28,11 @@ impl Histogram {
         self.total_us.fetch_add(elapsed_us, Relaxed);
     }
 
+    /// The number of durations that have been recorded.
+    pub fn count(&self) -> u64 {
+        self.counts.iter().map(|count| count.load(Relaxed)).sum()
+    }
+
     pub fn time(&self) -> Timer<'_> {
         Timer { histogram: self, began: Instant::now() }
     }

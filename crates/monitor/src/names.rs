@@ -21,15 +21,23 @@ const ATTEMPT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize)]
 pub struct HotFile {
     pub inode: InodeId,
-    /// Nothing if it has been deleted, or not found yet.
+    /// The last path that was found for it, if any has been.
     pub path: Option<String>,
+    pub is_deleted: bool,
     pub read_bytes: u64,
     pub written_bytes: u64,
 }
 
+/// The result of the latest search for one inode.
+struct Found {
+    at: Instant,
+    path: Option<String>,
+    is_deleted: bool,
+}
+
 pub struct Names {
     endpoint: Endpoint,
-    known: Mutex<BTreeMap<InodeId, (Instant, Option<String>)>>,
+    known: Mutex<BTreeMap<InodeId, Found>>,
 }
 
 impl Names {
@@ -42,7 +50,8 @@ impl Names {
         let known = self.known.lock();
         let files = status.file_traffic.iter().map(|file| HotFile {
             inode: file.inode,
-            path: known.get(&file.inode).and_then(|(_, path)| path.clone()),
+            path: known.get(&file.inode).and_then(|found| found.path.clone()),
+            is_deleted: known.get(&file.inode).is_some_and(|found| found.is_deleted),
             read_bytes: file.read_bytes,
             written_bytes: file.written_bytes,
         });
@@ -54,8 +63,8 @@ impl Names {
         let (deadline, mut wanted) = (Instant::now() + limit, BTreeMap::<_, BTreeSet<_>>::new());
         {
             let mut known = self.known.lock();
-            known.retain(|_, (learnt, _)| learnt.elapsed() < 3 * MEMORY);
-            let is_fresh = |inode| known.get(&inode).is_some_and(|(learnt, _)| learnt.elapsed() < MEMORY);
+            known.retain(|_, found| found.at.elapsed() < 3 * MEMORY);
+            let is_fresh = |inode| known.get(&inode).is_some_and(|found| found.at.elapsed() < MEMORY);
             for file in status.file_traffic.iter().filter(|file| !is_fresh(file.inode)) {
                 wanted.entry(VolumeId::of(file.inode)).or_default().insert(file.inode);
             }
@@ -80,10 +89,17 @@ impl Names {
                 return;
             };
             for (inode, path) in paths.into_iter().filter(|(inode, _)| inodes.remove(inode)) {
-                self.known.lock().insert(inode, (Instant::now(), Some(volume.show_path(&path))));
+                let path = Some(volume.show_path(&path));
+                self.known.lock().insert(inode, Found { at: Instant::now(), path, is_deleted: false });
             }
-            page = next.map(Some);
+            // A search of several pages can miss a file that is renamed meanwhile, so it starts again. Meta
+            // answers in one page once only deleted files are left.
+            page = (next.is_some() || after.is_some()).then_some(next);
         }
-        self.known.lock().extend(inodes.into_iter().map(|inode| (inode, (Instant::now(), None))));
+        let mut known = self.known.lock();
+        for inode in inodes {
+            let path = known.remove(&inode).and_then(|found| found.path);
+            known.insert(inode, Found { at: Instant::now(), path, is_deleted: true });
+        }
     }
 }

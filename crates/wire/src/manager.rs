@@ -235,6 +235,8 @@ pub struct MetaServer {
     pub term: Option<u64>,
     /// None for a standby.
     pub usage: Option<Usage>,
+    /// The clients' calls that it answers, averaged over about a second. Lease renewals and locks are not counted.
+    pub calls_per_second: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

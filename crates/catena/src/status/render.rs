@@ -89,7 +89,8 @@ fn labelled(label: &str, text: String) -> String {
 
 pub fn hot_files(files: &[HotFile]) -> String {
     let rows = files.iter().map(|file| {
-        let name = file.path.as_deref().map_or_else(|| format!("(inode {})", file.inode), printable);
+        let name = file.path.as_deref().map_or_else(|| format!("inode {}", file.inode), printable);
+        let name = if file.is_deleted { name + " (deleted)" } else { name };
         vec![name, rate(file.read_bytes), rate(file.written_bytes)]
     });
     if files.is_empty() { String::new() } else { table(&["HOT FILE"], &["READING", "WRITING"], rows) }

@@ -215,6 +215,7 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
             address: tail.address,
             term: Some(99),
             usage: None,
+            calls_per_second: 0,
         }),
     ];
     for request in requests {

@@ -69,6 +69,10 @@ fn a_hot_file_is_named_everywhere_and_its_name_controls_no_terminal() {
         assert!(texts.iter().all(|text| !text.contains('\x1b')));
         texts.iter().all(|text| text.contains(r"/\u{1b}[2Jhot"))
     });
+    eventually("the page shows metadata calls", || {
+        let json: Value = serde_json::from_str(&fetch(page, "/page.json")).unwrap();
+        json["history"].as_array().unwrap().iter().any(|point| point["meta_calls"].as_u64() > Some(0))
+    });
 }
 
 #[test]

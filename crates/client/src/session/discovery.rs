@@ -70,7 +70,8 @@ mod tests {
     #[test]
     fn an_unlisted_server_is_kept_until_it_has_long_been_silent_or_serves_another_volume() {
         let [leader, standby] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let meta = |volume, address| MetaServer { volume, address, term: Some(1), usage: None };
+        let meta =
+            |volume, address| MetaServer { volume, address, term: Some(1), usage: None, calls_per_second: 0 };
         let (both, only_leader) = ([meta(0, leader), meta(0, standby)], [meta(0, leader)]);
         let mut known = Known { volume: VolumeId(0), seen: BTreeMap::new() };
         let mut update = |listed: &[_], connected: &[_], seconds| {

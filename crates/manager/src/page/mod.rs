@@ -16,6 +16,7 @@ use catena_wire::Endpoint;
 use catena_wire::manager::{ServerStatus, Status, TargetStatus, rates_of};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
 use crate::status_poller::Latest;
 
@@ -28,6 +29,8 @@ struct Page {
     latest: Latest,
     names: Names,
     asked_at: Mutex<Option<Instant>>,
+    /// Starts the search for names as soon as the page is opened, rather than at the next status.
+    opened: Notify,
     history: Mutex<VecDeque<Point>>,
     document: Mutex<Option<Bytes>>,
 }
@@ -36,12 +39,13 @@ struct Page {
 struct Point {
     at: Instant,
     rates: Counters,
+    meta_calls_per_second: u64,
     short_chains: u32,
 }
 
 pub fn serve(address: SocketAddr, endpoint: &Endpoint, latest: Latest) -> std::io::Result<()> {
-    let (names, (asked_at, history, document)) = (Names::new(endpoint.clone()), Default::default());
-    let page = Arc::new(Page { latest, names, asked_at, history, document });
+    let (names, (asked_at, opened, history, document)) = (Names::new(endpoint.clone()), Default::default());
+    let page = Arc::new(Page { latest, names, asked_at, opened, history, document });
     tokio::spawn(page.clone().keep_history());
     tokio::spawn(page.clone().name_hot_files());
     http::serve("status-listen", address, move |path| {
@@ -67,6 +71,7 @@ impl Page {
             let point = self.status().map(|status| Point {
                 at: Instant::now(),
                 rates: rates_of(status.targets()),
+                meta_calls_per_second: status.metas.iter().map(|meta| meta.calls_per_second).sum(),
                 short_chains: status.chains.total - status.chains.healthy,
             });
             let mut history = self.history.lock();
@@ -79,9 +84,12 @@ impl Page {
     /// Goes to work as each status arrives, so that the names are there when a browser comes for it.
     async fn name_hot_files(self: Arc<Self>) {
         let mut latest = self.latest.clone();
-        while latest.changed().await.is_ok() {
-            let is_watched = self.asked_at.lock().is_some_and(|asked_at| asked_at.elapsed() < WATCHED_FOR);
-            if let Some(status) = self.status().filter(|_| is_watched) {
+        loop {
+            tokio::select! {
+                changed = latest.changed() => if changed.is_err() { return },
+                () = self.opened.notified() => {}
+            }
+            if let Some(status) = self.status().filter(|_| is_recent(*self.asked_at.lock())) {
                 self.names.learn(&status, NAMING_LIMIT).await;
                 *self.document.lock() = None;
             }
@@ -90,7 +98,9 @@ impl Page {
 
     /// No lock is held while it is made: the tasks above share their threads with heartbeats.
     fn document(&self) -> Bytes {
-        *self.asked_at.lock() = Some(Instant::now());
+        if !is_recent(self.asked_at.lock().replace(Instant::now())) {
+            self.opened.notify_one();
+        }
         let made = self.document.lock().clone();
         made.unwrap_or_else(|| {
             let document = Bytes::from(
@@ -121,7 +131,11 @@ impl Page {
     }
 }
 
-fn describe_point(Point { at, rates, short_chains }: &Point) -> Value {
+fn is_recent(asked_at: Option<Instant>) -> bool {
+    asked_at.is_some_and(|asked_at| asked_at.elapsed() < WATCHED_FOR)
+}
+
+fn describe_point(Point { at, rates, meta_calls_per_second, short_chains }: &Point) -> Value {
     json!({
         "age": at.elapsed().as_secs_f32(),
         "read": rates.read_bytes,
@@ -129,6 +143,7 @@ fn describe_point(Point { at, rates, short_chains }: &Point) -> Value {
         "copied": rates.copied_bytes,
         "reads": rates.reads,
         "writes": rates.writes,
+        "meta_calls": meta_calls_per_second,
         "short": short_chains,
     })
 }

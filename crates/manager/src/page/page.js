@@ -62,7 +62,7 @@ function drawVerdict([tone, verdict, explanation]) {
 
 function drawTiles({ chains, copies, space, servers, history }) {
   const tile = (tone, name, figure, note) => make(`section.${tone}`, make("small", name), make("b", figure), make("small", note));
-  const now = history.at(-1) ?? { read: 0, written: 0, reads: 0, writes: 0 };
+  const now = history.at(-1) ?? { read: 0, written: 0, reads: 0, writes: 0, meta_calls: 0 };
   const drives = servers.flatMap((server) => server.drives);
   const [serversUp, drivesUp] = [servers.filter((server) => server.up), drives.filter((drive) => drive.state === "up")];
   const chainsNote = chains.unavailable ? `${count(chains.unavailable)} unavailable` : `have all ${copies} copies`;
@@ -70,6 +70,7 @@ function drawTiles({ chains, copies, space, servers, history }) {
     "tiles",
     tile("read", "Reading", rate(now.read), `${count(now.reads)} requests a second`),
     tile("written", "Writing", rate(now.written), "counting every copy"),
+    tile("copied", "Metadata", count(now.meta_calls), "calls a second"),
     tile(chains.healthy < chains.total ? "warn" : "", "Chains", `${count(chains.healthy)} / ${count(chains.total)}`, chainsNote),
     tile(serversUp.length < servers.length ? "bad" : "", "Servers up", `${serversUp.length} / ${servers.length}`,
       `${count(drivesUp.length)} of ${count(drives.length)} drives`),
@@ -152,7 +153,8 @@ function drawAttention({ warnings, servers }) {
 }
 
 function drawTables({ hot_files, volumes }) {
-  const file = (file) => [file.path ?? "(no name found)", rate(file.read_bytes), rate(file.written_bytes)];
+  const name = (file) => (file.path ?? `inode ${file.inode}`) + (file.is_deleted ? " (deleted)" : "");
+  const file = (file) => [name(file), rate(file.read_bytes), rate(file.written_bytes)];
   const files = hot_files.slice(0, LIST_LINES).map(file);
   fill("hot", heading("Hot files"), files.length ? table(["Path", "Reading", "Writing"], files) : make("small", "No traffic."));
   const within = (used, quota, format) => format(used) + (quota === null ? "" : ` of ${format(quota)}`);
@@ -173,7 +175,7 @@ function draw(cluster) {
   drawTables(cluster);
   const { history } = cluster;
   drawPlot("traffic", "Traffic", history, rate, [["read", "read", "reading"], ["written", "written", "writing"], ["copied", "copied", "repair"]]);
-  drawPlot("requests", "Requests a second", history, count, [["reads", "read", "reads"], ["writes", "written", "writes"]]);
+  drawPlot("requests", "Requests a second", history, count, [["reads", "read", "reads"], ["writes", "written", "writes"], ["meta_calls", "copied", "metadata"]]);
   drawPlot("short", "Chains short of copies", history, count, [["short", "warn"]]);
 }
 
