@@ -1,10 +1,10 @@
-# promtool test rules deploy/monitoring/alerts.test.yml
+# Tests of the alert rules. Run them with: promtool test rules deploy/monitoring/alerts.test.yml
 
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 
 tests:
-  - name: an election, a restart and a slow repair wake nobody
+  - name: an election, a restart and a slow repair raise no alert
     interval: 1m
     input_series:
       - {series: 'catena_manager_leads{instance="a"}', values: 1x10 0x60}

@@ -1,7 +1,8 @@
-# Alert rules for Prometheus, for one cluster whose jobs are named as in docs/monitoring.md.
+# Prometheus alert rules for one Catena cluster. They expect the scrape job names that docs/monitoring.md gives.
 #
-# Critical means that applications are affected now. What can go wrong on thousands of hosts at once fires once, with a
-# count; what a leader reports is stripped of its instance, so that an election does not restart the clock.
+# The severity `critical` means that applications are affected now. A fault that can hit thousands of hosts at once
+# raises a single alert that counts them. Rules on a leader's metrics drop the `instance` label, so that a failover
+# does not restart the alert's `for` timer.
 
 groups:
   - name: catena
@@ -11,7 +12,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} chains serve nothing, and calls that need them stall"
+          summary: "{{ $value }} chains have no replica that is up. Reads and writes of their data wait"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenachainsunavailable
 
       - alert: CatenaChainsReadOnly
@@ -19,14 +20,14 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} chains have too few copies to take writes"
+          summary: "{{ $value }} chains have too few copies to accept writes. Writes to their data wait"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenachainsreadonly
 
       - alert: CatenaWritesLost
         expr: max without (instance) (catena_cluster_rolled_back_chains) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} chains ({{ $labels.state }}) served without writes that they had committed"
+          summary: "DATA LOSS: {{ $value }} chains ({{ $labels.state }}) resumed without writes that they had acknowledged. Applications may have read old data"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenawriteslost
 
       - alert: CatenaWritesPossiblyLost
@@ -41,7 +42,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No manager leads, so storage servers refuse and every call stalls"
+          summary: "No manager is the leader. Storage servers refuse requests, so all reads and writes wait"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenanomanagerleads
 
       - alert: CatenaNoMetaLeads
@@ -49,7 +50,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No meta server leads volume {{ $labels.volume }}"
+          summary: "Volume {{ $labels.volume }} has no meta leader. Calls that need its metadata wait"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenanometaleads
 
       - alert: CatenaLeaderOrStandbyUnreachable
@@ -78,14 +79,14 @@ groups:
         expr: count(increase(catena_mount_errors_total{errno="EIO"}[15m]) > 0)
         labels: {severity: critical}
         annotations:
-          summary: "Applications on {{ $value }} mounts got EIO"
+          summary: "Applications on {{ $value }} mounts got EIO. Data may have been lost"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaapplicationerrors
 
       - alert: CatenaDataCorrupt
         expr: increase(catena_drive_unrepairable_total[1h]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} drive {{ $labels.drive }} has a block that is corrupt in every copy"
+          summary: "DATA LOSS: {{ $labels.instance }} drive {{ $labels.drive }} has a block that is corrupt in every replica"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadatacorrupt
 
       - alert: CatenaServerDown
@@ -101,7 +102,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} nodes of {{ $labels.job }} cannot be scraped"
+          summary: "Prometheus cannot scrape {{ $value }} nodes of the job {{ $labels.job }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenanodeunreachable
 
       - alert: CatenaDriveFailed
@@ -115,7 +116,7 @@ groups:
         expr: catena_drive_file_system_full == 1
         labels: {severity: warning}
         annotations:
-          summary: "Something has filled the file system of {{ $labels.instance }} drive {{ $labels.drive }}"
+          summary: "Another program has filled the file system of {{ $labels.instance }} drive {{ $labels.drive }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadrivefilesystemfull
 
       - alert: CatenaDriveReadErrors
@@ -130,14 +131,14 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.server }} drive {{ $labels.drive }}: {{ $labels.state }}"
+          summary: "{{ $labels.server }} drive {{ $labels.drive }} has been {{ $labels.state }} for 15 minutes"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenadriveimpaired
 
       - alert: CatenaCorruptionRepaired
         expr: increase(catena_drive_repaired_total[6h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} drive {{ $labels.drive }} returned bad bytes, which were repaired"
+          summary: "{{ $labels.instance }} drive {{ $labels.drive }} returned corrupt data, which was repaired from another replica"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenacorruptionrepaired
 
       - alert: CatenaRepairStuck
@@ -153,7 +154,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of the cluster is free"
+          summary: "Only {{ $value | humanizePercentage }} of the cluster's space is free"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenaspacelow
 
       - alert: CatenaVolumeNearLimit
@@ -161,7 +162,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Volume {{ $labels.volume }} is at {{ $value | humanizePercentage }} of its limit {{ $labels.limit }}"
+          summary: "Volume {{ $labels.volume }} has used {{ $value | humanizePercentage }} of its {{ $labels.limit }} limit"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenavolumenearlimit
 
       - alert: CatenaStoreSlow
@@ -169,17 +170,17 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "A tenth of volume {{ $labels.volume }}'s commits take over {{ $value | humanizeDuration }}"
+          summary: "A tenth of volume {{ $labels.volume }}'s writes to etcd take more than {{ $value | humanizeDuration }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenastoreslow
 
       - alert: CatenaCredentialsExpire
         expr: min by (job, of) (catena_credentials_left_seconds) < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.of }} credentials of {{ $labels.job }} expire from {{ $value | humanizeDuration }} on"
+          summary: "The first {{ $labels.of }} credentials of {{ $labels.job }} expire in {{ $value | humanizeDuration }}"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenacredentialsexpire
 
-  # The manager has already confirmed these, so they fire at once.
+  # The manager reports a faulty part only after it has confirmed the fault, so this alert needs no `for` delay.
   - name: catena-faults
     interval: 2s
     rules:
@@ -187,5 +188,5 @@ groups:
         expr: max without (instance) (catena_cluster_faulty_part)
         labels: {severity: warning}
         annotations:
-          summary: "Calls were waiting on {{ $labels.part }}"
+          summary: "Calls were delayed by {{ $labels.part }}, which is much slower than its peers"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenapartfaulty
