@@ -18,7 +18,7 @@ it is warm. The VM's neighbours were busy, so compare within a table, never acro
 
     testing/measure/compare results NAME=MOUNT,MOUNT --only train      # the two commits in turn, three times; the rest with --seconds 3
 
-| | `baseline` | `511f423` |
+| | `70d43de` (the baseline) | `511f423` |
 |---|---|---|
 | Training at 90% use, GiB/s | 13.9, 14.2, 13.0 | 14.1, 14.5, 12.5 |
 | Its read p99.9, ms | 59, 39, 39 | 32, 41, 32 |
