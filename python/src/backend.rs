@@ -13,6 +13,7 @@ use rustix::io::Errno;
 
 use crate::process::{LocalClient, is_inherited};
 
+/// A session's route to the cluster.
 pub enum Backend {
     Own(LocalClient),
     /// A forked child has closed its descriptors already, and never drops it.

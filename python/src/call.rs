@@ -31,7 +31,7 @@ pub fn call<T: Send>(
     detached(python, |_| work())?.map_err(|error| os_error(&error, path))
 }
 
-/// Threads that work for this one should heed the interrupt that `work` is given.
+/// Threads that work for this call should check the interrupt that `work` is given.
 pub fn detached<T: Send, E: Send>(
     python: Python<'_>,
     work: impl FnOnce(&Interrupt) -> Result<T, E> + Send,
@@ -58,7 +58,8 @@ pub fn os_error(error: &Error, path: &OsStr) -> PyErr {
     PyOSError::new_err((error.errno(), message, (!path.is_empty()).then(|| path.to_owned())))
 }
 
-/// Stands between SIGINT and Python for the length of one call, so that no other library ever sees it there.
+/// Intercepts SIGINT ahead of Python's handler, only for the length of one call, so that no other library
+/// sees this handler installed.
 struct CtrlC {
     interrupt: &'static Interrupt,
     displaced: libc::sigaction,

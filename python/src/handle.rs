@@ -14,6 +14,7 @@ use crate::paths::clear_privileges;
 use crate::status::Status;
 
 #[pyclass(frozen, module = "catena._native")]
+/// An open file, as the Python package holds it.
 pub struct Handle {
     backend: Arc<Backend>,
     handle: catena_client::Handle,

@@ -1,7 +1,7 @@
 //! Mode bits, checked as Linux checks them for a mount.
 //!
-//! This keeps honest programs from accidents. It is no barrier: whoever can read the credentials can speak
-//! to the cluster without it.
+//! This prevents accidents, but is not a security boundary: anyone who can read the credentials can talk to
+//! the cluster without these checks.
 
 use catena_client::{Attributes, Creator, Requester, Result};
 use rustix::io::Errno;

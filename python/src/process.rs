@@ -21,7 +21,7 @@ use pyo3::prelude::*;
 
 use crate::call::{action_of, handler_address};
 
-/// How long an end that was meant to be abrupt may be put off.
+/// How long an abrupt exit may be delayed to close the clients.
 const ABRUPT_LIMIT: Duration = Duration::from_secs(2);
 
 static OWNER: AtomicU32 = AtomicU32::new(0);

@@ -70,6 +70,7 @@ pub fn serve_proxy(python: Python<'_>, settings: Settings, wait_seconds: u32) ->
 }
 
 #[pyclass(frozen, module = "catena._native")]
+/// A connection to the cluster, as the Python package holds it.
 pub struct Session(Arc<Backend>);
 
 #[pymethods]

@@ -1,4 +1,5 @@
-//! A process that the conductor starts. It may be stuck in a mount beyond the reach of signals, so no wait is endless.
+//! A process that the conductor starts. It may be stuck in a mount where no signal can end it, so every wait
+//! has a timeout.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::faults::FAILOVER;
 
+/// Nanoseconds of the machine's monotonic clock.
 pub type Time = u64;
 pub const SECOND: Time = 1_000_000_000;
 pub const NEVER: Time = Time::MAX;
@@ -30,9 +31,10 @@ pub fn now() -> Time {
 pub type Stamp = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+/// One recorded call: who made it, when, and what the answer was.
 pub struct Call {
     pub id: u64,
-    /// A mount's number, or that of its Python twin.
+    /// A mount's number, or that of its Python host.
     pub host: u16,
     /// Begins with the workload's name.
     pub path: String,
@@ -45,6 +47,7 @@ pub struct Call {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What a call asked for.
 pub enum Request {
     Open(Mode),
     Close,
@@ -102,6 +105,7 @@ pub enum Request {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// How a file is opened.
 pub struct Mode {
     pub access: Access,
     pub direct: bool,
@@ -147,6 +151,7 @@ pub enum Kind {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What a call returned.
 pub enum Reply {
     Done,
     /// An append's offset, which only the Python package tells.
@@ -198,7 +203,7 @@ pub enum Entry {
     Ended { id: u64, start: Time, end: Time, reply: Reply },
 }
 
-/// The conductor's side of a round.
+/// What the conductor (the process that runs the round and injects the faults) did, and when.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
     /// Each lasts until the next begins, and the last until the crash.
@@ -213,6 +218,7 @@ pub struct Timeline {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+/// One fault, or a few that overlap, and the recovery after them.
 pub struct Episode {
     pub start: Time,
     /// Episodes are reported by this.
@@ -249,6 +255,7 @@ impl Call {
     }
 }
 
+/// All the calls and faults of one round, which is the input of every check.
 pub struct History {
     /// In the order of their ids, which is each thread's own order.
     pub calls: Vec<Call>,

@@ -6,9 +6,11 @@
 //! A run is a series of *rounds*. In each, a recorder process drives the `workloads` through every host
 //! and logs each call, while the main job runs and *episodes* of `faults` follow one another. Then every
 //! process of the cluster is killed at once, the cluster is restarted, and an *audit* reads everything back.
-//! The `check` is a pure function of the resulting `history`. A `record_remote` plays one round against a cluster elsewhere.
+//! The `check` is a pure function of the resulting `history`. `remote` runs one round against a cluster on
+//! other machines.
 //!
-//! The process that conducts a run makes no call into a mount, so nothing that a mount does can hang it.
+//! The *conductor*, which is the process that runs the rounds, makes no call into a mount, so no mount can
+//! hang it.
 
 mod check;
 mod faults;

@@ -1,4 +1,4 @@
-//! Bytes that say which write they came from, and where they belong.
+//! Test data whose bytes identify the write that they came from, and the offset at which they belong.
 
 use crate::history::{Rest, Run, Stamp};
 
@@ -6,7 +6,7 @@ pub const WORD: u64 = 8;
 /// A record begins with its stamp and its length.
 const HEADER: usize = 16;
 pub const MAX_RECORD: u64 = 16 << 20;
-/// Garbage decodes to a run for each word. This many are enough to convict it.
+/// Garbage decodes to one run for each word. This many runs are enough to prove it wrong.
 const MAX_RUNS: usize = 256;
 
 /// Salted for each round, so that nothing left over from another can pass for right.

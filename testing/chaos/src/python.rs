@@ -1,4 +1,4 @@
-//! Hosts that use the Python package. Each mount has one for a *twin*, which is killed and frozen with it.
+//! Hosts that use the Python package. Each mount is paired with one, which is killed and frozen with it.
 
 use std::path::{Path, PathBuf};
 
@@ -9,8 +9,8 @@ use serde_json::json;
 
 use crate::helper::Helper;
 
-/// Mounts are numbered from zero, and their twins from here.
-pub const FIRST_TWIN: u16 = 1000;
+/// Mounts are numbered from zero, and their Python hosts from here.
+pub const FIRST_PYTHON_HOST: u16 = 1000;
 
 pub fn socket(round: &Path, mount: u16) -> PathBuf {
     round.join(format!("python-{mount}.socket"))
@@ -23,21 +23,21 @@ pub struct Contact {
     pub credentials: PathBuf,
 }
 
-/// Without an interpreter there are none, and nothing here does anything.
-pub struct Twins {
+/// The running Python hosts. Without an interpreter there are none, and the methods do nothing.
+pub struct PythonHosts {
     interpreter: Option<PathBuf>,
     contact: Contact,
     round: PathBuf,
     running: Vec<Option<Helper>>,
 }
 
-impl Twins {
+impl PythonHosts {
     pub fn start(interpreter: Option<&Path>, contact: Contact, round: &Path, mounts: u16) -> Result<Self> {
         let count = if interpreter.is_some() { mounts } else { 0 };
         let (interpreter, running) = (interpreter.map(Into::into), (0..count).map(|_| None).collect());
-        let mut twins = Self { interpreter, contact, round: round.into(), running };
-        (0..count).try_for_each(|mount| twins.revive(mount))?;
-        Ok(twins)
+        let mut python_hosts = Self { interpreter, contact, round: round.into(), running };
+        (0..count).try_for_each(|mount| python_hosts.revive(mount))?;
+        Ok(python_hosts)
     }
 
     /// Returns once it takes calls, which needs nothing of the cluster.
@@ -49,20 +49,24 @@ impl Twins {
         let Contact { managers, credentials } = &self.contact;
         let command =
             python::command(interpreter, &socket, managers, credentials, json!({ "wait_seconds": 300 }));
-        let mut twin = Helper::spawn(&format!("python-{mount}"), command, &self.round)?;
-        twin.await_sign(|output| output.contains(python::LISTENING))?;
-        self.running[usize::from(mount)] = Some(twin);
+        let mut python_host = Helper::spawn(&format!("python-{mount}"), command, &self.round)?;
+        python_host.await_sign(|output| output.contains(python::LISTENING))?;
+        self.running[usize::from(mount)] = Some(python_host);
         Ok(())
     }
 
     pub fn signal(&self, mount: u16, signal: Signal) {
-        self.running.get(usize::from(mount)).into_iter().flatten().for_each(|twin| twin.signal(signal));
+        self.running
+            .get(usize::from(mount))
+            .into_iter()
+            .flatten()
+            .for_each(|python_host| python_host.signal(signal));
     }
 
     /// An error if it had ended by itself.
     pub fn kill(&mut self, mount: u16) -> Result<()> {
-        let twin = self.running.get_mut(usize::from(mount)).and_then(Option::take);
-        twin.map_or(Ok(()), |mut twin| twin.check_running())
+        let python_host = self.running.get_mut(usize::from(mount)).and_then(Option::take);
+        python_host.map_or(Ok(()), |mut python_host| python_host.check_running())
     }
 
     pub fn kill_all(&mut self) -> Result<()> {

@@ -1,8 +1,8 @@
 //! A round against a cluster on other machines, whose faults somebody else injects.
 //!
-//! All the hosts run on this machine, so one monotonic clock times every call, whatever the time of day does here
-//! or elsewhere. Nothing excuses an error, so this machine must be spared. At the end its hosts are killed, and
-//! new mounts make the audit.
+//! All the hosts run on this machine, so one monotonic clock times every call, whatever the wall clocks say.
+//! Every error counts as a violation, so inject no faults into this machine. At the end its hosts are killed,
+//! and new mounts make the audit.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::helper::Helper;
 use crate::history::{History, SECOND, Timeline, now};
-use crate::python::{Contact, FIRST_TWIN, Twins};
+use crate::python::{Contact, FIRST_PYTHON_HOST, PythonHosts};
 use crate::recorder::Script;
 use crate::report::Report;
 use crate::round::{Load, Round, Stage};
@@ -49,9 +49,9 @@ pub fn record_remote(config: &RemoteConfig, binary: &Path) -> Result<()> {
     let directory = &std::path::absolute(&config.directory)?;
     fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let contact = Contact { managers: config.managers.clone(), credentials: config.credentials.clone() };
-    let twins = Twins::start(config.load.python.as_deref(), contact, directory, config.mounts)?;
+    let python_hosts = PythonHosts::start(config.load.python.as_deref(), contact, directory, config.mounts)?;
     let mut stage =
-        Hosts { config, binary, directory, mounts: Vec::new(), twins, timeline: Timeline::default() };
+        Hosts { config, binary, directory, mounts: Vec::new(), python_hosts, timeline: Timeline::default() };
     stage.restart()?;
     let mut random = Random::seed_from_u64(rand::random());
     let name = format!("remote-{:x}", random.random::<u32>());
@@ -73,7 +73,7 @@ struct Hosts<'a> {
     binary: &'a Path,
     directory: &'a Path,
     mounts: Vec<Helper>,
-    twins: Twins,
+    python_hosts: PythonHosts,
     timeline: Timeline,
 }
 
@@ -124,9 +124,11 @@ impl Stage for Hosts<'_> {
     fn crash(&mut self) -> Result<()> {
         self.timeline.crash = now();
         for mount in 0..self.config.mounts {
-            [mount, FIRST_TWIN + mount].into_iter().for_each(|host| self.timeline.begin_hit(host, true));
+            [mount, FIRST_PYTHON_HOST + mount]
+                .into_iter()
+                .for_each(|host| self.timeline.begin_hit(host, true));
         }
-        let ended = self.mounts.iter_mut().map(Helper::check_running).chain([self.twins.kill_all()]);
+        let ended = self.mounts.iter_mut().map(Helper::check_running).chain([self.python_hosts.kill_all()]);
         self.timeline.mishaps.extend(ended.filter_map(Result::err).map(|error| format!("{error:#}")));
         self.mounts.clear();
         Ok(())

@@ -1,4 +1,4 @@
-//! The verdict on one round or many, for people.
+//! Summarises the results of one or more rounds as text.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
@@ -7,7 +7,7 @@ use crate::check::stalls::{self, Stats};
 use crate::check::{self, Violation};
 use crate::faults::FAILOVER;
 use crate::history::{Call, History, NEVER, Reply, SECOND, Time, Timeline};
-use crate::python::FIRST_TWIN;
+use crate::python::FIRST_PYTHON_HOST;
 use crate::workloads::Workload;
 
 /// Of each kind of violation, in each round.
@@ -17,6 +17,7 @@ const NOTES_OF_AN_EPISODE: usize = 6;
 const MAX_REPLY: usize = 300;
 
 #[derive(Default, serde::Serialize)]
+/// The totals of the rounds that have been checked so far.
 pub struct Report {
     answered: BTreeMap<&'static str, usize>,
     excused_errors: usize,
@@ -117,7 +118,8 @@ fn story(calls: &[Call], timeline: &Timeline) -> Vec<String> {
 }
 
 fn host_name(host: u16) -> String {
-    host.checked_sub(FIRST_TWIN).map_or_else(|| format!("mount-{host}"), |mount| format!("python-{mount}"))
+    host.checked_sub(FIRST_PYTHON_HOST)
+        .map_or_else(|| format!("mount-{host}"), |mount| format!("python-{mount}"))
 }
 
 fn describe(reply: &Reply) -> String {

@@ -1,4 +1,5 @@
-//! One round: load and faults, then the crash, then the audit. It leaves its history in a directory.
+//! One round: load and faults, then a crash of everything, then the audit. It saves its history in a
+//! directory.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -30,7 +31,7 @@ pub struct Load {
     pub gibps: f64,
 }
 
-/// The hosts of a round, and whatever befalls them and their cluster.
+/// Where a round runs: its hosts, and the faults that are injected into them and their cluster.
 pub trait Stage {
     fn timeline(&mut self) -> &mut Timeline;
     /// Returns after at least that long, with every fault over.
@@ -41,6 +42,7 @@ pub trait Stage {
     fn restart(&mut self) -> Result<()>;
 }
 
+/// The parameters of one round.
 pub struct Round<'a> {
     pub binary: &'a Path,
     pub directory: &'a Path,

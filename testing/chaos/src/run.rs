@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use crate::Random;
 use crate::faults::{Action, Injector, Menu};
 use crate::history::History;
-use crate::python::{Contact, Twins};
+use crate::python::{Contact, PythonHosts};
 use crate::recorder::Script;
 use crate::report::Report;
 use crate::round::{Load, Round};
@@ -107,8 +107,9 @@ fn play_rounds(config: &Config, lab: &Arc<Lab>, binary: &Path, menu: &Menu) -> R
         let length = Duration::from_secs(config.seconds.div_ceil(rounds));
         let round = Round { binary, directory: &directory, script, length, gibps: config.load.gibps };
         fs::create_dir_all(&directory)?;
-        let twins = Twins::start(config.load.python.as_deref(), contact(lab), &directory, lab.plan().mounts)?;
-        round.play(&mut Injector::new(lab, menu, random, twins))?;
+        let python_hosts =
+            PythonHosts::start(config.load.python.as_deref(), contact(lab), &directory, lab.plan().mounts)?;
+        round.play(&mut Injector::new(lab, menu, random, python_hosts))?;
         let findings = report.add(&History::load(&directory)?, &round.script.chosen(), config.ignore_stalls);
         let tell = |text: &str| if config.json { eprint!("{text}") } else { print!("{text}") };
         tell(&findings);

@@ -14,6 +14,7 @@ const STORED_BYTES: usize = 64 << 10;
 const STATE_BYTES: usize = 16 << 10;
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
 
+/// One client with its open files.
 pub struct Host {
     pub client: Client,
     number: u32,

@@ -23,6 +23,7 @@ const AT_ONCE: usize = 2;
 const SCHEDULE_STEP: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Serialize, Deserialize)]
+/// What the run tells a process of clients to do.
 pub enum Order {
     /// All connect at the same moment.
     Connect {
@@ -86,13 +87,13 @@ pub fn serve() -> Result<()> {
 #[derive(Default)]
 struct Hosts {
     first: u32,
-    all: Vec<Arc<Seat>>,
+    all: Vec<Arc<Member>>,
     stats: Arc<Mutex<Stats>>,
     /// Calls are started for as long as this lives.
     working: Option<Arc<()>>,
 }
 
-struct Seat {
+struct Member {
     host: Mutex<Host>,
     client: catena_client::Client,
     chains_reported: Mutex<u64>,
@@ -110,14 +111,14 @@ impl Hosts {
             Order::Connect { credentials, managers, numbers } => {
                 self.connect(&Config::new(credentials, managers), numbers)
             }
-            Order::Write { shards, clients } => self.each(|index, seat| {
+            Order::Write { shards, clients } => self.each(|index, member| {
                 let mut mine = (self.first + index as u32..shards).step_by(clients as usize);
-                mine.try_for_each(|shard| seat.host.lock().write_shard(shard))?;
-                seat.make(Call::Write, &self.stats)
+                mine.try_for_each(|shard| member.host.lock().write_shard(shard))?;
+                member.make(Call::Write, &self.stats)
             }),
-            Order::Meet { shards, reads } => self.each(|_, seat| {
-                seat.host.lock().open_shards(shards)?;
-                (0..reads).try_for_each(|_| seat.make(Call::Read, &self.stats))
+            Order::Meet { shards, reads } => self.each(|_, member| {
+                member.host.lock().open_shards(shards)?;
+                (0..reads).try_for_each(|_| member.make(Call::Read, &self.stats))
             }),
             Order::Work { read_every, write_every } => {
                 self.work(read_every, write_every);
@@ -132,35 +133,35 @@ impl Hosts {
         self.first = numbers.start;
         let connect = |number| {
             let host = Host::connect(config.clone(), number)?;
-            Ok(Arc::new(Seat { client: host.client.clone(), host: host.into(), chains_reported: 0.into() }))
+            Ok(Arc::new(Member { client: host.client.clone(), host: host.into(), chains_reported: 0.into() }))
         };
         self.all = in_parallel(numbers, connect)?;
         Ok(())
     }
 
-    fn each(&self, act: impl Fn(usize, &Seat) -> Result<()> + Sync) -> Result<()> {
+    fn each(&self, act: impl Fn(usize, &Member) -> Result<()> + Sync) -> Result<()> {
         let share = |first| {
-            let mut seats = self.all.iter().enumerate().skip(first).step_by(AT_ONCE);
-            seats.try_for_each(|(index, seat)| act(index, seat))
+            let mut members = self.all.iter().enumerate().skip(first).step_by(AT_ONCE);
+            members.try_for_each(|(index, member)| act(index, member))
         };
         in_parallel(0..AT_ONCE, share).map(drop)
     }
 
     fn work(&mut self, read_every: Duration, write_every: Duration) {
         let working = Arc::downgrade(self.working.insert(Arc::new(())));
-        let (seats, stats) = (self.all.clone(), self.stats.clone());
+        let (members, stats) = (self.all.clone(), self.stats.clone());
         std::thread::spawn(move || {
             while let Some(working) = working.upgrade() {
                 for (call, every) in [(Call::Read, read_every), (Call::Write, write_every)] {
                     // A client makes one call at a time, so that a stall does not pile up threads.
-                    let is_due = |seat: &&Arc<Seat>| {
-                        !seat.host.is_locked()
+                    let is_due = |member: &&Arc<Member>| {
+                        !member.host.is_locked()
                             && rand::random::<f64>() < SCHEDULE_STEP.div_duration_f64(every)
                     };
-                    for seat in seats.iter().filter(is_due) {
-                        let (seat, stats, working) = (seat.clone(), stats.clone(), working.clone());
+                    for member in members.iter().filter(is_due) {
+                        let (member, stats, working) = (member.clone(), stats.clone(), working.clone());
                         runtime().spawn_blocking(move || {
-                            seat.make(call, &stats).unwrap_or_else(|error| give_up(&error));
+                            member.make(call, &stats).unwrap_or_else(|error| give_up(&error));
                             drop(working);
                         });
                     }
@@ -181,15 +182,15 @@ impl Hosts {
     }
 
     fn take_stats(&self) -> Stats {
-        let chains = self.all.iter().map(|seat| {
-            let received = seat.client.counters().chains_received;
-            received - std::mem::replace(&mut *seat.chains_reported.lock(), received)
+        let chains = self.all.iter().map(|member| {
+            let received = member.client.counters().chains_received;
+            received - std::mem::replace(&mut *member.chains_reported.lock(), received)
         });
         Stats { most_chains: chains.max().unwrap_or(0), ..std::mem::take(&mut *self.stats.lock()) }
     }
 }
 
-impl Seat {
+impl Member {
     fn make(&self, call: Call, stats: &Mutex<Stats>) -> Result<()> {
         let (mut host, began) = (self.host.lock(), Instant::now());
         let made = match call {

@@ -4,20 +4,20 @@
 //! (`hosts`), each with its own connections, session and chain table. They read and write throughout, and
 //! check every byte, while `run` kills a server, a rack and the manager's leader.
 
-mod census;
-mod crowd;
+mod clients;
 mod host;
 mod hosts;
 mod report;
 mod run;
+mod usage;
 mod watch;
 
 use std::path::PathBuf;
 
-pub use census::{Census, processor_time};
 use clap::value_parser;
 pub use hosts::serve as serve_hosts;
 pub use run::run;
+pub use usage::{ResourceUsage, processor_time};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {

@@ -1,4 +1,4 @@
-//! The figures, printed as they come, and the verdict on them.
+//! Prints the figures as they are measured, and checks them against the promises.
 
 use std::io::Write;
 use std::time::Duration;
@@ -7,8 +7,8 @@ use anyhow::Result;
 use catena_lab::Node;
 use serde_json::{Value, json};
 
-use crate::census::Census;
 use crate::hosts::Stats;
+use crate::usage::ResourceUsage;
 
 const MAX_STALL: Duration = Duration::from_secs(3);
 const MIB: f64 = (1 << 20) as f64;
@@ -26,6 +26,7 @@ const HEADINGS: [(&str, &str); 10] = [
     ("healthy", "evicted"),
 ];
 
+/// The measurements of one phase of the run.
 pub struct Phase {
     pub name: &'static str,
     pub took: Duration,
@@ -75,11 +76,11 @@ impl Phase {
     }
 }
 
-/// `count` is how many nodes the census covers.
-pub fn print_cost(printer: Printer, name: &str, census: Census, count: usize) -> Result<()> {
+/// `count` is how many nodes the measurement covers.
+pub fn print_cost(printer: Printer, name: &str, usage: ResourceUsage, count: usize) -> Result<()> {
     let each = |total: u64| total as f64 / count as f64;
     let [memory_bytes, connections, threads] =
-        [census.memory_bytes, census.connections, census.threads].map(each);
+        [usage.memory_bytes, usage.connections, usage.threads].map(each);
     let facts = json!({ "cost_of": name, "memory_bytes": memory_bytes, "connections": connections, "threads": threads });
     printer.report(
         facts,
@@ -97,6 +98,7 @@ fn row(name: &str, cells: [String; HEADINGS.len()]) -> String {
 }
 
 #[derive(Clone, Copy)]
+/// Prints figures as text or as JSON.
 pub struct Printer {
     pub json: bool,
 }

@@ -1,4 +1,4 @@
-//! The phases of a run, in order.
+//! Runs the phases of a fleet test, in order.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -10,11 +10,11 @@ use catena_lab::{Kind, Lab, Node, Options};
 use serde_json::json;
 
 use crate::Config;
-use crate::census::{Census, processor_time};
-use crate::crowd::Crowd;
+use crate::clients::Clients;
 use crate::host::CHUNKS_IN_A_SHARD;
 use crate::hosts::{Order, Stats};
 use crate::report::{Phase, Printer, print_cost};
+use crate::usage::{ResourceUsage, processor_time};
 use crate::watch::Watch;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,7 +48,7 @@ struct Run<'a> {
     config: &'a Config,
     lab: &'a Lab,
     printer: Printer,
-    crowd: Crowd,
+    clients: Clients,
     watch: Watch,
     dead: BTreeSet<SocketAddr>,
     complaints: Vec<String>,
@@ -70,8 +70,8 @@ impl<'a> Run<'a> {
             facts,
             format!("{servers} servers of {drives} drives, {chains} chains: ready in {ready:.1?}"),
         )?;
-        let crowd = Crowd::start(lab, config.clients)?;
-        Ok(Self { config, lab, printer, crowd, watch, dead: BTreeSet::new(), complaints: Vec::new() })
+        let clients = Clients::start(lab, config.clients)?;
+        Ok(Self { config, lab, printer, clients, watch, dead: BTreeSet::new(), complaints: Vec::new() })
     }
 
     fn play(mut self) -> Result<()> {
@@ -81,7 +81,7 @@ impl<'a> Run<'a> {
         let every = |in_a_minute| Duration::from_secs(60) / in_a_minute;
         let work =
             Order::Work { read_every: every(self.config.reads), write_every: every(self.config.writes) };
-        self.phase("steady", |run| run.crowd.order(&work).and_then(|_| run.ride_out(&[])))?;
+        self.phase("steady", |run| run.clients.order(&work).and_then(|_| run.ride_out(&[])))?;
         let costs = self.costs()?;
 
         let servers = self.lab.plan().nodes(Kind::Storage);
@@ -89,11 +89,11 @@ impl<'a> Run<'a> {
         self.phase("a server", |run| run.ride_out(&others[..1]))?;
         self.phase("a rack", |run| run.ride_out(rack))?;
         self.phase("the manager", |run| run.ride_out(&[run.lab.leader(Kind::Manager)?]))?;
-        self.phase("audit", |run| run.crowd.order(&Order::Audit))?;
+        self.phase("audit", |run| run.clients.order(&Order::Audit))?;
 
         costs
             .into_iter()
-            .try_for_each(|(name, census, count)| print_cost(self.printer, name, census, count))?;
+            .try_for_each(|(name, usage, count)| print_cost(self.printer, name, usage, count))?;
         ensure!(self.config.ignore_stalls || self.complaints.is_empty(), "{}", self.complaints.join("; "));
         self.printer.remark("Every byte was right.".into())
     }
@@ -102,9 +102,9 @@ impl<'a> Run<'a> {
         let &Config { servers, drives, clients, .. } = self.config;
         let shards = (u64::from(servers) * u64::from(drives)).div_ceil(CHUNKS_IN_A_SHARD) as u32;
         let reads = u32::from(servers) * READS_TO_MEET_A_SERVER;
-        self.phase("connect", |run| run.crowd.connect(run.lab))?;
-        self.phase("first writes", |run| run.crowd.order(&Order::Write { shards, clients }))?;
-        self.phase("first reads", |run| run.crowd.order(&Order::Meet { shards, reads }))
+        self.phase("connect", |run| run.clients.connect(run.lab))?;
+        self.phase("first writes", |run| run.clients.order(&Order::Write { shards, clients }))?;
+        self.phase("first reads", |run| run.clients.order(&Order::Meet { shards, reads }))
     }
 
     /// Fails the victims together. Waits for the length of a phase, and until their copies have been rebuilt.
@@ -119,7 +119,7 @@ impl<'a> Run<'a> {
             std::thread::sleep(WATCH_INTERVAL);
             self.watch.catch_up()?;
         }
-        self.crowd.order(&Order::Report)
+        self.clients.order(&Order::Report)
     }
 
     fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> Result<Stats>) -> Result<()> {
@@ -152,11 +152,11 @@ impl<'a> Run<'a> {
         Ok(Reading { leader: self.lab.leader(Kind::Manager)?, sent_bytes: self.lab.status()?.sent_bytes })
     }
 
-    fn costs(&self) -> Result<[(&'static str, Census, usize); 4]> {
-        let of = |nodes: &[Node]| Census::of(&self.process_ids(nodes));
+    fn costs(&self) -> Result<[(&'static str, ResourceUsage, usize); 4]> {
+        let of = |nodes: &[Node]| ResourceUsage::of(&self.process_ids(nodes));
         let servers = self.lab.plan().nodes(Kind::Storage);
         Ok([
-            ("each client", Census::of(&self.crowd.process_ids()), self.config.clients as usize),
+            ("each client", ResourceUsage::of(&self.clients.process_ids()), self.config.clients as usize),
             ("each server", of(&servers), servers.len()),
             ("the manager", of(&[self.lab.leader(Kind::Manager)?]), 1),
             ("meta", of(&[self.lab.leader(Kind::Meta)?]), 1),

@@ -13,6 +13,7 @@ use catena_wire::{LeaderClient, Role};
 const COPIES: usize = 3;
 const LIMIT: Duration = Duration::from_secs(30);
 
+/// A copy of the chain table that is kept up to date, and the evictions that it has shown.
 pub struct Watch {
     manager: LeaderClient<Manager>,
     revision: u64,

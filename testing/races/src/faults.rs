@@ -1,4 +1,4 @@
-//! What goes wrong besides delays. Each kind has a thread of its own, so they overlap.
+//! The faults besides delays. Each kind has a thread of its own, so they overlap.
 
 use std::ops::Range;
 use std::thread::sleep;
@@ -30,6 +30,7 @@ pub enum Fault {
     Pause,
 }
 
+/// Injects faults into a lab while rounds run.
 pub struct Injector<'a> {
     pub lab: &'a Lab,
     pub relay: &'a Relay,

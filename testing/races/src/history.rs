@@ -20,6 +20,7 @@ pub type Cell = u32;
 pub const GARBAGE: Cell = Cell::MAX;
 
 #[derive(Clone, Copy, Debug)]
+/// How a round's cells map to byte offsets.
 pub struct Geometry {
     /// The offset of the first cell. Nothing touches the bytes before it.
     pub origin: u64,
@@ -64,6 +65,7 @@ impl Geometry {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
+/// The flags of an `open`.
 pub struct Opening {
     pub create: bool,
     pub exclusive: bool,
@@ -106,6 +108,7 @@ pub enum Request {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+/// What a call returned.
 pub enum Answer {
     Done,
     At(usize),
@@ -117,6 +120,7 @@ pub enum Answer {
 }
 
 #[derive(Clone, Debug)]
+/// One recorded call: who made it, when, and what the answer was.
 pub struct Call {
     pub host: String,
     /// Its host may have been silent past its lease.

@@ -9,7 +9,7 @@ mod check;
 mod faults;
 mod history;
 mod host;
-mod naps;
+mod pauses;
 mod relay;
 mod round;
 mod run;

@@ -1,4 +1,4 @@
-//! Stands in every connection of a lab, and holds messages back.
+//! A proxy in every connection of a lab, which delays messages.
 //!
 //! The packet filter diverts each new connection here, and the relay dials its true destination from its true
 //! source, so no node can tell. It sees only bytes, most of them encrypted, and keeps their order as TCP would.
@@ -20,7 +20,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::Random;
 
-/// How long one direction between two nodes keeps its weather.
+/// How long one direction between two nodes keeps its *weather*: its chance and length of delays.
 const SPELL: Duration = Duration::from_millis(300);
 /// How long the whole network keeps to the first few weathers. Storms find more in each call, but allow few calls.
 const SEASON: Duration = Duration::from_secs(2);
@@ -43,6 +43,7 @@ const WEATHERS: [(f64, Duration); 10] = [
 const RESET_CHANCE: f64 = 0.0005;
 const LATEST_AFTER_RESET: Duration = Duration::from_millis(150);
 
+/// The running proxy, and the faults that it is applying.
 pub struct Relay {
     seed: u64,
     began: Instant,

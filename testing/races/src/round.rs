@@ -15,7 +15,7 @@ use crate::history::{Answer, Call, Geometry, NAMES, Opening, Request};
 use crate::host::{File, Folder, Host, Status};
 use crate::script::{Focus, Script, Setting};
 
-/// The hosts that a lane's rounds may have, and their pace.
+/// The hosts that a lane's rounds may use, and how fast those rounds run.
 #[derive(Clone, Copy)]
 pub struct Cast<'a> {
     pub sturdy: &'a [Host],
@@ -42,16 +42,16 @@ pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>
     let mut random = Random::seed_from_u64(seed);
     let (setting, name) = (Setting::draw(focus, cast.is_slow, &mut random), seed.to_string());
     let began = Instant::now();
-    let seat = |host, thread, new| Seat::take(host, thread, &name, new, setting.geometry, began);
+    let racer = |host, thread, new| Racer::take(host, thread, &name, new, setting.geometry, began);
     let [founder, auditor] = [(); 2].map(|()| cast.sturdy.choose(&mut random).expect("there are hosts"));
-    let mut founder = seat(cast.frail.filter(|_| setting.is_early).unwrap_or(founder), 0, true)?;
+    let mut founder = racer(cast.frail.filter(|_| setting.is_early).unwrap_or(founder), 0, true)?;
 
     let players = cast.players(&mut random);
     let start = Barrier::new(players.len() + 1);
     let race = |host, thread, seed| {
-        let seat = seat(host, thread, false);
+        let racer = racer(host, thread, false);
         start.wait();
-        Ok(seat?.follow(Script::draw(&setting, thread, seed, std::ptr::eq(host, players[0]), host.is_frail)))
+        Ok(racer?.follow(Script::draw(&setting, thread, seed, std::ptr::eq(host, players[0]), host.is_frail)))
     };
     let mut prologue = setting.prologue(&mut random).into_iter();
     if !setting.is_early {
@@ -68,13 +68,13 @@ pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>
         threads.into_iter().map(|thread| thread.join().expect("a panic ends the run")).collect()
     });
 
-    let mut calls = [raced?.concat(), founder.calls, seat(auditor, 0, false)?.audit(&setting)?].concat();
+    let mut calls = [raced?.concat(), founder.calls, racer(auditor, 0, false)?.audit(&setting)?].concat();
     calls.sort_by_key(|call| call.time.start);
     Ok((setting.geometry, calls))
 }
 
 /// One thread's place on a host, with the one file that it has open.
-struct Seat<'a> {
+struct Racer<'a> {
     host: &'a Host,
     thread: usize,
     folder: Box<dyn Folder>,
@@ -85,7 +85,7 @@ struct Seat<'a> {
     calls: Vec<Call>,
 }
 
-impl<'a> Seat<'a> {
+impl<'a> Racer<'a> {
     fn take(
         host: &'a Host,
         thread: usize,

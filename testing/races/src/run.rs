@@ -22,7 +22,7 @@ use crate::host::{Access, Host, Interpreter};
 use crate::relay::Relay;
 use crate::round::Cast;
 use crate::script::Focus;
-use crate::{Random, naps, round};
+use crate::{Random, pauses, round};
 
 /// To be caught using a lease that has run out, a host must still be making calls by then. Such rounds mostly
 /// stand still, so each ordinary lane gets this many slow ones.
@@ -113,7 +113,7 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
 fn conduct(config: &Config, lab: &Arc<Lab>) -> Result<()> {
     let seed = u64::from(config.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
     let stage = Arc::new(Stage::set(config, lab, seed)?);
-    naps::begin().context("cannot start the profiling timer")?;
+    pauses::begin().context("cannot start the profiling timer")?;
     eprintln!("Racing for {} s with seed {seed}", config.seconds);
     let (reporter, news) = sync_channel(64);
     let kinds_of_lane = if stage.frail.is_some() { 2 + SLOW_LANES } else { 1 };

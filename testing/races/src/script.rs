@@ -1,4 +1,4 @@
-//! Draws what a round does.
+//! Chooses a round's calls at random.
 //!
 //! A bug needs a few kinds of call to meet, and any other kind may keep them apart: one `truncate` ends a file's
 //! being shared. So most rounds have only a few kinds, and most threads keep to one of them.

@@ -1,4 +1,5 @@
-//! No error reaches an application, unless its own host was hit or it reports writes dropped then; and a failed write-back is sticky.
+//! Checks errors. No error may reach an application unless its own host was hit, or the error reports writes
+//! that were dropped then. A failed write-back must keep being reported.
 
 use std::collections::HashMap;
 
@@ -30,7 +31,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.host == call.host && other.path == call.path);
     let opened = history.opened(call);
     let is_failed_sync = |other: &Call| is_sync(history, other) && !other.answered();
-    let vouches = is_sync(history, call)
+    let must_persist_writes = is_sync(history, call)
         || matches!(call.request, Request::Close | Request::Rename { .. } | Request::Link { .. });
     let inherits =
         || on_file().any(|sync| is_failed_sync(sync) && sync.end > opened && sync.start < call.end);
@@ -42,7 +43,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
             !on_file().any(|sync| clears(sync) && sync.start > hit.until && sync.end < opened)
         })
     };
-    (vouches || (changes_contents(call) && inherits()))
+    (must_persist_writes || (changes_contents(call) && inherits()))
         && on_file()
             .any(|write| write.start < opened && may_be_dropped(history, write) && is_unreported(write))
 }

@@ -1,4 +1,4 @@
-//! Judging a history. Nothing here does any I/O.
+//! Checks a history against the promises. Nothing here does any I/O.
 //!
 //! Each workload checks its own answers, mostly by reducing them to a [`register`] or a [`sequence`].
 //! [`errors`] and [`stalls`] are judged alike for all.

@@ -29,7 +29,7 @@ impl<'a> Zone<'a> {
         self.last_to_start.map_or(0, |call| call.start)
     }
 
-    fn witnesses(&self) -> impl Iterator<Item = &'a Call> + use<'a> {
+    fn bounding_calls(&self) -> impl Iterator<Item = &'a Call> + use<'a> {
         [self.write, self.first_to_end, self.last_to_start].into_iter().flatten()
     }
 }
@@ -58,7 +58,7 @@ pub fn check(writes: &[(Stamp, &Call)], reads: &[(Stamp, &Call)]) -> Option<Viol
     }
     let (reign, intruder) = first_conflict(zones.into_values().collect())?;
     let what = "a read was stale: it saw a value after another had replaced it";
-    Some(Violation::new(what, reign.witnesses().chain(intruder.witnesses())))
+    Some(Violation::new(what, reign.bounding_calls().chain(intruder.bounding_calls())))
 }
 
 fn first_conflict(mut zones: Vec<Zone<'_>>) -> Option<(Zone<'_>, Zone<'_>)> {

@@ -1,12 +1,14 @@
-//! Whether looks at something are linearizable, when one thread makes all the changes to it.
+//! Checks that observations of an object are linearizable, when one thread makes all the changes to it.
 //!
-//! The states are then known, and in order. A look may see any from the last that was certain when it started
-//! to the last whose change had begun when it ended. A state is certain once its change has returned, or once
-//! a look that saw it has. Giving each look the earliest state that fits leaves the most room for later ones.
+//! The states are then known, and in order. An observation (a *look*) may see any state from the last that
+//! was certain when it started to the last whose change had begun when it ended. A state is certain once its
+//! change has returned, or once a look that saw it has. Giving each look the earliest state that fits leaves
+//! the most freedom for later ones.
 
 use super::Violation;
 use crate::history::{Call, Time};
 
+/// The states that one thread's changes led through.
 pub struct Sequence<'a, S> {
     changes: Vec<&'a Call>,
     /// `changes[n]` leads from `states[n]` to the next.

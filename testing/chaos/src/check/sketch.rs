@@ -4,6 +4,7 @@ use super::Violation;
 use crate::history::{Call, FIRST_AUDIT_ID, History, Hit, Mode, NEVER, Reply, Request, Run, Stamp, Timeline};
 
 #[derive(Clone, Default)]
+/// A history under construction.
 pub struct Sketch {
     calls: Vec<Call>,
     hits: Vec<(u16, u64)>,

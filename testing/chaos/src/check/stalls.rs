@@ -10,6 +10,7 @@ use crate::history::{Call, History, Request, SECOND, Time};
 pub const HANG: Time = 90 * SECOND;
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+/// The longest waits during one kind of fault.
 pub struct Stats {
     pub faults: usize,
     #[serde(rename = "longest_read_ns")]
@@ -24,6 +25,7 @@ pub struct Stats {
 }
 
 #[derive(Default)]
+/// One round's waits, and the calls that waited too long.
 pub struct Stalls {
     pub by_kind: BTreeMap<String, Stats>,
     /// The worst call of each episode that passed its limit.

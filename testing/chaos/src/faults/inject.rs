@@ -14,18 +14,19 @@ use rustix::process::Signal;
 use super::{Action, CLIENT_LEASE, FAILOVER, Fault, Menu, disks};
 use crate::Random;
 use crate::history::{SECOND, Time, Timeline, now};
-use crate::python::{FIRST_TWIN, Twins};
+use crate::python::{FIRST_PYTHON_HOST, PythonHosts};
 use crate::round::Stage;
 
 const RECOVERY: Duration = Duration::from_secs(180);
 /// A mount needs a moment to learn what it has lost, and to reconnect.
 const RECONNECTING: Time = FAILOVER;
 
+/// Injects episodes of faults into a lab, and records them in a timeline.
 pub struct Injector<'a> {
     pub(super) lab: &'a Arc<Lab>,
     menu: &'a Menu,
     random: Random,
-    twins: Twins,
+    python_hosts: PythonHosts,
     /// Nodes on their way up. Each thread gives the time at which its node got there.
     starting: Vec<(Node, JoinHandle<Result<Time>>)>,
     pub(super) timeline: Timeline,
@@ -53,10 +54,12 @@ impl Stage for Injector<'_> {
         self.note("kill everything".into());
         self.timeline.crash = now();
         for mount in 0..self.lab.plan().mounts {
-            [mount, FIRST_TWIN + mount].into_iter().for_each(|host| self.timeline.begin_hit(host, true));
+            [mount, FIRST_PYTHON_HOST + mount]
+                .into_iter()
+                .for_each(|host| self.timeline.begin_hit(host, true));
         }
         let killed = self.kill_together(&self.lab.plan().all_nodes());
-        self.timeline.mishaps.extend(self.twins.kill_all().err().map(|error| format!("{error:#}")));
+        self.timeline.mishaps.extend(self.python_hosts.kill_all().err().map(|error| format!("{error:#}")));
         killed
     }
 
@@ -68,11 +71,11 @@ impl Stage for Injector<'_> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(lab: &'a Arc<Lab>, menu: &'a Menu, random: Random, twins: Twins) -> Self {
-        Self { lab, menu, random, twins, starting: Vec::new(), timeline: Timeline::default() }
+    pub fn new(lab: &'a Arc<Lab>, menu: &'a Menu, random: Random, python_hosts: PythonHosts) -> Self {
+        Self { lab, menu, random, python_hosts, starting: Vec::new(), timeline: Timeline::default() }
     }
 
-    /// Returns once the faults are over and the cluster is whole.
+    /// Returns once the faults are over and the cluster is fully replicated.
     fn episode(&mut self, mut faults: Vec<Fault>) -> Result<()> {
         for fault in &mut faults {
             fault.node = self.resolve(fault.node)?;
@@ -125,7 +128,7 @@ impl<'a> Injector<'a> {
         self.note(format!("{} {node}{roommates}{neighbour} for {:.1?}", fault.action.name(), fault.length));
         if node.kind == Kind::Mount {
             self.timeline.begin_hit(node.index, fault.action == Action::Kill);
-            self.hit_twin(fault)?;
+            self.hit_python_host(fault)?;
         }
         match fault.action {
             Action::Kill => lab.kill(node),
@@ -183,7 +186,7 @@ impl<'a> Injector<'a> {
         if fault.action != Action::Kill {
             self.end_hit(node, now() + RECONNECTING);
         }
-        if node.kind == Kind::Mount { self.relieve_twin(fault) } else { Ok(()) }
+        if node.kind == Kind::Mount { self.restore_python_host(fault) } else { Ok(()) }
     }
 
     /// The nodes that a fault may hit.
@@ -219,23 +222,23 @@ impl<'a> Injector<'a> {
         lab.start(leader)
     }
 
-    /// A twin has no address of its own, so it cannot be cut off.
-    fn hit_twin(&mut self, fault: &Fault) -> Result<()> {
+    /// A Python host has no address of its own, so it cannot be partitioned.
+    fn hit_python_host(&mut self, fault: &Fault) -> Result<()> {
         let mount = fault.node.index;
         if matches!(fault.action, Action::Kill | Action::Pause) {
-            self.timeline.begin_hit(FIRST_TWIN + mount, false);
-            self.twins.signal(mount, Signal::STOP);
+            self.timeline.begin_hit(FIRST_PYTHON_HOST + mount, false);
+            self.python_hosts.signal(mount, Signal::STOP);
         }
-        if fault.action == Action::Kill { self.twins.kill(mount) } else { Ok(()) }
+        if fault.action == Action::Kill { self.python_hosts.kill(mount) } else { Ok(()) }
     }
 
-    fn relieve_twin(&mut self, fault: &Fault) -> Result<()> {
+    fn restore_python_host(&mut self, fault: &Fault) -> Result<()> {
         let mount = fault.node.index;
         if fault.action == Action::Kill {
-            self.twins.revive(mount)?;
+            self.python_hosts.revive(mount)?;
         }
-        self.twins.signal(mount, Signal::CONT);
-        self.timeline.end_hit(FIRST_TWIN + mount, now() + RECONNECTING);
+        self.python_hosts.signal(mount, Signal::CONT);
+        self.timeline.end_hit(FIRST_PYTHON_HOST + mount, now() + RECONNECTING);
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Faults come in *episodes*: one fault, or a few that overlap, and then time for the cluster to become whole.
+//! Faults come in *episodes*: one fault, or a few that overlap, and then time for the cluster to become fully replicated.
 //!
 //! Every episode therefore starts with three copies of everything, which is what lets [`draw`] know how much it
 //! may destroy, and lets a stall be blamed on one kind of fault.
@@ -81,6 +81,7 @@ pub enum Action {
 }
 
 #[derive(Clone, Debug)]
+/// One action against one node, with its start and duration.
 pub struct Fault {
     pub action: Action,
     /// Managers, metas and etcd members are counted from whichever leads when the episode starts.

@@ -20,6 +20,7 @@ pub struct File<'a> {
 }
 
 #[derive(Clone, Copy)]
+/// The system call by which a file is locked.
 pub enum LockStyle {
     Flock,
     Fcntl,

@@ -18,6 +18,7 @@ pub trait Host: Send + Sync {
     fn chmod(&self, path: &str, permissions: u32) -> Result<()>;
 }
 
+/// A file that a [`Host`] has open.
 pub trait Descriptor: Send {
     fn write(&self, bytes: &[u8], offset: u64) -> Result<Reply>;
     fn append(&self, bytes: &[u8]) -> Result<Reply>;

@@ -1,4 +1,4 @@
-//! The process that makes the calls and logs them. It judges nothing.
+//! The recorder: the process that makes the calls and logs them. It checks nothing.
 //!
 //! Its threads are *actors*. One whose call fails drops its descriptors and starts again, as a program that
 //! is restarted would. The conductor kills the process when the round is over.
@@ -29,7 +29,7 @@ use self::package::Package;
 use crate::Random;
 use crate::history::{self, Call, Entry, NEVER, Reply, Request, Stamp, now};
 use crate::pattern::Pattern;
-use crate::python::{self, FIRST_TWIN};
+use crate::python::{self, FIRST_PYTHON_HOST};
 use crate::round::Load;
 use crate::workloads::{self, Workload};
 
@@ -42,7 +42,7 @@ pub const READY_FILE: &str = "ready";
 pub struct Script {
     /// The round's directory, as each mount shows it.
     pub roots: Vec<PathBuf>,
-    /// The mounts below this number, and their twins, are never hit before the crash.
+    /// The mounts below this number, and their Python hosts, are never hit before the crash.
     pub spared: u16,
     pub seed: u64,
     pub workloads: Vec<String>,
@@ -61,7 +61,7 @@ impl Script {
         workloads::named(&self.workloads).collect()
     }
 
-    /// The twins do not outlive the crash.
+    /// The Python hosts do not outlive the crash.
     fn hosts(&self, round: &Path, audit: bool) -> Result<BTreeMap<u16, Box<dyn Host>>> {
         let mut hosts: BTreeMap<u16, Box<dyn Host>> = BTreeMap::new();
         for (mount, root) in (0..).zip(&self.roots) {
@@ -73,7 +73,7 @@ impl Script {
             if self.has_twins && !audit {
                 let root = format!("/{}", root.file_name().unwrap_or_default().display());
                 hosts.insert(
-                    FIRST_TWIN + mount,
+                    FIRST_PYTHON_HOST + mount,
                     Box::new(Package { socket: python::socket(round, mount), root }),
                 );
             }
@@ -90,8 +90,10 @@ impl Script {
 
 /// A call failed. The log says how.
 pub struct Failed;
+/// The result of a recorded call.
 pub type Outcome<T = ()> = Result<T, Failed>;
 
+/// Makes the workloads' calls on the hosts, and logs each.
 pub struct Recorder {
     script: Script,
     hosts: BTreeMap<u16, Box<dyn Host>>,
@@ -129,7 +131,7 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
 }
 
 fn end_with_conductor() {
-    // An actor that has panicked would leave its promise unchecked, and nobody the wiser.
+    // An actor's panic must end the process, or its workload would silently go unchecked.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -234,9 +236,9 @@ impl Begun<'_> {
     }
 }
 
-/// A mount itself, or the one whose twin it is.
+/// The mount that a host is, or that a Python host is paired with.
 pub fn mount_beside(host: u16) -> u16 {
-    host % FIRST_TWIN
+    host % FIRST_PYTHON_HOST
 }
 
 pub fn rest(random: &mut Random, milliseconds: Range<u64>) {

@@ -14,6 +14,7 @@ use crate::history::{Access, Flush, Kind, Mapped, Mode, Reply};
 
 const PERMISSIONS: fs::Mode = fs::Mode::RWXU;
 
+/// A host that makes its calls on a mount.
 pub struct Mounted {
     /// The round's directory, as the mount shows it.
     pub root: PathBuf,

@@ -15,6 +15,7 @@ use super::LockStyle;
 use super::host::{Descriptor, Host, Status, written};
 use crate::history::{Access, Flush, Kind, Mode, Reply};
 
+/// A host that makes its calls through a Python process.
 pub struct Package {
     pub socket: PathBuf,
     /// The round's directory, as the package names it.

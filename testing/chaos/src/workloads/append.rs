@@ -1,7 +1,7 @@
 //! Every host appends records of 100 B to 1 MiB to two files, by `O_APPEND` or `RWF_APPEND`.
 //!
-//! All tail one of them. But a look makes appends durable, as a sync does, so the other is seldom looked at or
-//! synced: whenever a fault comes, some of its appends have returned and are on no disk.
+//! All hosts tail one of the files. A read makes appends durable, as a sync does, so the other file is seldom
+//! read or synced. Whenever a fault comes, some of its appends have therefore returned and are on no disk.
 //!
 //! A third file gets small records too, and every two seconds one of 1 to 16 MiB from all hosts at once. Those go
 //! straight to the chains, so a fault finds records that are written behind others that are not. One host tails it.

@@ -1,4 +1,5 @@
-//! What the recorder does, and what must be true of it. Each workload keeps to a directory of its own name.
+//! The workloads that the recorder runs, each with its checks. Each workload stays in a directory of its own
+//! name.
 
 mod append;
 mod checkpoint;
@@ -18,6 +19,7 @@ use crate::check::Violation;
 use crate::history::{Access, Call, History, Mode};
 use crate::recorder::{Outcome, Recorder};
 
+/// One pattern of use: how to run it, audit it and check its history.
 pub struct Workload {
     pub name: &'static str,
     /// Prepares its files and starts its actors.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use catena_client::{Client, Config, Creator, InodeId, VolumeId};
-use catena_fleet::Census;
+use catena_fleet::ResourceUsage;
 use catena_lab::{Kind, Lab, Node, poll};
 use catena_wire::Role;
 use catena_wire::meta::Usage;
@@ -126,7 +126,7 @@ impl Rig {
         let Usage { files, record_bytes, log_bytes, store_bytes, .. } = self.usage()?;
         let memory = |kind| {
             let processes = self.nodes(kind).into_iter().filter_map(|node| self.lab.process_id(node));
-            Vec::from_iter(processes.map(|process| Census::of(&[process]).memory_bytes >> 20))
+            Vec::from_iter(processes.map(|process| ResourceUsage::of(&[process]).memory_bytes >> 20))
         };
         let database = self.lab.directory().data(self.nodes(Kind::Etcd)[0]).join("member/snap/db");
         let sizes = [record_bytes, log_bytes, store_bytes, database.metadata()?.len()];

@@ -8,6 +8,7 @@ use crate::history::{Answer, Call, PERMISSIONS, Request};
 use catena_harness::linearizability::Model;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
+/// The sequential model of a file's attributes and locks.
 pub struct Attributes {
     permissions: Option<u16>,
     tag: Option<u8>,
@@ -16,6 +17,7 @@ pub struct Attributes {
 }
 
 #[derive(Clone)]
+/// An atomic change to a file's attributes or locks, or an observation of them.
 pub enum Step {
     Chmod(u16),
     Permissions(u16),

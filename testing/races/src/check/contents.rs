@@ -7,9 +7,11 @@ use crate::history::{Answer, Call, Cell, Geometry, Request};
 use catena_harness::linearizability::{Event, Model};
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
+/// The sequential model of a file's contents.
 pub struct Contents(Vec<Cell>);
 
 #[derive(Clone)]
+/// An atomic change to a file's contents, or an observation of them.
 pub enum Step {
     Put {
         at: usize,

@@ -1,10 +1,11 @@
-//! Judges a round. Nothing here does any I/O.
+//! Checks that a round's history is linearizable. Nothing here does any I/O.
 //!
 //! A history is linearizable exactly if each object's part of it is. So each call is cut into the steps that it
 //! takes on the directory, and on one file's contents and attributes, and each of those is searched by itself.
 //!
-//! Only a frail host may fail. Its writes are then *optional*, back to its descriptor's last sync. They must still
-//! lie where their calls did, so one that lands late, over another host's, is caught.
+//! Only a *frail* host, which faults may silence for longer than its lease, may get errors. Its writes since
+//! its descriptor's last sync are then *optional*. They must still take effect during their calls, so one
+//! that lands late, over another host's write, is caught.
 
 mod attributes;
 mod contents;

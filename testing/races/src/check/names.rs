@@ -9,12 +9,14 @@ use crate::history::{Answer, Call, NAMES, Request};
 use catena_harness::linearizability::Model;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
+/// The sequential model of the directory.
 pub struct Names {
     entries: BTreeMap<char, u64>,
     born: BTreeSet<u64>,
 }
 
 #[derive(Clone)]
+/// An atomic change to the directory, or an observation of it.
 pub enum Step {
     LeadsTo(char, Option<u64>),
     Exists(char),

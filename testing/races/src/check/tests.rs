@@ -1,4 +1,4 @@
-//! Histories with known verdicts, each beside the nearest one that has the other.
+//! Histories with known verdicts. Each linearizable one is paired with a similar one that is not.
 
 use super::*;
 use crate::history::{CHUNK_BYTES, Cell, Opening};

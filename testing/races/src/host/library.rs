@@ -14,6 +14,7 @@ use crate::history::{Opening, PERMISSIONS};
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: PERMISSIONS };
 
 #[derive(Clone)]
+/// A round's directory, reached through the client library.
 pub struct Directory {
     client: Client,
     name: String,

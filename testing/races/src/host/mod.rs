@@ -17,6 +17,7 @@ use crate::history::{Cell, Opening, Request};
 
 const TAG: &str = "user.tag";
 
+/// One participant in the races.
 pub struct Host {
     pub name: String,
     pub access: Access,
@@ -24,6 +25,7 @@ pub struct Host {
     pub is_frail: bool,
 }
 
+/// How a host reaches the cluster.
 pub enum Access {
     Library(Client),
     Mount { root: PathBuf, mapper: Arc<Mapper>, sees_callers: bool },
@@ -52,6 +54,7 @@ impl Host {
     }
 }
 
+/// The fields of a `stat` that are checked.
 pub struct Status {
     pub inode: u64,
     pub size: u64,
@@ -59,6 +62,7 @@ pub struct Status {
     pub permissions: u16,
 }
 
+/// A round's directory, as one host sees it.
 pub trait Folder {
     fn open(&self, name: &str, opening: Opening) -> Result<Box<dyn File>>;
     fn find(&self, name: &str) -> Result<Status>;
@@ -68,6 +72,7 @@ pub trait Folder {
     fn remove(&self) -> Result<()>;
 }
 
+/// A file that one thread has open.
 pub trait File {
     fn inode(&self) -> u64;
     fn read(&self, offset: u64, into: &mut [u8]) -> Result<usize>;

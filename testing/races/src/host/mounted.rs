@@ -15,6 +15,7 @@ use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxF
 use super::{File, Folder, Status, TAG};
 use crate::history::{Cell, Opening, PERMISSIONS};
 
+/// A round's directory on a mount.
 pub struct Directory {
     path: PathBuf,
     mapper: Arc<Mapper>,

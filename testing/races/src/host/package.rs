@@ -70,6 +70,7 @@ fn status(Stat { inode, size, links, mode }: Stat) -> Status {
     Status { inode, size, links, permissions: (mode & 0o7777) as u16 }
 }
 
+/// A round's directory, reached through a Python process.
 pub struct Directory {
     socket: PathBuf,
     connection: Connection,

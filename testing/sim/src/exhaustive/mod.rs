@@ -45,6 +45,7 @@ impl Budget {
 }
 
 #[derive(Clone, Copy, Debug)]
+/// A starting cluster, and the limits of the search from it.
 pub struct Scene {
     pub name: &'static str,
     pub members: usize,
@@ -139,6 +140,7 @@ pub const THOROUGH_SCENES: &[Scene] = &[
 ];
 
 #[derive(Clone, Copy, Debug, Default)]
+/// The size of a search that found no violation.
 pub struct Explored {
     pub states: u64,
     pub moves: u64,

@@ -76,6 +76,7 @@ impl<T> Hash for Hashed<T> {
 }
 
 #[derive(Clone, Hash)]
+/// The whole cluster at one point of the search.
 pub struct State {
     budget: Budget,
     /// The newest version, which targets learn in their own time.

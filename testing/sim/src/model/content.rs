@@ -1,4 +1,4 @@
-//! Chunks of a few bytes. Each write fills its cells with a stamp of its own, so that any mix of writes
+//! Model chunks of a few bytes. Each write fills its cells with a tag of its own, so that any mix of writes
 //! can be told from any other.
 
 use std::fmt;

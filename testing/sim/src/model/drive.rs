@@ -1,8 +1,8 @@
-//! A drive that promises what the chunk engine promises and no more.
+//! A model drive that gives the chunk engine's guarantees and no more.
 //!
-//! A job is started, later *lands*, and later still is reported. A crash may come between any two of those.
-//! A commit is only a mark in memory until the next job on the same chunk lands: after a crash, the version
-//! may be found staged again.
+//! A job is started, later *lands* (becomes durable), and later still is reported. A crash may come between
+//! any two of those steps. A commit is recorded only in memory until the next job on the same chunk lands, so
+//! after a crash the version may be found staged again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,11 +24,12 @@ pub struct Copy {
 struct Entry {
     committed: Option<Arc<Copy>>,
     staged: Option<Arc<Copy>>,
-    /// The committed version by the marks on the disk.
+    /// The version that the disk records as committed.
     marked: Option<Arc<Copy>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// What a job does to one chunk.
 pub enum Work {
     Stage(Arc<Copy>),
     Abort,
@@ -42,6 +43,7 @@ enum Job {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+/// A model drive: its chunks, and the jobs that are in progress on them.
 pub struct Drive {
     pub id: TargetId,
     /// How many jobs have landed.

@@ -1,6 +1,6 @@
 //! An observer that sees every commit on every drive, which no real node can.
 //!
-//! It holds the protocol to more than clients could, and so fails at the step that goes wrong:
+//! It checks more than clients could observe, and so fails at the very step that goes wrong:
 //! - The versions of a chunk that are committed anywhere form one rising line.
 //! - No request is applied twice.
 //! - Whatever is acknowledged or served is committed, and whatever is committed is durable on every member
@@ -14,6 +14,7 @@ use catena_types::{ChainId, ChunkId, InodeId, Version};
 use super::{Content, Copy, Drive, Place};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+/// Every version that any drive has committed, by chunk.
 pub struct Ledger {
     lines: BTreeMap<Place, Vec<Arc<Copy>>>,
 }

@@ -1,5 +1,5 @@
-//! What both searches share: a drive, the driver that joins it to production replicas, and the ledger that
-//! watches them all. Everything here is a plain value that can be cloned and hashed.
+//! What both searches share: a model drive, the driver that connects it to production replicas, and the
+//! ledger that checks them all. Everything here is a plain value that can be cloned and hashed.
 
 mod content;
 mod drive;

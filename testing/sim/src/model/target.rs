@@ -12,14 +12,17 @@ use super::drive::Work;
 use super::{Content, Copy, Drive, Ledger, Place};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// A replica's successful answer to a read or a write.
 pub enum Answer {
     Served(Version, Content),
     Written(Version),
 }
 
+/// A replica's answer to a client, or its refusal.
 pub type Reply = Result<Answer, Refusal>;
 
 #[derive(Debug)]
+/// What a step of a [`Target`] asks its surroundings to do or to observe.
 pub enum Output {
     Reply(Ticket, Reply),
     Send(Member, Box<Envelope>, Payload),
@@ -30,6 +33,7 @@ pub enum Output {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// A model drive with the production replicas that it stores.
 pub struct Target {
     pub drive: Drive,
     pub replicas: BTreeMap<ChainId, Replica>,

@@ -30,7 +30,7 @@ pub struct Destruction {
 enum Destroyed {
     /// The manager has admitted no process since this boot.
     After { boot: u64 },
-    /// It has admitted one. Memberships from before this life of the target are empty.
+    /// The manager has admitted a process. Memberships from before this drive incarnation have no data.
     Before { drive_incarnation: u32 },
 }
 
@@ -53,7 +53,7 @@ impl Cluster {
         (0..).map_while(|id| self.chain(ChainId(id)))
     }
 
-    /// Zero while an earlier old copy is yet to be admitted, which will lower the mark.
+    /// Zero while an earlier old copy is yet to be admitted, which will lower the commit sequence.
     pub(super) fn recorded_sequence(&self, target: TargetId) -> u64 {
         let is_pending = matches!(self.destruction.targets.get(&target), Some(Destroyed::After { .. }));
         match self.store.records.get(&Key::Target(target)) {
@@ -74,11 +74,11 @@ impl Cluster {
             }
             _ => ([].iter().chain(&[]), false),
         };
-        let excused = self.destruction.rolled_back.filter(|_| is_reconciling);
+        let exempt = self.destruction.rolled_back.filter(|_| is_reconciling);
         let intact = memberships.filter(|membership| {
             !self.destruction.has_emptied(membership.target, membership.drive_incarnation)
         });
-        intact.map(|membership| membership.target).filter(move |&target| Some(target) != excused)
+        intact.map(|membership| membership.target).filter(move |&target| Some(target) != exempt)
     }
 
     fn is_lost(&self, chain: &Chain) -> bool {

@@ -1,4 +1,4 @@
-//! A storage server's check-ins with the managers, around the production rules.
+//! A storage server's check-ins with the managers, driven by the production rules.
 
 use catena_types::Moment;
 use catena_wire::{CHECK_IN_TIMEOUT, CandidateId, CheckInAck, Contacts};
@@ -6,6 +6,7 @@ use catena_wire::{CHECK_IN_TIMEOUT, CandidateId, CheckInAck, Contacts};
 use super::world::{MANAGERS, Node, Packet, World, address_of};
 
 #[derive(Default)]
+/// The state of one server's check-ins.
 pub struct CheckIns {
     /// Nothing until the first tick.
     contacts: Option<Contacts>,

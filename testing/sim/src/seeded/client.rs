@@ -80,7 +80,7 @@ struct Task {
     part: Option<Part>,
 }
 
-/// A reader's part in its crowd.
+/// A reader's part in a coalesced read.
 #[derive(Clone, Copy)]
 enum Part {
     Waiting(Arrival),
@@ -94,6 +94,7 @@ struct Handle {
     floor: Version,
 }
 
+/// A simulated client, with its operation in progress.
 pub struct Client {
     pub longest_stall: Duration,
     index: usize,

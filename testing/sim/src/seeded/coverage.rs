@@ -1,4 +1,4 @@
-//! Counts of what happened, to show that a run that passes has been somewhere.
+//! Counts the protocol paths that a run took, to show that a passing run exercised them.
 
 macro_rules! paths {
     ($($name:ident $text:literal,)*) => {
@@ -82,11 +82,12 @@ paths! {
     Wipe "drives wiped",
     OldCopy "drives replaced by old copies",
     RecentCopy "drives replaced in a power loss by copies of a moment before",
-    UnreconciledAhead "versions that a witness kept, as the chain lacked them",
+    UnreconciledAhead "versions that an unreconciled replica kept, as the chain lacked them",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 
 #[derive(Clone, Debug)]
+/// How often each counted path was taken.
 pub struct Coverage([u64; Path::ALL.len()]);
 
 impl Default for Coverage {

@@ -1,8 +1,10 @@
-//! The only source of chance. It is SplitMix64, spelled out so that a seed means the same in every build.
+//! The simulator's only source of randomness. It is SplitMix64, written out so that a seed means the same in
+//! every build.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// A random number generator. The field is its state, which starts as the seed.
 pub struct Dice(pub u64);
 
 impl Dice {

@@ -1,4 +1,4 @@
-//! What goes wrong, and how it ends.
+//! The faults that the simulator injects, and how each ends.
 
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ const LONG_CUT: Duration = Duration::from_secs(12);
 const RECENTLY: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The kinds of fault that a storm can contain.
 pub enum Fault {
     Crash,
     ManagerCrash,
@@ -80,6 +81,7 @@ impl Fault {
 }
 
 #[derive(Clone, Copy, Debug)]
+/// A scheduled step that ends a fault, or moves it to its next stage.
 pub enum Cure {
     Start(Node),
     Reboot(usize),
@@ -232,7 +234,7 @@ impl Cluster {
     fn lose_power(&mut self) {
         self.world.coverage.hit(Path::PowerLoss);
         let spares_managers = self.world.dice.percent(50);
-        // A server that keeps its stamps stands for one whose process alone was killed.
+        // A server that keeps its continuity tokens stands for one whose process alone was killed.
         for server in self.servers.iter_mut().filter(|_| self.world.dice.percent(70)) {
             server.bays.iter_mut().for_each(|bay| bay.continuity_token += 1);
         }
@@ -335,7 +337,7 @@ impl Cluster {
         }
     }
 
-    /// Only a copy from before the mark that the manager has on record, which it must therefore recognise.
+    /// Only a copy from before the commit sequence that the manager has on record, which it must therefore recognise.
     fn restore_old_copy(&mut self, server: usize, bay: usize, span: Duration) {
         let Bay { target, backup, .. } = &mut self.servers[server].bays[bay];
         let (id, backup_sequence) =
@@ -350,7 +352,7 @@ impl Cluster {
             bay.target.drive = backup.clone();
             bay.crash(&mut self.world);
             if bay.target.drive.commit_sequence >= recorded_sequence {
-                // The jobs that were under way when it was copied have carried it up to the mark.
+                // The jobs that were under way when it was copied have carried it up to that commit sequence.
                 bay.target.drive = backup;
                 bay.target.crash(|| false);
             }
@@ -401,7 +403,8 @@ impl Cluster {
         }
     }
 
-    /// The operator's part, once every holder that will ever return has. A chain whose unreconciled replica is back gets no help.
+    /// Does what an operator would, once every holder that will ever return has done so. A chain whose
+    /// unreconciled replica is back gets no help.
     pub(super) fn trust_last_survivors(&mut self) {
         let bays = || self.servers.iter().filter(|server| !server.is_retired).flat_map(|server| &server.bays);
         let is_back = |&replica: &TargetId| bays().any(|bay| bay.id() == replica);

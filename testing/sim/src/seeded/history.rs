@@ -13,12 +13,14 @@ use crate::model::{Content, stamped};
 pub const MAX_CHUNKS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
+/// A client's operation on one chunk of a file.
 pub enum Call {
     Read { chunk: usize },
     Write { chunk: usize, epoch: Epoch, operation: Operation, stamp: u16 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a client learnt of its operation's result.
 pub enum Outcome {
     Bytes(Content),
     Absent,
@@ -62,6 +64,7 @@ impl File {
 type Possibility = (File, u32);
 
 #[derive(Default)]
+/// The operations on one file, which must be linearizable.
 pub struct History {
     calls: Vec<(Call, Outcome)>,
     /// Indices into `calls`: once for the call, and again for its return.

@@ -16,6 +16,7 @@ use super::world::{Node, Packet, Timer, World, address_of};
 const PLAN_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
+/// A manager's request to the model store.
 pub enum StoreRequest {
     Look,
     /// The answer brings the watch back, as a real campaign does not look again while it claims.
@@ -43,6 +44,7 @@ pub enum StoreRequest {
 }
 
 #[derive(Clone, Debug)]
+/// The model store's answer to a manager.
 pub enum StoreAnswer {
     Renewal(View),
     Elected { term: u64, records: Vec<Record>, watch: Watch },
@@ -153,6 +155,7 @@ struct Leadership {
     uncommitted: Option<Vec<Change>>,
 }
 
+/// A simulated manager process, which runs the production election rules and planner.
 pub struct Manager {
     node: Node,
     watch: Watch,

@@ -16,6 +16,7 @@ use crate::model::{Ledger, Place};
 
 const CLIENT: ClientId = ClientId(1);
 
+/// The simulated meta server.
 pub struct Meta {
     pub inode: InodeId,
     volume: Volume,

@@ -1,7 +1,7 @@
-//! One cluster's life, decided by one number.
+//! Simulates one cluster from start to end. A seed decides everything that happens.
 //!
 //! Servers, two managers, a store and some clients exchange messages on a simulated clock. The cluster forms,
-//! goes through a *storm* of faults, and is then left in peace until it has recovered. A seed fails if:
+//! goes through a *storm* of faults, and then runs without faults until it has recovered. A seed fails if:
 //!
 //! - at any step, the `Ledger` sees a write applied twice, two contents for a version, or a committed
 //!   version missing from a member or an heir; or a member is evicted while it would still serve; or two
@@ -11,13 +11,12 @@
 //! - an operation stalls over 3 s, in the seeds whose storm is the failure of just one node, or over 6 s if that
 //!   failure is partial; or a part that stays faulty is not replaced, or a healthy one is (`partial`);
 //! - the failure of just one node makes the managers trade places;
-//! - after the storm, some chain is not whole, some operation does not finish, or some copies differ.
+//! - after the storm, some chain is not fully replicated, some operation does not finish, or some copies differ.
 
 mod audit;
 mod campaign;
 mod check_ins;
 mod client;
-mod courier;
 mod coverage;
 mod dice;
 mod faults;
@@ -28,6 +27,7 @@ mod owner;
 mod partial;
 mod routes;
 mod scenario;
+mod sender;
 mod server;
 mod world;
 
@@ -55,6 +55,7 @@ const AMBUSH_WITHIN: Duration = Duration::from_millis(250);
 const RECOVERY_LIMIT: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Debug)]
+/// The result of a seed that passed.
 pub struct Report {
     /// A digest of everything that happened, and when.
     pub trace_hash: u64,
@@ -115,7 +116,7 @@ struct Cluster {
     owner: Option<Owner>,
     files: Vec<File>,
     destruction: Destruction,
-    /// One server can still go for good, and leave enough for every chain to be whole.
+    /// One server can still go for good, and leave enough for every chain to be fully replicated.
     has_spare_server: bool,
     storm_end: Duration,
     has_recovered: bool,

@@ -13,9 +13,9 @@ use catena_types::{
 };
 use catena_wire::meta::{AfterCommit, Commit};
 
-use super::courier::{Courier, Errand, Parcel};
 use super::coverage::Path;
 use super::meta::Meta;
+use super::sender::{ChunkWrite, Purpose, Sender};
 use super::world::{MANAGERS, Packet, Timer, World};
 use crate::model::{CELL_BYTES, CELLS, Content, Ledger, Place, stamped};
 
@@ -23,8 +23,9 @@ const TICK: Duration = Duration::from_millis(40);
 const MAX_CHUNKS: usize = 8;
 const WHOLE_BYTES: u32 = CELLS * CELL_BYTES;
 
+/// A client that owns one file and buffers its writes.
 pub struct Owner {
-    courier: Courier,
+    sender: Sender,
     meta: Meta,
     chains: Vec<ChainId>,
     epoch: Epoch,
@@ -53,11 +54,11 @@ struct Running {
 
 impl Owner {
     pub fn start(world: &mut World, client: usize, chains: usize) -> Self {
-        let (courier, mut meta) = (Courier::new(client), Meta::new());
-        world.boot(courier.routes.node());
+        let (sender, mut meta) = (Sender::new(client), Meta::new());
+        world.boot(sender.routes.node());
         let (epoch, _, layout) = meta.grant();
         Self {
-            courier,
+            sender,
             meta,
             chains: (0..chains as u32).map(ChainId).collect(),
             epoch,
@@ -76,19 +77,19 @@ impl Owner {
     /// Whether everything is committed, and nothing else of the file is left on any chain.
     pub fn is_done(&self, ledger: &Ledger) -> bool {
         self.has_finished
-            && self.courier.parcels().next().is_none()
+            && self.sender.writes().next().is_none()
             && ledger.live(self.meta.inode).count() == self.written.len()
     }
 
     pub fn on_timer(&mut self, world: &mut World, timer: Timer) -> Result<(), String> {
         if let Timer::Wake(ticket) = timer {
-            self.courier.wake(world, ticket);
+            self.sender.wake(world, ticket);
             return Ok(());
         }
-        world.set_timer(self.courier.routes.node(), TICK, Timer::Tick);
+        world.set_timer(self.sender.routes.node(), TICK, Timer::Tick);
         if world.dice.percent(10) {
             let manager = world.dice.below(MANAGERS);
-            self.courier.routes.ask_for_table(world, manager);
+            self.sender.routes.ask_for_table(world, manager);
             self.collect(world)?;
         }
         Vec::from_iter(self.races.keys().copied()).into_iter().for_each(|index| self.watch(world, index));
@@ -100,10 +101,10 @@ impl Owner {
 
     pub fn on_packet(&mut self, world: &mut World, packet: Packet) -> Result<(), String> {
         match packet {
-            Packet::Table(table) => self.courier.routes.learn_table(table),
+            Packet::Table(table) => self.sender.routes.learn_table(table),
             Packet::Reply(ticket, reply) => {
-                if let Some((parcel, outcome)) = self.courier.take_reply(world, ticket, reply) {
-                    self.take_outcome(world, &parcel, outcome)?;
+                if let Some((write, outcome)) = self.sender.take_reply(world, ticket, reply) {
+                    self.take_outcome(world, &write, outcome)?;
                 }
             }
             other => unreachable!("an owner is never sent {other:?}"),
@@ -149,8 +150,10 @@ impl Owner {
         };
         let operation = Operation::Patch { patch: Patch::overwrite(0, length), create: false };
         let place = (place.chain, place.chunk(self.meta.inode, index));
-        self.courier
-            .send(world, Parcel { errand: Errand::Overwrite, place, epoch: self.epoch, operation, payload });
+        self.sender.send(
+            world,
+            ChunkWrite { purpose: Purpose::Overwrite, place, epoch: self.epoch, operation, payload },
+        );
     }
 
     fn begin_round(&mut self, world: &mut World, index: u64, payload: Payload, earlier: Option<Race>) {
@@ -165,14 +168,14 @@ impl Owner {
 
     /// Hedges a race that lags, and begins another round of one that every chain has refused.
     fn watch(&mut self, world: &mut World, index: u64) {
-        let copies = self.courier.parcels().filter(|parcel| is_copy_of(parcel, index)).count();
-        let (now, began) = (world.clock(self.courier.routes.node()), self.races[&index].began);
+        let copies = self.sender.writes().filter(|write| is_copy_of(write, index)).count();
+        let (now, began) = (world.clock(self.sender.routes.node()), self.races[&index].began);
         if copies == 0 {
             world.coverage.hit(Path::RaceRepeated);
             let Running { race, payload, .. } = self.races.remove(&index).expect("it is being watched");
             return self.begin_round(world, index, payload, Some(race));
         }
-        // A real owner also hedges at once when the manager doubts a drive, which it may do wrongly.
+        // A real owner also hedges at once when the manager suspects a drive, which it may do wrongly.
         let has_turned_bad = world.dice.percent(5);
         if copies < MAX_COPIES_AT_ONCE
             && (has_turned_bad || self.hedging.should_hedge(0, began, now, Exemption::Chance))
@@ -191,41 +194,41 @@ impl Owner {
 
     fn send_copy(&mut self, world: &mut World, index: u64, chain: ChainId) {
         let running = self.races.get_mut(&index).expect("a copy is part of a race");
-        running.began = world.clock(self.courier.routes.node());
+        running.began = world.clock(self.sender.routes.node());
         let (payload, epoch) = (running.payload.clone(), self.epoch);
         let operation =
             Operation::Patch { patch: Patch::replace(payload.bytes().len() as u32), create: true };
         let place = (chain, ChunkId { inode: self.meta.inode, generation: epoch.0, index });
-        self.courier.send(world, Parcel { errand: Errand::Copy, place, epoch, operation, payload });
+        self.sender.send(world, ChunkWrite { purpose: Purpose::Copy, place, epoch, operation, payload });
     }
 
     fn take_outcome(
         &mut self,
         world: &mut World,
-        parcel: &Parcel,
+        write: &ChunkWrite,
         outcome: Result<(), Refusal>,
     ) -> Result<(), String> {
-        let (chain, ChunkId { index, .. }) = parcel.place;
-        match (parcel.errand, outcome) {
-            (Errand::Copy, Ok(())) => self.win(world, index, chain),
-            (Errand::Copy, Err(_)) => self.try_another_chain(world, index),
-            (Errand::Overwrite, Ok(())) => self.end_send(world, index, None),
-            (Errand::Overwrite, Err(refusal)) => {
-                return Err(format!("an overwrite of {:?} was refused with {refusal:?}", parcel.place));
+        let (chain, ChunkId { index, .. }) = write.place;
+        match (write.purpose, outcome) {
+            (Purpose::Copy, Ok(())) => self.win(world, index, chain),
+            (Purpose::Copy, Err(_)) => self.try_another_chain(world, index),
+            (Purpose::Overwrite, Ok(())) => self.end_send(world, index, None),
+            (Purpose::Overwrite, Err(refusal)) => {
+                return Err(format!("an overwrite of {:?} was refused with {refusal:?}", write.place));
             }
-            (Errand::Collect, Ok(())) => {
-                let was_listed = self.meta.collected(parcel.place);
+            (Purpose::Collect, Ok(())) => {
+                let was_listed = self.meta.collected(write.place);
                 world.coverage.hit(if was_listed { Path::Collected } else { Path::Swept });
             }
-            (Errand::Collect, Err(_)) => {}
+            (Purpose::Collect, Err(_)) => {}
         }
         Ok(())
     }
 
     fn win(&mut self, world: &mut World, index: u64, chain: ChainId) {
         let Running { mut race, began, .. } = self.races.remove(&index).expect("a copy is part of a race");
-        self.hedging.note_finished(0, began, world.clock(self.courier.routes.node()));
-        self.courier.cancel(|parcel| is_copy_of(parcel, index));
+        self.hedging.note_finished(0, began, world.clock(self.sender.routes.node()));
+        self.sender.cancel(|write| is_copy_of(write, index));
         world.coverage.hit(if chain == race.first_chain() { Path::FirstCopyWon } else { Path::HedgeWon });
         race.acknowledged(chain);
         self.end_send(world, index, race.placed());
@@ -291,17 +294,16 @@ impl Owner {
             if self.published_place(place.1.index) == Some(place) {
                 return Err(format!("{place:?} is part of the file, and was taken for garbage"));
             }
-            if !self.courier.parcels().any(|parcel| parcel.errand == Errand::Collect && parcel.place == place)
-            {
+            if !self.sender.writes().any(|write| write.purpose == Purpose::Collect && write.place == place) {
                 let (epoch, operation, payload) = (Epoch(u64::MAX), Operation::Delete, Payload::default());
-                self.courier
-                    .send(world, Parcel { errand: Errand::Collect, place, epoch, operation, payload });
+                self.sender
+                    .send(world, ChunkWrite { purpose: Purpose::Collect, place, epoch, operation, payload });
             }
         }
         Ok(())
     }
 }
 
-fn is_copy_of(parcel: &Parcel, index: u64) -> bool {
-    parcel.errand == Errand::Copy && parcel.place.1.index == index
+fn is_copy_of(write: &ChunkWrite, index: u64) -> bool {
+    write.purpose == Purpose::Copy && write.place.1.index == index
 }

@@ -1,9 +1,10 @@
-//! Parts that fail partly: a drive that hangs or crawls, a bad link, a cut between two servers.
+//! Partial failures: a drive that hangs or is slow, a bad link, or a partition between two servers.
 //!
-//! In a storm these faults come and go among all the others, and only the usual checks apply. Some seeds instead have
-//! one that lasts, in a calm cluster with room to spare, perhaps beside a dead server. Those also check that the part
-//! leaves every chain and stays out, that spares replace it, and that nothing leaves when all drives slow down alike
-//! or when links lose packets only because they are full.
+//! In a storm these faults come and go among all the others, and only the usual checks apply. Some seeds
+//! instead have one lasting fault, in an otherwise healthy cluster with spare capacity, perhaps beside a dead
+//! server. Those seeds also check that the part leaves every chain and stays out, and that spares replace it.
+//! They check too that nothing leaves when all drives slow down alike, or when links lose packets only
+//! because they are full.
 
 use std::time::Duration;
 
@@ -30,11 +31,12 @@ const OVERLOADED_LOSS: u32 = 25;
 /// What a full link carries between two heartbeats.
 const FULL_LINK_BYTES: u64 = 40 << 20;
 
-/// The first server is the faulty one, the second is the other end of a cut, and the last is the one that dies.
+/// The first server is the faulty one, the second is the other end of a partition, and the last is the one that dies.
 const FAULTY: usize = 0;
 const NEIGHBOUR: usize = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The kinds of lasting partial failure, including conditions for which no part is to blame.
 pub enum Partial {
     HungDrive,
     /// The drive is replaced by an empty one that hangs.
@@ -148,7 +150,7 @@ impl Cluster {
             }
             Partial::BadLink | Partial::BadLinkAmongFull => is_on(FAULTY),
             Partial::BadPathAmongFull => is_on(FAULTY) && is_on(NEIGHBOUR),
-            // Nobody can know of a cut that no write has to cross.
+            // A partition that no write has to cross cannot be detected.
             Partial::CutPath => {
                 let path: Vec<_> = chain.write_path().map(|member| Node::server_at(member.address)).collect();
                 let ends = [FAULTY, NEIGHBOUR].map(Node::Server);

@@ -8,6 +8,7 @@ use catena_wire::manager::{PackedChain, Table};
 
 use super::world::{Node, Packet, World};
 
+/// One client's cached chain table.
 pub struct Routes {
     client: usize,
     chains: BTreeMap<ChainId, Chain>,

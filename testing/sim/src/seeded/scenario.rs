@@ -1,5 +1,5 @@
-//! What a seed fixes before its run. Seeds differ in kind, not just in luck: each leaves out some faults and
-//! some operations, so that the rest come thick enough to combine.
+//! The choices that a seed fixes before its run. Each seed leaves out some kinds of fault and operation, so
+//! that the remaining kinds are frequent enough to coincide.
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use super::history::MAX_CHUNKS;
 use super::partial::{self, Lasting, Partial};
 
 #[derive(Clone, Debug)]
+/// The cluster's size and settings, the workload, and the mix of faults for one seed.
 pub struct Scenario {
     pub settings: Settings,
     pub limits: Limits,
@@ -115,7 +116,8 @@ impl Scenario {
         // A wipe beside a dead server is refused, as it could destroy a last copy.
         let beside_dead_server = fault != Partial::HungReplacement && dice.percent(50);
         let rebuild_after = Settings::default().rebuild_after;
-        // A cut is found when a write first crosses it. Turns and the owner's scattered writes could make that late.
+        // A partition is found when a write first crosses it. Reorders and the owner's scattered writes could
+        // make that late.
         let (reorder_after, has_owner) = (rebuild_after, self.has_owner && fault != Partial::CutPath);
         Self {
             settings: Settings {

@@ -25,6 +25,7 @@ const CAPACITY_BYTES: u64 = 1 << 40;
 const BAD_LINK_DELAY: Duration = Duration::from_millis(150);
 const SLOWNESS: u32 = 20;
 
+/// One of a server's drives, with the faults that affect it.
 pub struct Bay {
     pub target: Target,
     /// Until the next restart.
@@ -35,7 +36,7 @@ pub struct Bay {
     /// Its jobs wait until it recovers.
     pub is_hung: bool,
     stalled_us: u64,
-    /// Drawn anew when its machine restarts, or its drive is put back.
+    /// The continuity token, which changes when its machine restarts or an old copy of the drive is put back.
     pub continuity_token: u64,
     commit_sequence_at_open: u64,
     counters: Counters,
@@ -71,7 +72,7 @@ impl Bay {
         if self.is_slow { SLOWNESS } else { 1 }
     }
 
-    /// Simulated chunks are too few and too small to give a drive a pace, so it reports a steady load.
+    /// Simulated chunks are too few and too small to give a drive a service time, so it reports a steady load.
     fn count_load(&mut self) {
         let busy_us = HEARTBEAT_INTERVAL.as_micros() as u64;
         self.stalled_us = if self.is_hung { self.stalled_us + busy_us } else { 0 };
@@ -129,6 +130,7 @@ struct Memory {
     check_ins: CheckIns,
 }
 
+/// A simulated storage server process and its drives.
 pub struct Server {
     index: usize,
     pub bays: Vec<Bay>,

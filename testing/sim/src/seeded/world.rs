@@ -32,6 +32,7 @@ const BAD_LINK_LAG: Duration = Duration::from_millis(150);
 const MAX_STRAGGLE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The address of a simulated process.
 pub enum Node {
     Store,
     Manager(usize),
@@ -59,6 +60,7 @@ pub fn address_of(server: usize) -> SocketAddr {
 }
 
 #[derive(Clone, Debug)]
+/// A message on the simulated network.
 pub enum Packet {
     Peer(Envelope, Payload),
     /// A client's [`Event::Read`] or [`Event::Write`].
@@ -67,7 +69,7 @@ pub enum Packet {
     /// The number matches an answer to its heartbeat, as a connection would.
     Heartbeat(u64, Heartbeat),
     HeartbeatAnswer(u64, Response),
-    /// The moment is the sender's, and comes back with the receipt.
+    /// The moment is the sender's, and comes back with the acknowledgement.
     CheckIn(Moment, CheckIn),
     CheckInAck(Moment, CheckInAck),
     TableSince(u64),
@@ -78,6 +80,7 @@ pub enum Packet {
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
+/// A timer that a simulated process has set for itself.
 pub enum Timer {
     Tick,
     Land(TargetId, Place),
@@ -87,6 +90,7 @@ pub enum Timer {
 }
 
 #[derive(Debug)]
+/// An event in the simulator's queue.
 pub enum Happening {
     Arrival { from: Node, to: Node, packet: Box<Packet> },
     Timer { node: Node, boot: u64, timer: Timer },
@@ -96,6 +100,7 @@ pub enum Happening {
 }
 
 #[derive(Clone, Copy, Default)]
+/// One node's machine: whether it is up or paused, and how its clock is off.
 pub struct Machine {
     /// Unique to each start of a process, and rising. Zero while it is down.
     pub boot: u64,
@@ -112,6 +117,7 @@ pub struct Link {
     pub held_until: Duration,
 }
 
+/// The simulated clock, machines and network, with the queue of future events.
 pub struct World {
     pub now: Duration,
     pub dice: Dice,
@@ -270,8 +276,8 @@ impl World {
         }
     }
 
-    /// How long a client waits for an answer. Impatience is a fault too: no write could finish in a calm if every
-    /// attempt were cut short.
+    /// How long a client waits for an answer. A short timeout is a fault too: after the storm, no write could
+    /// finish if every attempt timed out.
     pub fn timeout(&self) -> Duration {
         let is_impatient = self.is_stormy || self.scenario.has_one_fault;
         if is_impatient { self.scenario.client_timeout } else { Duration::from_secs(1) }

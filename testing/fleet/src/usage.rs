@@ -1,4 +1,4 @@
-//! What processes cost, by the kernel's account. One that has ended counts as nothing.
+//! Measures processes' use of resources, as the kernel reports it. A process that has ended counts as zero.
 
 use std::fs;
 use std::time::Duration;
@@ -7,14 +7,15 @@ use std::time::Duration;
 const SAMPLED_PROCESSES: usize = 4;
 
 #[derive(Clone, Copy, Default)]
-pub struct Census {
+/// The memory, threads and connections of a set of processes.
+pub struct ResourceUsage {
     /// Their own memory. The program's code, cached files and the kernel's sockets are not in it.
     pub memory_bytes: u64,
     pub threads: u64,
     pub connections: u64,
 }
 
-impl Census {
+impl ResourceUsage {
     pub fn of(processes: &[u32]) -> Self {
         let sum = |of: &dyn Fn(u32) -> Option<u64>| processes.iter().filter_map(|&id| of(id)).sum();
         let sampled = &processes[..processes.len().min(SAMPLED_PROCESSES)];

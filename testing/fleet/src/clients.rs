@@ -13,13 +13,14 @@ use crate::hosts::{Order, Stats};
 /// With a lane to each of 240 servers, they fit the 20,000 open files that some containers allow.
 const CLIENTS_IN_A_PROCESS: u32 = 50;
 
-pub struct Crowd {
+/// The worker processes that hold all the clients.
+pub struct Clients {
     workers: Workers,
     /// The clients of each worker.
     numbers: Vec<Range<u32>>,
 }
 
-impl Crowd {
+impl Clients {
     pub fn start(lab: &Lab, clients: u32) -> Result<Self> {
         // Even shares leave no client without a neighbour to audit it.
         let processes = clients.div_ceil(CLIENTS_IN_A_PROCESS);

@@ -1,4 +1,4 @@
-//! Carries any number of writes to their chains at once, and sends each again until it has an answer.
+//! Sends any number of the owner's writes to their chains at once, and retries each until it has an answer.
 
 use std::collections::BTreeMap;
 
@@ -14,21 +14,24 @@ const OWNER: ClientId = ClientId(100);
 const COLLECTOR: ClientId = ClientId(101);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
+/// Why a write is sent, which decides how its refusals are handled.
+pub enum Purpose {
     /// One of the copies in a race, which gives up on a chain that cannot take it.
     Copy,
     Overwrite,
     Collect,
 }
 
-pub struct Courier {
+/// The writes that are in flight, and the chain table by which they are routed.
+pub struct Sender {
     pub routes: Routes,
     attempts: u64,
     deliveries: BTreeMap<Ticket, Delivery>,
 }
 
-pub struct Parcel {
-    pub errand: Errand,
+/// One write to one chunk.
+pub struct ChunkWrite {
+    pub purpose: Purpose,
     pub place: Place,
     pub epoch: Epoch,
     pub operation: Operation,
@@ -36,33 +39,33 @@ pub struct Parcel {
 }
 
 struct Delivery {
-    parcel: Parcel,
+    write: ChunkWrite,
     sequence: u64,
     floor: Version,
     is_awaiting_reply: bool,
     is_in_doubt: bool,
 }
 
-impl Courier {
+impl Sender {
     pub fn new(client: usize) -> Self {
         Self { routes: Routes::new(client), attempts: 0, deliveries: BTreeMap::new() }
     }
 
-    pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
-        self.deliveries.values().map(|delivery| &delivery.parcel)
+    pub fn writes(&self) -> impl Iterator<Item = &ChunkWrite> {
+        self.deliveries.values().map(|delivery| &delivery.write)
     }
 
-    pub fn send(&mut self, world: &mut World, parcel: Parcel) {
+    pub fn send(&mut self, world: &mut World, write: ChunkWrite) {
         let (sequence, floor) = (world.next_number(), Version::default());
         self.attempt(
             world,
-            Delivery { parcel, sequence, floor, is_awaiting_reply: false, is_in_doubt: false },
+            Delivery { write, sequence, floor, is_awaiting_reply: false, is_in_doubt: false },
         );
     }
 
     /// What is already in the network may still land.
-    pub fn cancel(&mut self, is_unwanted: impl Fn(&Parcel) -> bool) {
-        self.deliveries.retain(|_, delivery| !is_unwanted(&delivery.parcel));
+    pub fn cancel(&mut self, is_unwanted: impl Fn(&ChunkWrite) -> bool) {
+        self.deliveries.retain(|_, delivery| !is_unwanted(&delivery.write));
     }
 
     pub fn wake(&mut self, world: &mut World, ticket: Ticket) {
@@ -72,13 +75,13 @@ impl Courier {
         }
     }
 
-    /// Returns a parcel whose journey is over, and how it ended.
+    /// Returns a write that has finished, and its outcome.
     pub fn take_reply(
         &mut self,
         world: &mut World,
         ticket: Ticket,
         reply: Reply,
-    ) -> Option<(Parcel, Result<(), Refusal>)> {
+    ) -> Option<(ChunkWrite, Result<(), Refusal>)> {
         let mut delivery = self.deliveries.remove(&ticket)?;
         match reply {
             Err(Refusal::NewerChain(chain)) => {
@@ -87,8 +90,8 @@ impl Courier {
             }
             Err(Refusal::Unavailable) => delivery.is_in_doubt = true,
             Err(Refusal::Forgotten { floor }) if !delivery.is_in_doubt => delivery.floor = floor,
-            Err(Refusal::NoSpace | Refusal::TooFewCopies) if delivery.parcel.errand != Errand::Copy => {}
-            reply => return Some((delivery.parcel, reply.map(drop))),
+            Err(Refusal::NoSpace | Refusal::TooFewCopies) if delivery.write.purpose != Purpose::Copy => {}
+            reply => return Some((delivery.write, reply.map(drop))),
         }
         delivery.is_awaiting_reply = false;
         let (ticket, pause) = (self.next_ticket(), world.dice.up_to(MAX_BACKOFF));
@@ -99,9 +102,9 @@ impl Courier {
 
     fn attempt(&mut self, world: &mut World, mut delivery: Delivery) {
         let ticket = self.next_ticket();
-        let Parcel { errand, place: (chain, chunk), epoch, operation, ref payload } = delivery.parcel;
+        let ChunkWrite { purpose, place: (chain, chunk), epoch, operation, ref payload } = delivery.write;
         if let Some(chain) = self.routes.chain(chain) {
-            let client = if errand == Errand::Collect { COLLECTOR } else { OWNER };
+            let client = if purpose == Purpose::Collect { COLLECTOR } else { OWNER };
             let request = RequestId { client, sequence: delivery.sequence };
             let write = Write { request, chunk, epoch, floor: delivery.floor, operation };
             let event =

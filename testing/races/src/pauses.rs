@@ -1,4 +1,4 @@
-//! Stops this process's threads at random instructions, which widens the windows inside a library host.
+//! Pauses this process's threads at random instructions, which widens the race windows inside a library host.
 
 use std::io;
 use std::time::Duration;
