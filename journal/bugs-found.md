@@ -51,7 +51,7 @@ Each had a test that failed before its fix. Those that the simulator found are i
 | Review: an open lane outlived its credentials | TLS checks the date only in the handshake | A lane's credentials are checked before each request | `credentials_that_expire_end_a_clients_connection_and_are_named_by_either_side` |
 | Review: a process whose append waited for a chain that was down could not be killed | An append was treated as a change to a name, which must be finished once it is on its way | It may be abandoned, as a write to a shared file may | `a_process_whose_append_cannot_go_on_can_be_killed` |
 | Review: `chmod` or `touch` could make a racing `ftruncate` give `EIO`, for callers in another process namespace | They all look like one thread, and any change of attributes used up the truncate's announcement | Only changes that the kernel announces do | `a_change_of_mode_or_times_uses_up_no_announcement` |
-| Review: enough callers of `status` could have held up heartbeats | Each had its own taken, under the planner's lock | [They share one](monitoring.md#a-page-that-cannot-hurt-the-manager) | `a_crowd_shares_fresh_answers_with_a_rest_between_them` |
+| Review: enough callers of `status` could have held up heartbeats | Each had its own taken, under the planner's lock | [They share one](monitoring.md#a-page-that-cannot-hurt-the-manager) | `concurrent_callers_share_fresh_answers_with_a_pause_between_them` |
 | Chaos with mismatched builds: calls hung for ever | Messages had changed under one protocol version, and an answer that could not be read was waited out like an outage | The version is raised, and such an answer fails its call. A *request* that cannot be read still only ends its connection, with a warning in the server's log | `an_answer_from_a_build_with_other_messages_is_an_error_even_if_its_beginning_can_be_read` |
 | A test of eight appenders hung, about one run in twenty | After a batch had stalled, its repair recalled a tailing reader's lease. But the backlog took its turn after the waiting calls, so the reader always got the lease back first | The backlog goes first | `a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair` |
 | 3,010 mounts in a checkpoint: **`EIO` on a shared log, with no fault on that host** | A control connection was dropped after 1.25 s of silence, and on a full uplink no handshake could finish, so the session lapsed | [It is kept until another gets through](scale.md#full-links) | `a_connection_that_is_only_late_is_kept_while_no_other_gets_through` |

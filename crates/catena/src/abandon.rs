@@ -1,4 +1,4 @@
-//! `catena abandon`: the way out when no holder of a chain will ever return.
+//! `catena abandon`: declares chains lost when none of their holders will ever return.
 
 use anyhow::{Result, bail};
 use catena_wire::manager::Admin;
@@ -12,7 +12,8 @@ use crate::terminal::{Output, plural};
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// Do it. It cannot be undone: a drive that returns later has its copies of these chains erased
+    /// Abandon the chains. This cannot be undone: if a drive returns later, its copies of these chains are
+    /// erased
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

@@ -11,9 +11,9 @@ use catena_wire::manager::{Admin, CHECK_ADDRESSES, Manager, Request, Response, S
 use catena_wire::meta::Meta;
 use catena_wire::{Credentials, Endpoint, LeaderClient, Role};
 
-/// Long enough to sit out a leader's failover.
+/// Long enough to wait out a leader's failover.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
-pub const ATTEMPT: Duration = Duration::from_secs(1);
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Address {
@@ -28,6 +28,7 @@ pub struct Address {
     credentials: Option<PathBuf>,
 }
 
+/// A connection to a cluster's managers, for an operator's command.
 pub struct Cluster {
     pub endpoint: Endpoint,
     manager: LeaderClient<Manager>,
@@ -39,7 +40,7 @@ impl Address {
         Cluster::new(&credentials, &managers)
     }
 
-    /// The credentials' file, and the managers.
+    /// Returns the path of the credentials, and the managers' addresses.
     pub fn resolve(&self) -> Result<(PathBuf, Vec<SocketAddr>)> {
         match (&self.lab, &self.credentials) {
             (Some(directory), _) => {
@@ -89,7 +90,7 @@ impl Cluster {
     pub fn ask(&self, request: &Request) -> Result<Response> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            match self.manager.call_blocking(request, ATTEMPT, deadline).map_err(unanswered)? {
+            match self.manager.call_blocking(request, ATTEMPT_TIMEOUT, deadline).map_err(unanswered)? {
                 Response::NotYet => std::thread::sleep(Duration::from_millis(50)),
                 Response::Refused(reason) => bail!("the manager refuses: {reason}"),
                 response => return Ok(response),

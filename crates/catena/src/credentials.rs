@@ -1,4 +1,5 @@
-//! `catena credentials`: founding a cluster, and issuing and renewing what proves membership of it.
+//! `catena credentials`: creates a cluster's certificate authority, and issues, renews and revokes
+//! credentials.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -16,15 +17,15 @@ const ETCD_MEMBER: &str = "member";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Found a cluster: write its authority into DIR, with admin.pem, server.pem and client.pem
+    /// Create a cluster's certificate authority in DIR, with admin.pem, server.pem and client.pem
     Create {
         #[command(flatten)]
         terms: Terms,
-        /// Replace the lost or leaked authority of this cluster, in place of founding one
+        /// Replace the lost or leaked authority of this existing cluster, and keep its ID
         #[arg(long, value_name = "ID", value_parser = parse_cluster)]
         cluster: Option<ClusterId>,
     },
-    /// Issue or renew credentials. A running node takes them up as soon as they replace its file
+    /// Issue or renew credentials. A running node starts using them as soon as they replace its file
     Issue {
         #[command(flatten)]
         terms: Terms,
@@ -45,7 +46,7 @@ pub enum Command {
     Revoke {
         #[command(flatten)]
         terms: Terms,
-        /// As `issue` and `show` print it
+        /// The credentials' ID, as `issue` and `show` print it
         #[arg(value_name = "ID", required = true)]
         ids: Vec<CredentialsId>,
     },
@@ -57,7 +58,7 @@ pub enum Command {
         #[arg(long, value_name = "IP,...", value_delimiter = ',', required = true)]
         members: Vec<IpAddr>,
     },
-    /// Say whom a credentials file is for, and until when
+    /// Show a credentials file's role, cluster and expiry
     Show {
         file: PathBuf,
         #[command(flatten)]
@@ -67,7 +68,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Terms {
-    /// The authority's directory. Whoever can read it can do anything to the cluster
+    /// The authority's directory. Anyone who can read it has full control of the cluster
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// How long the credentials last

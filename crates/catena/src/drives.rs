@@ -1,4 +1,4 @@
-//! `catena drain`, `catena forget` and `catena drive`: putting drives into a cluster, and taking them out.
+//! `catena drain`, `catena forget` and `catena drive`: add drives to a cluster, and remove them.
 
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ pub struct Selection {
     address: Address,
     /// The server's name, as in `catena status`
     server: String,
-    /// Only this one of its drives, counting from 0
+    /// Only this drive of the server, counting from 0
     #[arg(long, value_name = "N")]
     drive: Option<u16>,
     #[command(flatten)]
@@ -34,10 +34,10 @@ pub struct Selection {
 pub struct Drain {
     #[command(flatten)]
     selection: Selection,
-    /// Show progress, and return once it is safe to remove
+    /// Show progress, and return once the server or drive is safe to remove
     #[arg(long)]
     wait: bool,
-    /// Put it back into use
+    /// Cancel the drain, and put the server or drive back into use
     #[arg(long, conflicts_with = "wait")]
     undo: bool,
 }

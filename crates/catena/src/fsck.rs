@@ -1,4 +1,4 @@
-//! `catena fsck`: runs the [check](catena_meta::check), and says what its findings mean.
+//! `catena fsck`: runs the [check](catena_meta::check), and explains its findings.
 
 use anyhow::{Context, Result, ensure};
 use catena_chunk_client::{ChunkClient, Deadline};
@@ -46,7 +46,7 @@ pub fn run(options: &Options) -> Result<()> {
     };
     let report = check.run()?;
     step.end();
-    // It only puts names to drives, and is not worth losing the findings for.
+    // The status only supplies the drives' names, so the findings are printed even without it.
     let status = cluster.status().unwrap_or_default();
     options.output.report(&report, render(&report, &status, options.data))?;
     ensure!(!report.findings.iter().any(|finding| finding.flaw.is_damage()), "damage was found");
@@ -61,7 +61,10 @@ fn render(report: &Report, status: &Status, read_data: bool) -> String {
     let Report { inodes, chunks, copies, findings, unchecked } = report;
     let by_flaw = findings.chunk_by(|one, next| one.flaw == next.flaw);
     let mut sections = Vec::from_iter(by_flaw.map(|findings| {
-        list(meaning(findings[0].flaw), findings.iter().map(|finding| describe(finding, status)).collect())
+        list(
+            explanation(findings[0].flaw),
+            findings.iter().map(|finding| describe(finding, status)).collect(),
+        )
     }));
     let unchecked = Vec::from_iter(unchecked.iter().map(|(chain, reason)| format!("{chain}: {reason}")));
     sections.extend((!unchecked.is_empty()).then(|| list("Chains that could not be checked", unchecked)));
@@ -73,25 +76,25 @@ fn render(report: &Report, status: &Status, read_data: bool) -> String {
     sections.join("\n\n")
 }
 
-fn meaning(flaw: Flaw) -> &'static str {
+fn explanation(flaw: Flaw) -> &'static str {
     match flaw {
         Flaw::Missing => "MISSING: no copy of these chunks exists, so they give EIO. Replace the files",
         Flaw::Corrupt => "CORRUPT: a block is bad in every copy, so it gives EIO. Replace the files",
         Flaw::Divergent => {
-            "DIVERGENT: the copies differ, so readers may too. Replace the files, and drain the drives named"
+            "DIVERGENT: the copies differ, so readers may get different bytes. Replace the files, and drain the drives named"
         }
         Flaw::Dangling => {
             "DANGLING: these names lead to no inode, or to the wrong one. Take a backup, and report it"
         }
         Flaw::Unreachable => "UNREACHABLE: no path leads to these inodes. Take a backup, and report it",
         Flaw::LinkCount => {
-            "LINK COUNT: it does not match the names. Take a backup before removing any, and report it"
+            "LINK COUNT: these inodes' counts do not match their names. Take a backup before removing any name, and report it"
         }
         Flaw::Stray => {
-            "STRAY: chunks of inodes that were never made. They take room, and nothing will delete them"
+            "STRAY: chunks of inodes that were never created. They take space, and nothing will delete them"
         }
         Flaw::Orphaned => {
-            "Orphaned chunks, which no file names. This is harmless: the next sweep deletes them"
+            "Orphaned chunks, which no file refers to. This is harmless: meta's next sweep deletes them"
         }
         Flaw::Repaired => "Copies that were corrupt, and have been repaired. Watch those drives",
     }

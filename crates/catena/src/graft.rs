@@ -1,4 +1,4 @@
-//! Makes a further volume appear in the namespace.
+//! `catena graft`: attaches another volume as a directory in the namespace.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, PathBuf};
@@ -14,10 +14,11 @@ use crate::terminal::Output;
 pub struct Graft {
     #[command(flatten)]
     cluster: Address,
-    /// The volume, whose meta servers must be running. Its number must be above that of the volume around it
+    /// The volume to attach, whose meta servers must be running. Its number must be higher than that of the
+    /// parent directory's volume
     #[arg(long, value_name = "N")]
     volume: u16,
-    /// Where it appears, from the root of the file system. The name must be new, and can never be changed
+    /// Its path from the root of the file system. The name must be new, and can never be changed
     #[arg(long, value_name = "PATH")]
     at: PathBuf,
     #[command(flatten)]
@@ -49,6 +50,6 @@ fn attach(client: &Client, graft: &Graft) -> Result<()> {
         client.lookup(parent, name.as_os_str().as_bytes()).map(|attributes| attributes.inode)
     })?;
     let around = VolumeId::of(parent).0;
-    ensure!(graft.volume > around, "that lies in volume {around}, which takes only higher volumes");
+    ensure!(graft.volume > around, "the parent directory is in volume {around}, so --volume must be higher");
     Ok(client.graft(parent, last.as_bytes(), VolumeId(graft.volume))?)
 }

@@ -33,7 +33,7 @@ pub enum Command {
     Resume(Subject),
     /// Kill a node and empty its disks
     Wipe(Subject),
-    /// Drop a node's traffic silently (needs root and nftables)
+    /// Partition a node, by silently dropping its traffic (needs root and nftables)
     Cut {
         #[command(flatten)]
         subject: Subject,
@@ -50,7 +50,7 @@ pub enum Command {
         #[arg(long, value_name = "N", conflicts_with = "loss", value_parser = clap::value_parser!(u32).range(1..))]
         mbit: Option<u32>,
     },
-    /// End every cut that names a node
+    /// End every cut that involves a node
     Heal {
         #[command(flatten)]
         subject: Subject,
@@ -58,7 +58,7 @@ pub enum Command {
         #[arg(long, value_name = "NODE")]
         from: Option<Node>,
     },
-    /// Change one drive's bandwidth while it runs, and tell no other node
+    /// Throttle one drive while it runs, without telling any other node
     Slow {
         #[command(flatten)]
         subject: Subject,
@@ -69,7 +69,8 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         mibps: Option<u32>,
     },
-    /// Give one drive media errors, a full file system or a dead controller; with no fault named, end it
+    /// Give one drive media errors, a full file system or a dead controller. With no fault named, end the
+    /// current fault
     DriveFault {
         #[command(flatten)]
         subject: Subject,
@@ -90,7 +91,7 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         seconds: Option<u64>,
     },
-    /// Print the settings by which a library finds the lab, for `eval "$(catena lab env DIR)"`
+    /// Print the environment variables that point a client at the lab, for `eval "$(catena lab env DIR)"`
     Env(Place),
     /// Add a storage server, and print its name
     Add(Place),

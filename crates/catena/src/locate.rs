@@ -14,7 +14,7 @@ use catena_wire::manager::{Status, TargetState};
 use catena_wire::meta::{Reply, Request, VolumeId};
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, TIMEOUT};
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, TIMEOUT};
 use crate::terminal::{Output, bytes, plural, printable, table};
 
 /// The text shows this many of a chain's chunks. The JSON has them all.
@@ -40,13 +40,13 @@ struct Report {
     volume: VolumeId,
     size: u64,
     chunk_bytes: u32,
-    /// Its writers may have chunks that they have not published yet.
+    /// The file's writers may have chunks that they have not published yet.
     is_being_written: bool,
-    chains: Vec<Holder>,
+    chains: Vec<ChainLocation>,
 }
 
 #[derive(Serialize)]
-struct Holder {
+struct ChainLocation {
     chain: ChainId,
     /// Their indexes in the file.
     chunks: Vec<u64>,
@@ -69,8 +69,11 @@ pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
     let (status, inode) = (cluster.status()?, find(options).with_context(cannot)?);
     let (volume, deadline) = (VolumeId::of(inode), Instant::now() + TIMEOUT);
-    let reply =
-        cluster.meta(&status, volume.0.into())?.call_blocking(&Request::Layout(inode), ATTEMPT, deadline)?;
+    let reply = cluster.meta(&status, volume.0.into())?.call_blocking(
+        &Request::Layout(inode),
+        ATTEMPT_TIMEOUT,
+        deadline,
+    )?;
     let Reply::Layout { size, mut layout, is_being_written } = reply.with_context(cannot)? else {
         bail!("the meta server gave an answer that this command does not know; run the same version on both")
     };
@@ -79,7 +82,7 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let chunks = ChunkClient::new(&cluster.endpoint, &options.address.resolve()?.1);
     chunks.wait_for_table(Deadline::within(TIMEOUT))?;
-    let chains = holders(&layout, &status, |id| chunks.chain(id).as_deref().cloned().unwrap_or_default());
+    let chains = locations(&layout, &status, |id| chunks.chain(id).as_deref().cloned().unwrap_or_default());
     let report = Report { inode, volume, size, chunk_bytes: CHUNK_BYTES, is_being_written, chains };
     options.output.report(&report, render(&report, &options.file))
 }
@@ -95,7 +98,7 @@ fn find(options: &Options) -> Result<InodeId> {
         client.lookup(parent, name.as_os_str().as_bytes()).map(|attributes| attributes.inode)
     });
     client.shutdown()?;
-    found.context("it is on no Catena mount of this host, and no path from the root of the file system")
+    found.context("it is neither on a Catena mount of this host nor a path from Catena's root")
 }
 
 fn is_catena(device: u64) -> bool {
@@ -106,7 +109,7 @@ fn is_catena(device: u64) -> bool {
 }
 
 /// In the order of their first chunks.
-fn holders(layout: &Layout, status: &Status, chain_of: impl Fn(ChainId) -> Chain) -> Vec<Holder> {
+fn locations(layout: &Layout, status: &Status, chain_of: impl Fn(ChainId) -> Chain) -> Vec<ChainLocation> {
     let mut by_chain = BTreeMap::<_, Vec<_>>::new();
     layout.places().for_each(|(index, place)| by_chain.entry(place.chain).or_default().push(index));
     let replica = |id: TargetId| {
@@ -118,20 +121,20 @@ fn holders(layout: &Layout, status: &Status, chain_of: impl Fn(ChainId) -> Chain
             state: target.state,
         })
     };
-    let mut holders = Vec::from_iter(by_chain.into_iter().map(|(id, chunks)| {
+    let mut locations = Vec::from_iter(by_chain.into_iter().map(|(id, chunks)| {
         let chain = chain_of(id);
         let members = chain.members.iter().filter_map(|member| replica(member.target)).collect();
         let joiner = chain.joiner.and_then(|joiner| replica(joiner.member.target));
-        Holder { chain: id, chunks, members, joiner, is_abandoned: chain.abandoned }
+        ChainLocation { chain: id, chunks, members, joiner, is_abandoned: chain.abandoned }
     }));
-    holders.sort_by_key(|holder| holder.chunks[0]);
-    holders
+    locations.sort_by_key(|location| location.chunks[0]);
+    locations
 }
 
 fn render(report: &Report, file: &Path) -> String {
     let Report { inode, volume, size, chains, .. } = report;
     let (name, size) = (printable(&file.to_string_lossy()), bytes(*size));
-    let chunks = plural(chains.iter().map(|holder| holder.chunks.len() as u64).sum::<u64>(), "chunk");
+    let chunks = plural(chains.iter().map(|location| location.chunks.len() as u64).sum::<u64>(), "chunk");
     let count = plural(chains.len() as u64, "chain");
     let mut text = format!("{name}: inode {inode} in volume {}, {size}; {chunks} on {count}", volume.0);
     if report.is_being_written {
@@ -140,22 +143,22 @@ fn render(report: &Report, file: &Path) -> String {
     if !chains.is_empty() {
         let rows = chains
             .iter()
-            .map(|holder| vec![holder.chain.to_string(), copies(holder), indexes(&holder.chunks)]);
+            .map(|location| vec![location.chain.to_string(), copies(location), indexes(&location.chunks)]);
         text +=
             &format!("\n\n{}", table(&["CHAIN", "SERVER/DRIVE, HEAD FIRST", "CHUNKS OF 4 MiB"], &[], rows));
     }
     text
 }
 
-fn copies(holder: &Holder) -> String {
+fn copies(location: &ChainLocation) -> String {
     let name = |replica: &Replica| match replica.state {
         TargetState::Up => format!("{}/{}", replica.server, replica.drive),
         state => format!("{}/{} ({state})", replica.server, replica.drive),
     };
-    let joiner = holder.joiner.iter().map(|replica| format!("{} (joining)", name(replica)));
-    let names = Vec::from_iter(holder.members.iter().map(name).chain(joiner));
+    let joiner = location.joiner.iter().map(|replica| format!("{} (joining)", name(replica)));
+    let names = Vec::from_iter(location.members.iter().map(name).chain(joiner));
     match names.is_empty() {
-        true if holder.is_abandoned => "ABANDONED: these chunks are lost".into(),
+        true if location.is_abandoned => "ABANDONED: these chunks are lost".into(),
         true => "UNAVAILABLE: see catena status".into(),
         false => names.join(" > "),
     }

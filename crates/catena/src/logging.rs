@@ -1,4 +1,4 @@
-//! What the program says on standard error.
+//! Sets up logging, which goes to standard error.
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -14,8 +14,8 @@ pub struct Options {
     /// How logs are written: json is one object on each line
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
-    /// error, warn, info or debug, and then any module's own, as in info,catena_meta=debug [default: info for
-    /// a node, and otherwise error]
+    /// error, warn, info or debug, optionally followed by levels for modules, as in info,catena_meta=debug
+    /// [default: info for a node, and otherwise error]
     #[arg(long, global = true, env = "CATENA_LOG", value_name = "LEVEL", value_parser = parse_level)]
     log_level: Option<String>,
 }
@@ -38,8 +38,8 @@ impl Options {
         }
     }
 
-    /// Says why the program ends.
-    pub fn last_words(&self, error: &anyhow::Error) {
+    /// Reports the error that ends the program.
+    pub fn report_failure(&self, error: &anyhow::Error) {
         match self.log_format {
             Format::Text => drop(writeln!(std::io::stderr(), "catena: {error:#}")),
             Format::Json => tracing::error!("{error:#}"),
@@ -56,7 +56,8 @@ fn parse_level(text: &str) -> anyhow::Result<String> {
     Ok(text.into())
 }
 
-/// For a certificate that is not the cluster's own, and so is not followed by the wire.
+/// Logs warnings as etcd's certificate nears its expiry. The wire crate watches only the cluster's own
+/// credentials.
 pub fn warn_before_expiry(certificate: PathBuf) {
     std::thread::spawn(move || {
         let mut reminder = ExpiryWarner::new(certificate.clone());

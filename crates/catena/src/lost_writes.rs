@@ -1,4 +1,5 @@
-//! `catena lost-writes`: lists the chains that served without writes they had committed, or may have, and settles them.
+//! `catena lost-writes`: lists the chains that lost committed writes, or may have, and records the operator's
+//! decision.
 
 use std::collections::BTreeSet;
 
@@ -20,13 +21,16 @@ pub struct Options {
     /// Only these chains
     #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
     chains: Vec<u32>,
-    /// Give each chunk its newest version. A chunk that was written after the outage keeps that write
+    /// Merge the preserved copy into the chain: each chunk gets its newest version. A chunk that was written
+    /// after the outage keeps that write
     #[arg(long, group = "resolution")]
     merge: bool,
-    /// Keep the chains as they are. The lost writes are then gone for good
+    /// Discard the preserved copy, and keep the chains as they are. The lost writes can then never be
+    /// recovered
     #[arg(long, group = "resolution")]
     discard: bool,
-    /// End the alert for chains that have got their writes back by themselves, or only may have lost some
+    /// Clear the alert for chains that have recovered their writes by themselves, or that only may have lost
+    /// some
     #[arg(long, group = "resolution")]
     acknowledge: bool,
     #[command(flatten)]

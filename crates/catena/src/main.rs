@@ -1,4 +1,4 @@
-//! The one binary: every kind of node, and the tools for those who run them.
+//! The `catena` program: every kind of node, and the operator's commands.
 
 mod abandon;
 mod backup;
@@ -54,34 +54,36 @@ enum Command {
     Mount(catena_mount::Config),
     /// Show a cluster's health, space, repairs and servers
     Status(status::Options),
-    /// Watch a cluster live: rates, stragglers, hot files and repairs
+    /// Watch a cluster live: throughput, stragglers, hot files and repairs
     Top(top::Options),
     /// Show which chains, servers and drives hold a file's chunks
     Locate(locate::Options),
     /// Check a running cluster: names against inodes, files against chunks, and copies against each other
     Fsck(fsck::Options),
-    /// Check this host's kernel, limits, credentials and reach to the cluster, and say what to do
+    /// Check this host's kernel, limits, credentials and connections to the cluster, and suggest fixes
     Doctor(doctor::Options),
     /// Move every copy off a server or a drive, so that it can be removed
     Drain(drives::Drain),
-    /// Declare a dead server or drive gone for good, and rebuild its chains at once
+    /// Declare that a dead server or drive will never return, and rebuild its chains at once
     Forget(drives::Selection),
     /// Add a drive to a running storage server, or remove one
     #[command(subcommand)]
     Drive(drives::Change),
-    /// Make a further volume appear as a directory, when one is not enough for the files or the opens
+    /// Attach another volume as a directory, when one volume cannot handle the number of files or opens
     Graft(graft::Graft),
-    /// Show how much each volume holds, or limit the bytes and files of one
+    /// Show each volume's usage, or set a volume's quota of bytes and files
     Quota(quota::Options),
-    /// Give up on the chains whose every copy is lost, so that their files fail at once and can be deleted
+    /// Declare the chains with no surviving copy lost, so that calls on their files fail at once and the
+    /// files can be deleted
     Abandon(abandon::Options),
-    /// Let chains serve from their last holder, when after a reboot nothing proves it current and no other will return
+    /// Let chains serve from their last surviving replica, which may have lost writes in a reboot. Risks data
+    /// loss
     Trust(trust::Options),
     /// List the chains whose drives lost committed writes in an outage, and merge or discard the copy that has them
     LostWrites(lost_writes::Options),
-    /// Copy a running cluster's metadata, though not the contents of files, into one file
+    /// Back up a running cluster's metadata to one file. File contents are not included
     Backup(backup::Options),
-    /// Bring metadata back from a backup, when its store is lost
+    /// Restore metadata from a backup, after its store is lost
     #[command(subcommand)]
     Restore(backup::restore::Command),
     /// Run a storage server, which keeps chunks on this machine's drives
@@ -90,29 +92,30 @@ enum Command {
     Manager(catena_manager::Config),
     /// Run a meta server, which keeps a volume's names, sizes and leases
     Meta(catena_meta::Config),
-    /// Run a whole cluster on this machine, and break it
+    /// Run a whole cluster on this machine, and inject faults into it
     #[command(subcommand)]
     Lab(lab::Command),
     /// Measure any file system through POSIX calls, verifying every byte
     Bench(Box<catena_bench::Config>),
-    /// Run the main job on a throwaway cluster, and kill a server under it
+    /// Run a training workload on a temporary cluster, and kill a server during it
     Demo,
     /// Manage the files that prove membership of a cluster
     #[command(subcommand)]
     Credentials(credentials::Command),
-    /// Print the script that completes these commands in a shell
+    /// Print a shell's completion script for these commands
     Completions { shell: clap_complete::Shell },
 }
 
 const HINTS: &str =
     "To try it: catena lab up /tmp/lab\nTo install it: docs/install.md, in /usr/share/doc/catena";
-/// As for a mistake on the command line.
+/// The exit code for a bad configuration file. It is the same as for a bad command line.
 const BAD_SETTINGS: u8 = 2;
 
 fn main() -> ExitCode {
     let words: Vec<_> = std::env::args_os().collect();
     if words.first().is_some_and(|name| Path::new(name).ends_with(mount_helper::NAME)) {
-        return help_mount().map_or_else(|error| fail(&error, mount_helper::FAILURE), |()| ExitCode::SUCCESS);
+        return run_mount_helper()
+            .map_or_else(|error| fail(&error, mount_helper::FAILURE), |()| ExitCode::SUCCESS);
     }
     let (arguments, settings) = match configure(&words) {
         Ok(configured) => configured,
@@ -126,7 +129,7 @@ fn main() -> ExitCode {
         abort_on_panic();
     }
     let Err(error) = run(command, &settings) else { return ExitCode::SUCCESS };
-    logging.last_words(&error);
+    logging.report_failure(&error);
     supervisor::failed(&error);
     ExitCode::FAILURE
 }
@@ -136,20 +139,21 @@ fn fail(error: &anyhow::Error, code: u8) -> ExitCode {
     ExitCode::from(code)
 }
 
-fn help_mount() -> Result<()> {
+fn run_mount_helper() -> Result<()> {
     let request = mount_helper::Request::parse();
     configure(&request.arguments()?)?;
-    request.carry_out()
+    request.execute()
 }
 
-/// Reads the command line twice: once to learn which file it wants, if any, and then over that file's values.
+/// Parses the command line twice: first to find the configuration file, then with that file's values as
+/// defaults.
 fn configure(words: &[OsString]) -> Result<(Arguments, Settings)> {
     let program = Arguments::command();
-    let glance = program.clone().ignore_errors(true).try_get_matches_from(words).unwrap_or_default();
-    let chosen = glance.subcommand_name().and_then(|name| program.find_subcommand(name));
+    let first_pass = program.clone().ignore_errors(true).try_get_matches_from(words).unwrap_or_default();
+    let chosen = first_pass.subcommand_name().and_then(|name| program.find_subcommand(name));
     let section = chosen.and_then(settings::section_of);
     let settings = match section {
-        Some(_) => Settings::load(glance.get_one::<PathBuf>("config").map(PathBuf::as_path), &program)?,
+        Some(_) => Settings::load(first_pass.get_one::<PathBuf>("config").map(PathBuf::as_path), &program)?,
         None => Settings::default(),
     };
     match (Arguments::read(&settings, words), section) {
@@ -218,7 +222,8 @@ fn run(command: Command, settings: &Settings) -> Result<()> {
     }
 }
 
-/// What must be equal for two releases to work together, and for one to take over another's data.
+/// The text of `--version`: the protocol that two releases must share to work together, and the stored
+/// formats.
 fn versions() -> String {
     format!(
         "{}\nprotocol {} with messages {}, drive format {}, manager format {}, meta format {}",
@@ -235,7 +240,8 @@ fn warn_before_expiry(store: &Location) {
     store.certificate().into_iter().for_each(logging::warn_before_expiry);
 }
 
-/// Release builds abort by themselves. In any build, a node that has lost a thread must not limp on.
+/// Release builds abort on a panic anyway. This makes other builds do so too, because a node must not keep
+/// running after one of its threads has died.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -15,10 +15,10 @@ use anyhow::{Context, Result, bail, ensure};
 use crate::supervisor;
 
 pub const NAME: &str = "mount.catena";
-/// What `mount` makes of a failure.
+/// The exit code by which `mount` reports a failure.
 pub const FAILURE: u8 = 32;
 
-/// Meant for `mount` or systemd, or true of every Catena mount.
+/// Options that are meant for `mount` or systemd, or that hold for every Catena mount anyway.
 const IGNORED: &[&str] = &[
     "defaults",
     "rw",
@@ -76,7 +76,7 @@ impl Request {
         Ok(arguments.into_iter().map(Into::into).chain([directory.into()]).collect())
     }
 
-    pub fn carry_out(&self) -> Result<()> {
+    pub fn execute(&self) -> Result<()> {
         if self.fake {
             return Ok(());
         }
@@ -107,13 +107,13 @@ fn await_ready(socket: &UnixDatagram, daemon: &mut Child) -> Result<()> {
     socket.set_read_timeout(Some(Duration::from_millis(100)))?;
     let mut buffer = [0; 4096];
     loop {
-        let ending = daemon.try_wait()?;
+        let exit_status = daemon.try_wait()?;
         match socket.recv(&mut buffer).map(|length| String::from_utf8_lossy(&buffer[..length])) {
             Ok(message) if message == supervisor::READY => return Ok(()),
             Ok(message) => bail!("{}", message.trim_start_matches(supervisor::STATUS)),
-            Err(_) => {
-                ending.map_or(Ok(()), |how| bail!("it ended with {how}; see `journalctl -t catena-mount`"))?
-            }
+            Err(_) => exit_status.map_or(Ok(()), |how| {
+                bail!("the mount process ended with {how}; see `journalctl -t catena-mount`")
+            })?,
         }
     }
 }

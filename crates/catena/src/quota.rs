@@ -1,4 +1,4 @@
-//! `catena quota`: what each volume holds, and what it may.
+//! `catena quota`: shows each volume's usage, and sets its limits.
 
 use std::time::Instant;
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use catena_wire::meta::{QuotaLimit, Reply, Request, Usage};
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, TIMEOUT, volumes};
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, TIMEOUT, volumes};
 use crate::terminal::{Output, bytes, table};
 
 #[derive(clap::Args)]
@@ -44,7 +44,8 @@ pub fn run(options: &Options) -> Result<()> {
         volume => (vec![volume.unwrap_or(0)], Request::SetQuota(limits)),
     };
     let ask = |volume| {
-        let reply = cluster.meta(&status, volume)?.call_blocking(&request, ATTEMPT, Instant::now() + TIMEOUT);
+        let reply =
+            cluster.meta(&status, volume)?.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT);
         match reply.with_context(|| format!("no meta server leads volume {volume}"))?? {
             Reply::Usage(usage) => Ok(Row { volume, usage, warnings: usage.warnings(volume) }),
             reply => bail!("the meta server answered {reply:?}"),

@@ -1,5 +1,5 @@
-//! Tells whoever started this process how the start went: systemd, or `mount -t catena`. Both listen to the
-//! socket that `NOTIFY_SOCKET` names.
+//! Tells the process's supervisor (systemd, or `mount -t catena`) whether it started successfully. Both
+//! listen on the socket that `NOTIFY_SOCKET` names.
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -9,14 +9,14 @@ pub const READY: &str = "READY=1";
 pub const STATUS: &str = "STATUS=";
 
 pub fn ready() {
-    tell(READY);
+    notify(READY);
 }
 
 pub fn failed(error: &anyhow::Error) {
-    tell(&format!("{STATUS}{error:#}").replace('\n', " "));
+    notify(&format!("{STATUS}{error:#}").replace('\n', " "));
 }
 
-fn tell(message: &str) {
+fn notify(message: &str) {
     let Ok(name) = std::env::var(SOCKET_VARIABLE) else { return };
     let address = name
         .strip_prefix('@')

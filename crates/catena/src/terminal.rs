@@ -1,4 +1,4 @@
-//! Words and figures for people. Results go to standard output, and progress to standard error.
+//! Formats output for people. Results go to standard output, and progress to standard error.
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
@@ -9,7 +9,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
-/// Prints a line. A reader that has gone, as `head` does, is no error.
+/// Prints a line. A closed pipe, as after `head`, is not an error.
 pub fn say(line: impl Display) -> Result<()> {
     match writeln!(std::io::stdout(), "{line}") {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
@@ -77,7 +77,7 @@ pub fn rate(bytes_per_second: u64) -> String {
     format!("{}/s", bytes(bytes_per_second))
 }
 
-/// Anyone can name a file, and must not get to send commands to the operator's terminal.
+/// Escapes control characters, so that a file's name cannot send commands to the operator's terminal.
 pub fn printable(name: &str) -> String {
     let spell =
         |letter: char| if letter.is_control() { letter.escape_default().to_string() } else { letter.into() };
@@ -93,7 +93,7 @@ pub fn span(seconds: u64) -> String {
     }
 }
 
-/// Names to the left, and figures to the right.
+/// A table whose `names` columns are aligned left, and whose `figures` columns are aligned right.
 pub fn table(names: &[&str], figures: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header([names, figures].concat()).add_rows(rows);

@@ -1,4 +1,5 @@
-//! `catena trust`: the way out when nothing vouches for the only holder of a chain that will ever return.
+//! `catena trust`: lets unproven chains serve from their only surviving replica, at the risk of losing
+//! writes.
 
 use anyhow::{Result, bail};
 use catena_wire::manager::Admin;
@@ -11,7 +12,8 @@ use crate::terminal::{Output, plural};
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// Do it. If one of the drives was restored from a copy, or lied about a sync, the writes that it lacks are lost
+    /// Trust the drives. If one was restored from a snapshot or ignored a flush, the acknowledged writes that
+    /// it lacks are lost
     #[arg(long)]
     drives_are_current: bool,
     #[command(flatten)]

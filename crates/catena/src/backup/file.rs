@@ -1,4 +1,5 @@
-//! A backup's file: a line that names the format, then [`Part`]s, each behind its length and its checksum.
+//! The backup file: a line that names the format, then [`Part`]s, each preceded by its length and its
+//! checksum.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
@@ -14,7 +15,7 @@ const FORMAT: &[u8] = b"catena-backup 1\n";
 /// Well above any one answer of a server.
 const MAX_PART_BYTES: u32 = 64 << 20;
 
-/// A stored format: add variants at the end, and change none.
+/// One entry in a backup. This is a stored format: add variants at the end, and change none.
 #[derive(Serialize, Deserialize)]
 pub enum Part {
     End,
@@ -23,7 +24,8 @@ pub enum Part {
     Volume(u32, BackupPage),
 }
 
-/// The file gets its name only once it is whole and durable. Only its owner may read it.
+/// Writes a backup. The file gets its name only once it is complete and durable, and only its owner may read
+/// it.
 pub struct Writer<'a> {
     path: &'a Path,
     file: BufWriter<NamedTempFile>,
@@ -57,14 +59,14 @@ fn directory_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// Succeeds only if the whole file is sound.
+/// Passes each part to `take`. Succeeds only if the whole file is intact.
 pub fn read(path: &Path, mut take: impl FnMut(Part) -> Result<()>) -> Result<()> {
     let mut read_all = || {
         let (mut file, mut format) = (BufReader::new(File::open(path)?), [0; FORMAT.len()]);
         let is_ours = file.read_exact(&mut format).is_ok() && format == FORMAT;
-        ensure!(is_ours, "it is no backup, or one by a later version of Catena");
+        ensure!(is_ours, "it is not a backup, or a later version of Catena wrote it");
         loop {
-            match read_part(&mut file).context("it is damaged or cut short; use another backup")? {
+            match read_part(&mut file).context("it is damaged or truncated; use another backup")? {
                 Part::End => return Ok(()),
                 part => take(part)?,
             }

@@ -1,4 +1,4 @@
-//! `catena backup`: copies a running cluster's metadata into one file, by way of its leaders.
+//! `catena backup`: copies a running cluster's metadata into one file, by asking its leaders.
 
 mod file;
 pub mod restore;
@@ -17,14 +17,14 @@ use crate::cluster::{Address, Cluster};
 use crate::terminal::{Output, Step, bytes, plural};
 
 /// For one page, of up to 8 MiB.
-const ATTEMPT: Duration = Duration::from_secs(10);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// The file to write, outside the cluster. An older one is replaced only once this is whole
+    /// The file to write, outside the cluster. An existing file is replaced only once the backup is complete
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
     #[command(flatten)]
@@ -50,7 +50,7 @@ pub fn run(options: &Options) -> Result<()> {
     options.output.report(&json!({ "volumes": volumes, "bytes": size }), text)
 }
 
-/// With the volumes that have been founded, in order.
+/// Returns the manager's records, and the numbers of all volumes in order.
 pub fn read_table(cluster: &Cluster) -> Result<(Part, Vec<u32>)> {
     let manager::Response::Backup { format, records, volumes } = cluster.ask(&manager::Request::Backup)?
     else {
@@ -59,7 +59,8 @@ pub fn read_table(cluster: &Cluster) -> Result<(Part, Vec<u32>)> {
     Ok((Part::Table(format, records), volumes))
 }
 
-/// Reads to the end of the log, so the pages add up to the volume as it was at the instant of the last.
+/// Reads to the end of the volume's log, so the pages together give the volume as it was when the last was
+/// read.
 pub fn read_log(
     cluster: &Cluster,
     volume: u32,
@@ -67,7 +68,8 @@ pub fn read_log(
 ) -> Result<()> {
     let (leader, mut next) = (cluster.meta(&cluster.status()?, volume)?, Some(0));
     while let Some(from) = next {
-        let reply = leader.call_blocking(&Request::Backup { from }, ATTEMPT, Instant::now() + TIMEOUT)??;
+        let reply =
+            leader.call_blocking(&Request::Backup { from }, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
         let Reply::Backup(page) = reply else { bail!("the meta server answered {reply:?}") };
         next = page.next;
         take(page)?;

@@ -12,7 +12,7 @@ use catena_wire::{Credentials, Endpoint, runtime};
 use serde_json::json;
 
 use super::file::{self, Part};
-use crate::cluster::{ATTEMPT, Address, TIMEOUT};
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, TIMEOUT};
 use crate::terminal::{Output, Step, plural, say};
 
 #[derive(clap::Subcommand)]
@@ -30,7 +30,8 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
-    /// Take a volume back to a backup, and print the files that have lost bytes since. Stop its meta servers first
+    /// Restore a volume from a backup, and print the files that have lost bytes since. Stop its meta servers
+    /// first
     Volume {
         #[command(flatten)]
         subject: Subject,
@@ -44,7 +45,8 @@ pub enum Command {
         #[arg(long)]
         replace: bool,
     },
-    /// Let a restored volume delete the data that was written after its backup. Until then a later one can be restored
+    /// Let a restored volume delete the data that was written after its backup. Until then a later backup can
+    /// still be restored
     Finish(Subject),
 }
 
@@ -93,7 +95,7 @@ fn table(
 
 fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Result<()> {
     let (cluster, number) = (subject.address.connect()?, subject.volume);
-    cluster.status().context("a volume is restored under a running manager")?;
+    cluster.status().context("restoring a volume needs a running manager")?;
     let step = Step::begin(format!("Restoring volume {number}"));
     let mut image = Image::default();
     file::read(from, |part| match part {
@@ -112,7 +114,7 @@ fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Re
     damaged.iter().try_for_each(say)?;
     eprintln!(
         "Volume {number} has {} again. Of those, {} (listed above) lost bytes after the backup, which now give EIO.\n\
-         Start its meta servers. When you are content, run 'catena restore finish --volume {number}'.",
+         Start its meta servers. When you have checked the files, run 'catena restore finish --volume {number}'.",
         plural(files, "file"),
         damaged.len()
     );
@@ -122,7 +124,7 @@ fn volume(subject: &Subject, from: &Path, store: &Location, replace: bool) -> Re
 fn finish(subject: &Subject) -> Result<()> {
     let (cluster, volume) = (subject.address.connect()?, subject.volume);
     let leader = cluster.meta(&cluster.status()?, volume.into())?;
-    leader.call_blocking(&Request::FinishRestore, ATTEMPT, Instant::now() + TIMEOUT)??;
+    leader.call_blocking(&Request::FinishRestore, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
     let text = format!("Volume {volume} will now delete the data that was written after its backup.");
     subject.output.report(&json!({ "volume": volume }), text)
 }

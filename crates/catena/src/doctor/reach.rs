@@ -1,5 +1,5 @@
-//! Whether this host can talk to each node. Every address is tried by itself: in use, a wrong one among right
-//! ones goes unnoticed until a failover needs it.
+//! Checks that this host can reach each node. Every address is tried separately, because in normal use a
+//! wrong address among right ones goes unnoticed until a failover needs it.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ use catena_wire::{Caller, Endpoint, Error, Expiry, LanePool, runtime};
 use super::Findings;
 use crate::terminal::plural;
 
-const LIMIT: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(4);
 const AT_ONCE: usize = 64;
 
 impl Findings {
@@ -38,7 +38,7 @@ impl Findings {
 
     pub(super) fn cluster(&mut self, endpoint: &Endpoint, managers: &[SocketAddr]) {
         let ask = |address| {
-            Caller::<Manager>::new(endpoint, address).call_blocking(&manager::Request::Status, LIMIT)
+            Caller::<Manager>::new(endpoint, address).call_blocking(&manager::Request::Status, TIMEOUT)
         };
         if managers.is_empty() {
             return self.problem("cluster", "no manager is named; set `managers`");
@@ -63,13 +63,13 @@ impl Findings {
     fn nodes(&mut self, endpoint: &Endpoint, status: &Status) {
         let metas: Vec<_> = status.metas.iter().map(|meta| meta.address).collect();
         let ask =
-            |address| Caller::<Meta>::new(endpoint, address).call_blocking(&meta::Request::Usage, LIMIT);
+            |address| Caller::<Meta>::new(endpoint, address).call_blocking(&meta::Request::Usage, TIMEOUT);
         self.try_each("meta server", &metas, ask);
         let servers: Vec<_> =
             status.servers.iter().filter(|server| server.up).map(|server| server.address).collect();
         let lanes = LanePool::new(endpoint);
         self.try_each("storage server", &servers, |address| {
-            lanes.get(address, Instant::now() + LIMIT).map(drop)
+            lanes.get(address, Instant::now() + TIMEOUT).map(drop)
         });
         status.warnings.iter().for_each(|warning| self.warning("cluster", warning));
         if !status.metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) {

@@ -1,10 +1,10 @@
 //! The configuration file.
 //!
-//! A key is a flag's name, and its value becomes that flag's default. So there is one definition of each setting,
-//! a flag overrides the file, and a flag that is added to a node is a key at once.
+//! A key is a flag's name, and its value becomes that flag's default. So each setting is defined once, a flag
+//! overrides the file, and a flag that is added to a node is automatically a key too.
 //!
-//! The whole file is checked whichever command reads it: a slip in one section is found by the first command
-//! that runs, and not by the next restart of that node.
+//! Every command that reads the file checks all of it. A mistake in one section is thus found by the first
+//! command that runs, and not only at the next restart of that node.
 
 #[cfg(test)]
 mod tests;
@@ -23,12 +23,14 @@ pub const DEFAULT_PATH: &str = "/etc/catena/catena.toml";
 pub const NODES: [&str; 4] = ["storage", "manager", "meta", "mount"];
 /// The section for every other command that talks to a cluster.
 pub const ADMIN: &str = "admin";
-/// It says only where the cluster is: nothing that an operator's command does may come from a file.
+/// The admin section only says where the cluster is. What an operator's command does must never come from a
+/// file.
 const ADMIN_KEYS: [&str; 2] = ["managers", "credentials"];
 /// Flags that mean the same to every command that has them, and so may stand above all sections.
 const SHARED_KEYS: [&str; 6] =
     ["managers", "credentials", "store", "source-ip", "encrypt-bulk", "congestion-control"];
 
+/// The checked contents of the configuration file.
 #[derive(Default)]
 pub struct Settings {
     pub path: PathBuf,
@@ -43,7 +45,7 @@ struct Entry {
 }
 
 impl Settings {
-    /// The usual file may be missing; one that was named may not.
+    /// Reads the `named` file, which must exist, or else the default file, which may be missing.
     pub fn load(named: Option<&Path>, program: &Command) -> Result<Self> {
         let path = named.unwrap_or(DEFAULT_PATH.as_ref());
         match std::fs::read_to_string(path) {

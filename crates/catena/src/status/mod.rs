@@ -1,4 +1,4 @@
-//! `catena status`: the manager's view of a cluster, and what it means for files.
+//! `catena status`: the manager's view of a cluster, and the files that its failures affect.
 
 pub mod render;
 
@@ -13,13 +13,14 @@ use catena_wire::runtime;
 pub use render::{losses, progress};
 use serde::Serialize;
 
-use crate::cluster::{ATTEMPT, Address, Cluster, TIMEOUT, volumes};
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT, volumes};
 use crate::terminal::{Output, Step};
 
-/// Longer than a lease, since a server that has only just stopped still looks healthy.
-const STEADY: Duration = Duration::from_secs(3);
-const SEARCH: Duration = Duration::from_secs(60);
-const NAMING_LIMIT: Duration = Duration::from_secs(2);
+/// How long `--wait` must see a healthy cluster. It is longer than a lease, since a server that has only just
+/// stopped still looks healthy.
+const HEALTHY_FOR: Duration = Duration::from_secs(3);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
+const NAMING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Files at risk beyond these are only counted.
 const MAX_PATHS: usize = 100_000;
 
@@ -43,6 +44,7 @@ pub struct Options {
     output: Output,
 }
 
+/// What `catena status` and `catena top` show. It is also their JSON output.
 #[derive(Serialize)]
 pub struct Report {
     pub health: Health,
@@ -80,7 +82,7 @@ pub fn run(options: &Options) -> Result<()> {
 fn await_health(cluster: &Cluster) {
     let step = Step::begin("Waiting until the cluster is healthy");
     let mut since = Instant::now();
-    while since.elapsed() < STEADY {
+    while since.elapsed() < HEALTHY_FOR {
         let status = cluster.status();
         step.report(status.as_ref().map_or_else(|error| format!("{error:#}"), progress));
         if !status.is_ok_and(|status| {
@@ -96,7 +98,7 @@ fn await_health(cluster: &Cluster) {
 impl Report {
     pub fn fetch(cluster: &Cluster, names: &Names) -> Result<Self> {
         let status = cluster.status()?;
-        runtime().block_on(names.learn(&status, NAMING_LIMIT));
+        runtime().block_on(names.learn(&status, NAMING_TIMEOUT));
         Ok(Self { health: status.health(), hot_files: names.hot_files(&status), status, files_at_risk: None })
     }
 }
@@ -104,7 +106,7 @@ impl Report {
 pub fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
     let (mut count, mut paths) = (0, Vec::new());
-    let outcome = search(cluster, status, &chains, SEARCH, |path| {
+    let outcome = search(cluster, status, &chains, SEARCH_TIMEOUT, |path| {
         count += 1;
         paths.extend((paths.len() < MAX_PATHS).then_some(path));
         Ok(())
@@ -133,7 +135,7 @@ fn search(
         while let Some(after) = page {
             ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());
             let request = Request::FilesOnChains { chains: chains.into(), after };
-            let reply = leader.call_blocking(&request, ATTEMPT, Instant::now() + TIMEOUT)??;
+            let reply = leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
             let Reply::FilesOnChains { paths, next } = reply else { bail!("the meta answered {reply:?}") };
             paths.iter().try_for_each(|path| found(VolumeId(volume as u16).show_path(path)))?;
             page = next.map(Some);

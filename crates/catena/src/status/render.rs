@@ -53,11 +53,11 @@ fn summary(report: &Report) -> String {
         labelled("Manager", format!("{} leads in term {}", status.leader, status.term)),
         labelled("Meta", metas(status)),
     ];
-    [&vitals(report)[..], &rest].concat().join("\n")
+    [&key_figures(report)[..], &rest].concat().join("\n")
 }
 
 /// The verdict comes first.
-pub fn vitals(Report { health, status, .. }: &Report) -> [String; 4] {
+pub fn key_figures(Report { health, status, .. }: &Report) -> [String; 4] {
     let verdict = match health {
         Health::Forming => "forming: the chains have not been placed yet",
         Health::Healthy => "healthy",

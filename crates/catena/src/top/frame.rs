@@ -1,4 +1,5 @@
-//! One screenful. Trouble gets its lines first, and the table of servers takes what is left.
+//! Lays out one screen of `catena top`. Problems get their lines first, and the table of servers takes the
+//! rest.
 
 use std::cmp::Reverse;
 
@@ -130,7 +131,7 @@ impl Frame {
             Health::Forming | Health::Degraded => Style::new().yellow(),
             Health::DataLost | Health::Unavailable => Style::new().red(),
         };
-        let mut lines = render::vitals(&view.report).into_iter();
+        let mut lines = render::key_figures(&view.report).into_iter();
         self.add(lines.next(), style.bold());
         self.add(lines, Style::new());
         self.add_plot("Reading", view, |rates| rates.read_bytes, Style::new().blue());

@@ -1,6 +1,6 @@
 //! `catena top`: the cluster, live.
 //!
-//! Another thread asks the cluster, so that keys work while it does not answer.
+//! A separate thread polls the cluster, so that keys still work while the cluster does not answer.
 
 mod frame;
 mod screen;

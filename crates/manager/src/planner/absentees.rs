@@ -193,7 +193,7 @@ impl Planner {
         (count > 0).then(|| {
             format!(
                 "DATA LOSS: {count} chains served without writes that they had committed, because their drives lost \
-                 them in an outage. {diverged} have been written since, and wait for you. Run `catena lost-writes`."
+                 them in an outage. {diverged} have been written since, and need your decision. Run `catena lost-writes`."
             )
         })
     }

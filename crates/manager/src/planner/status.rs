@@ -325,7 +325,7 @@ impl Planner {
             && !self.fleet.servers.values().any(|server| self.fleet.answers(server))
         {
             warnings.push(
-                "This manager hears no storage server: either all are down, or it is cut off from them."
+                "This manager hears no storage server: either all are down, or it is partitioned from them."
                     .into(),
             );
         } else if self.fleet.are_evictions_postponed() {
