@@ -6,8 +6,10 @@
 
 mod inodes;
 mod names;
+mod queries;
 mod records;
 mod rewrite;
+mod search;
 mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -83,7 +83,8 @@ impl Volume {
             &mut Operation::List { directory, after, .. } if within(directory).next().is_some() => {
                 let later = within(directory).filter(|((_, cookie), _)| *cookie > after);
                 let entries = later.map(|(&(_, cookie), &link)| entry((cookie, link))).collect();
-                let parent = self.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
+                let parent =
+                    self.tree.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
                 let newest_cookie = within(directory).next_back().map_or(0, |(&(_, cookie), _)| cookie);
                 return Ok(Some(Reply::Listing(Listing {
                     parent,
@@ -99,7 +100,7 @@ impl Volume {
 
     fn passage(&self, scope: &Scope) -> Passage<'_> {
         let above = |&((directory, _), _): &((InodeId, u64), &Link)| {
-            let (parent, name) = self.inode(directory).ok()?.record.position()?;
+            let (parent, name) = self.tree.inode(directory).ok()?.record.position()?;
             self.tree.find(parent, name).map(|(cookie, link)| ((parent, cookie), link))
         };
         let grafts = self.tree.grafts.iter().map(|key| (*key, &self.tree.entries[key]));
@@ -112,7 +113,7 @@ impl Volume {
         let mut recalls =
             self.sessions.get(&client).into_iter().flat_map(|session| session.recalled.values());
         let is_late = recalls.any(|&since| self.ticked - since >= GUEST_TIMEOUT)
-            || self.unreclaimed.contains(&client) && self.ticked - self.began >= LEASE_EXPIRES_AFTER;
+            || self.sessions.is_unreclaimed(client) && self.ticked - self.began >= LEASE_EXPIRES_AFTER;
         if is_late { Err(Error::Busy) } else { Ok(()) }
     }
 }

@@ -16,8 +16,8 @@
 //! - A record that others have gone on without is never written, nor are its writer's later ones. The mark says
 //!   from which serial on one may be.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Index, Range};
 
 use bytes::Bytes;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, MAX_FILE_BYTES, Moment};
@@ -26,9 +26,9 @@ use catena_wire::meta::{
     Serial,
 };
 
-use super::calls::Waiter;
 use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
+use super::waiters::Waiter;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Change, Loss, Outcome, WriteEpoch};
 
@@ -82,10 +82,65 @@ impl From<Loss> for Error {
     }
 }
 
+/// The backlogs of all files that are being appended to.
+#[derive(Debug, Default)]
+pub struct Backlogs {
+    /// Exactly the files in the tree's `appending`.
+    files: BTreeMap<InodeId, Backlog>,
+    /// The sum of the backlogs' `cost_bytes`.
+    cost_bytes: usize,
+    /// Files whose backlogs may be ready for a job.
+    scheduled: BTreeSet<InodeId>,
+}
+
+impl Backlogs {
+    pub fn get(&self, inode: &InodeId) -> Option<&Backlog> {
+        self.files.get(inode)
+    }
+
+    pub fn get_mut(&mut self, inode: &InodeId) -> Option<&mut Backlog> {
+        self.files.get_mut(inode)
+    }
+
+    /// Whether the file has unwritten records, or a writer that has not joined yet may bring some.
+    pub fn is_pending(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|backlog| backlog.is_incomplete || !backlog.records.is_empty())
+    }
+
+    pub fn has_records_of_others(&self, inode: InodeId, client: ClientId) -> bool {
+        self.files.get(&inode).is_some_and(|backlog| backlog.records.iter().any(|it| it.client != client))
+    }
+
+    pub fn gate_of_order(&self, inode: InodeId) -> Gate {
+        self.files[&inode].marked
+    }
+
+    /// Has the volume try to write the file's backlog, once the woken calls have been attempted.
+    pub fn schedule(&mut self, inode: InodeId) {
+        self.scheduled.insert(inode);
+    }
+
+    pub fn has_scheduled(&self) -> bool {
+        !self.scheduled.is_empty()
+    }
+
+    pub fn next_scheduled(&mut self) -> Option<InodeId> {
+        self.scheduled.pop_first()
+    }
+}
+
+impl Index<&InodeId> for Backlogs {
+    type Output = Backlog;
+
+    fn index(&self, inode: &InodeId) -> &Backlog {
+        &self.files[inode]
+    }
+}
+
 impl Volume {
     pub(super) fn inherit_backlogs(&mut self) {
         for &inode in self.tree.appending.keys() {
-            self.backlogs.insert(inode, Backlog { is_incomplete: true, ..Backlog::default() });
+            self.backlogs.files.insert(inode, Backlog { is_incomplete: true, ..Backlog::default() });
         }
     }
 
@@ -131,11 +186,11 @@ impl Volume {
         }
         self.admit_append(client, inode, bytes.len() as u64)?;
         let serial = self.next_record_serial(inode);
-        let is_promised =
-            matches!(waiter.operation, Operation::OrderAppend { .. }) && !self.is_end_overwritable(inode);
+        let is_promised = matches!(waiter.operation, Operation::OrderAppend { .. })
+            && !self.tree.is_end_overwritable(inode);
         let bytes = bytes.clone();
         self.enqueue(inode, Record { client, sequence, serial, bytes, is_promised, direct_length: None });
-        self.unwritten.insert(inode);
+        self.backlogs.schedule(inode);
         if !is_promised {
             return Err(Halt::Wait(inode));
         }
@@ -181,7 +236,7 @@ impl Volume {
         if below <= self.tree.inodes[&inode].record.size {
             return Ok(());
         }
-        if !self.is_end_overwritable(inode) {
+        if !self.tree.is_end_overwritable(inode) {
             self.change(Change::Overwritable { inode, below });
         }
         self.await_appends(inode, Serial(u64::MAX))
@@ -191,7 +246,7 @@ impl Volume {
     /// A reader that has seen a write there, but not the overwrite after it, has put that write in the past.
     pub(super) fn await_end(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         self.await_appends(inode, serial)?;
-        if !self.is_end_overwritable(inode) {
+        if !self.tree.is_end_overwritable(inode) {
             return Ok(());
         }
         let first = self.backlogs.get(&inode).and_then(|backlog| backlog.records.front());
@@ -199,15 +254,7 @@ impl Volume {
             return Err(Halt::Wait(inode));
         }
         let rest_of_chunk = self.tree.inodes[&inode].record.size..self.tree.overwritable[&inode];
-        self.await_reservations(inode, rest_of_chunk).map_err(|_| self.bar(inode))
-    }
-
-    pub(super) fn is_end_overwritable(&self, inode: InodeId) -> bool {
-        self.tree.overwritable.get(&inode).is_some_and(|&below| self.tree.inodes[&inode].record.size < below)
-    }
-
-    pub(super) fn gate_of_order(&self, inode: InodeId) -> Gate {
-        self.backlogs[&inode].marked
+        self.await_reservations(inode, rest_of_chunk).map_err(|_| self.waiters.block(inode))
     }
 
     /// Fails if one of the client's records from `oldest` on will never be written.
@@ -233,19 +280,11 @@ impl Volume {
 
     /// Succeeds once no record is left to write, and keeps new ones out until then.
     pub(super) fn drain_backlog(&mut self, inode: InodeId) -> Attempt {
-        if self.complete_backlog(inode).is_err() || self.has_backlog(inode) {
-            Err(self.bar(inode))
+        if self.complete_backlog(inode).is_err() || self.backlogs.is_pending(inode) {
+            Err(self.waiters.block(inode))
         } else {
             Ok(())
         }
-    }
-
-    pub(super) fn has_backlog(&self, inode: InodeId) -> bool {
-        self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete || !backlog.records.is_empty())
-    }
-
-    pub(super) fn has_backlog_of_others(&self, inode: InodeId, client: ClientId) -> bool {
-        self.backlogs.get(&inode).is_some_and(|backlog| backlog.records.iter().any(|it| it.client != client))
     }
 
     /// A backlog came before every call that waits on its file. If it needs a repair, they must not take again
@@ -258,7 +297,7 @@ impl Volume {
 
     fn is_due(&self, inode: InodeId) -> bool {
         let is_ready = |backlog: &Backlog| !backlog.is_incomplete && !backlog.records.is_empty();
-        !self.is_busy(inode) && self.backlogs.get(&inode).is_some_and(is_ready)
+        !self.jobs.is_busy(inode) && self.backlogs.get(&inode).is_some_and(is_ready)
     }
 
     /// Publishes what writers have written, and starts to write the file's next batch, if it has one and may.
@@ -316,16 +355,16 @@ impl Volume {
 
     /// Tries again what could not be written, and takes the mark off files that are no longer appended to.
     pub(super) fn tick_backlogs(&mut self) {
-        let is_awaited =
-            self.backlogs.values().any(|backlog| backlog.is_incomplete) && self.awaits_any_join();
-        for inode in Vec::from_iter(self.backlogs.keys().copied()) {
+        let is_awaited = self.backlogs.files.values().any(|backlog| backlog.is_incomplete)
+            && self.sessions.awaits_any_join();
+        for inode in Vec::from_iter(self.backlogs.files.keys().copied()) {
             if !is_awaited {
                 let _ = self.complete_backlog(inode);
             }
             let backlog = &self.backlogs[&inode];
             let is_durable = backlog.committing.back().is_none_or(|(gate, _)| *gate <= self.journal.passed());
-            if self.has_backlog(inode) {
-                self.unwritten.insert(inode);
+            if self.backlogs.is_pending(inode) {
+                self.backlogs.schedule(inode);
             } else if is_durable && self.now.moment - backlog.last_used >= SHARED_IDLE {
                 self.unmark(inode);
             }
@@ -333,7 +372,7 @@ impl Volume {
     }
 
     pub(super) fn unmark(&mut self, inode: InodeId) {
-        if self.backlogs.remove(&inode).is_some() {
+        if self.backlogs.files.remove(&inode).is_some() {
             self.change(Change::Appending { inode, from: None });
         }
     }
@@ -341,7 +380,7 @@ impl Volume {
     /// Marks the file if this is its first record.
     fn next_record_serial(&mut self, inode: InodeId) -> Serial {
         let serial = self.next_serial();
-        if !self.backlogs.contains_key(&inode) {
+        if !self.backlogs.files.contains_key(&inode) {
             self.mark(inode, serial);
         }
         serial
@@ -349,7 +388,7 @@ impl Volume {
 
     fn mark(&mut self, inode: InodeId, from: Serial) {
         self.change(Change::Appending { inode, from: Some(from) });
-        self.backlogs.entry(inode).or_default().marked = self.journal.gate();
+        self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
     }
 
     /// Done only when the file is wanted, since a writer that has expired loses its records by it.
@@ -357,31 +396,31 @@ impl Volume {
         let Some(backlog) = self.backlogs.get_mut(&inode).filter(|backlog| backlog.is_incomplete) else {
             return Ok(());
         };
-        if !self.unreclaimed.is_empty() {
+        if self.sessions.is_any_unreclaimed() {
             return Err(Halt::Wait(inode));
         }
         backlog.is_incomplete = false;
         backlog.records.make_contiguous().sort_by_key(|record| record.serial);
         let from = self.first_unwritten(inode);
         self.mark(inode, from);
-        self.unwritten.insert(inode);
+        self.backlogs.schedule(inode);
         Ok(())
     }
 
     fn admit_append(&mut self, client: ClientId, inode: InodeId, length: u64) -> Attempt {
-        let size = self.file(inode)?.record.size;
+        let size = self.tree.file(inode)?.record.size;
         let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
         let end = self.end_of_backlog(inode) + length;
         if end > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge.into());
         }
         self.check_room_to_grow(inode, &(size..end))?;
-        self.note_shared_use(inode, client);
+        self.contention.note_shared_use(inode, client, self.now.moment);
         self.complete_backlog(inode)?;
         let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
-        if self.barred.contains(&inode)
+        if self.waiters.is_blocked(inode)
             || cost_bytes >= MAX_BACKLOG_BYTES
-            || self.backlog_bytes >= max_all_bytes
+            || self.backlogs.cost_bytes >= max_all_bytes
         {
             return Err(Halt::Wait(inode));
         }
@@ -391,7 +430,7 @@ impl Volume {
     /// Brings the file into a write epoch in which the leader alone writes past the end.
     pub(super) fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
         self.recall_ranges_past_end(inode)?;
-        self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.bar(inode))?;
+        self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.waiters.block(inode))?;
         self.share(inode)?;
         let write_epoch = self.tree.write_epochs[&inode];
         if !write_epoch.sequenced {
@@ -403,8 +442,8 @@ impl Volume {
 
     fn enqueue(&mut self, inode: InodeId, record: Record) {
         self.session(record.client).backlogged.insert(record.sequence);
-        let backlog = self.backlogs.get_mut(&inode).expect("the file is marked");
-        self.backlog_bytes += record.cost_bytes();
+        let backlog = self.backlogs.files.get_mut(&inode).expect("the file is marked");
+        self.backlogs.cost_bytes += record.cost_bytes();
         backlog.cost_bytes += record.cost_bytes();
         backlog.last_used = self.now.moment;
         if let Some(length) = record.direct_length {
@@ -428,30 +467,32 @@ impl Volume {
         let from = Some(self.first_unwritten(inode));
         self.change(Change::Appending { inode, from });
         let committing = (self.journal.gate(), batch[0].serial);
-        self.backlogs.entry(inode).or_default().committing.push_back(committing);
-        self.woken.insert(inode);
+        self.backlogs.files.entry(inode).or_default().committing.push_back(committing);
+        self.waiters.wake(inode);
     }
 
     /// For a record that has left the backlog.
     fn uncount(&mut self, inode: InodeId, record: &Record) {
-        let backlog = self.backlogs.entry(inode).or_default();
+        let backlog = self.backlogs.files.entry(inode).or_default();
         backlog.direct.remove((record.client, record.sequence));
         backlog.cost_bytes -= record.cost_bytes();
-        self.backlog_bytes -= record.cost_bytes();
-        self.sessions.entry(record.client).and_modify(|it| _ = it.backlogged.remove(&record.sequence));
+        self.backlogs.cost_bytes -= record.cost_bytes();
+        if let Some(session) = self.sessions.get_mut(&record.client) {
+            session.backlogged.remove(&record.sequence);
+        }
     }
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
         let Record { client, sequence, serial, .. } = *record;
         self.conclude(client, sequence, Outcome::Lost(loss));
-        self.sessions.entry(client).and_modify(|session| {
+        if let Some(session) = self.sessions.get_mut(&client) {
             let latest = session.lost_appends.entry(inode).or_insert(LostAppend { sequence, serial, loss });
             *latest = LostAppend {
                 sequence: sequence.max(latest.sequence),
                 serial: serial.max(latest.serial),
                 loss,
             };
-        });
+        }
     }
 
     fn first_unwritten(&mut self, inode: InodeId) -> Serial {
@@ -461,7 +502,7 @@ impl Volume {
 
     fn durable_below(&mut self, inode: InodeId) -> Serial {
         let (committing, passed) =
-            (&mut self.backlogs.entry(inode).or_default().committing, self.journal.passed());
+            (&mut self.backlogs.files.entry(inode).or_default().committing, self.journal.passed());
         while committing.pop_front_if(|(gate, _)| *gate <= passed).is_some() {}
         committing.front().map(|(_, serial)| *serial).unwrap_or_else(|| self.first_unwritten(inode))
     }

@@ -6,22 +6,34 @@ use catena_wire::meta::{AttributeChanges, Error, MAX_NAME_BYTES, Reply, SetTime,
 
 use super::leases::Right;
 use super::{Attempt, Volume};
-use crate::tree::Change;
+use crate::tree::{Change, Tree};
 
 /// Linux's limits on one value, and on the list of names.
 const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
 const MAX_XATTR_NAMES_BYTES: usize = 64 << 10;
 const MAX_XATTR_TOTAL_BYTES: usize = 1 << 20;
 
+impl Tree {
+    pub(super) fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Reply, Error> {
+        self.inode(inode)?;
+        self.xattrs.get(&(inode, name.to_vec())).cloned().map(Reply::Bytes).ok_or(Error::NoXattr)
+    }
+
+    pub(super) fn list_xattrs(&self, inode: InodeId) -> Result<Reply, Error> {
+        self.inode(inode)?;
+        Ok(Reply::Names(self.xattrs_of(inode).map(|(name, _)| name.clone()).collect()))
+    }
+}
+
 impl Volume {
     pub(super) fn set_attributes(&mut self, inode: InodeId, mut changes: AttributeChanges) -> Attempt {
-        self.inode(inode)?;
+        self.tree.inode(inode)?;
         if let Some(size) = changes.size {
             if size > MAX_FILE_BYTES {
                 return Err(Error::FileTooLarge.into());
             }
             // An owner can only have made it longer still.
-            if size <= self.file(inode)?.record.size && changes.only_grow {
+            if size <= self.tree.file(inode)?.record.size && changes.only_grow {
                 changes.size = None;
             }
             self.check_room_to_grow(inode, &(size..size))?;
@@ -50,16 +62,6 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn get_xattr(&self, inode: InodeId, name: &[u8]) -> Result<Reply, Error> {
-        self.inode(inode)?;
-        self.tree.xattrs.get(&(inode, name.to_vec())).cloned().map(Reply::Bytes).ok_or(Error::NoXattr)
-    }
-
-    pub(super) fn list_xattrs(&self, inode: InodeId) -> Result<Reply, Error> {
-        self.inode(inode)?;
-        Ok(Reply::Names(self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect()))
-    }
-
     pub(super) fn remove_xattr(&mut self, inode: InodeId, name: &[u8]) -> Attempt {
         self.set_xattr(inode, name, None, XattrMode::Replace)
     }
@@ -71,7 +73,7 @@ impl Volume {
         value: Option<&Bytes>,
         how: XattrMode,
     ) -> Attempt {
-        self.inode(inode)?;
+        self.tree.inode(inode)?;
         match (how, self.tree.xattrs.contains_key(&(inode, name.to_vec()))) {
             (XattrMode::Create, true) => return Err(Error::Exists.into()),
             (XattrMode::Replace, false) => return Err(Error::NoXattr.into()),

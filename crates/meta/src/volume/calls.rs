@@ -1,6 +1,6 @@
 //! A call's way through the volume: admitted once, attempted until it ends, and answered from its outcome.
 
-use catena_types::{ClientId, Epoch, InodeId, Moment};
+use catena_types::{ClientId, Epoch, InodeId};
 use catena_wire::meta::{
     AfterCommit, Call, Commit, Error, InodeInfo, LeaseMode, Operation, Reply, Response, Serial, UNLIMITED,
     Want,
@@ -8,45 +8,15 @@ use catena_wire::meta::{
 
 use super::grants::Asker;
 use super::journal::Gate;
+use super::waiters::Waiter;
 use super::{Attempt, Halt, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
 
 /// Only calls that have to wait count against this, and they leave the client's connection room for the rest.
 /// Otherwise the commit or the unlock that they are waiting for could be stuck behind them.
 pub const MAX_WAITING_CALLS: usize = catena_wire::MAX_CALLS / 2;
-/// A large call holds its share of the server's memory for such calls while it waits, and must leave others some.
-pub const MAX_WAITING_BYTES: usize = catena_wire::LARGE_FRAME_BUDGET_BYTES / 2;
 /// Calls are turned away while this much waits for the store.
 const MAX_OPEN_GROUP_BYTES: usize = 32 << 20;
-
-#[derive(Debug)]
-pub struct Waiter {
-    pub client: ClientId,
-    pub sequence: u64,
-    pub operation: Operation,
-    pub since: Moment,
-    /// The latest serial when the call arrived.
-    arrived: Serial,
-}
-
-impl Waiter {
-    pub fn bulk_bytes(&self) -> usize {
-        // Its envelope may take a shorter one over the threshold.
-        let is_large = |length: &usize| *length > catena_wire::LARGE_FRAME_BYTES / 2;
-        self.operation.record().map(|record| record.len()).filter(is_large).unwrap_or(0)
-    }
-
-    fn asker(&self) -> Asker {
-        let reads_only = matches!(
-            self.operation,
-            Operation::Lookup { .. }
-                | Operation::LookupWithPrefetch { .. }
-                | Operation::Acquire { .. }
-                | Operation::Locate { .. }
-        );
-        Asker { client: self.client, arrived: self.arrived, reads_only }
-    }
-}
 
 impl Volume {
     pub(super) fn call(&mut self, ticket: Ticket, call: Call) {
@@ -84,16 +54,12 @@ impl Volume {
     }
 
     pub(super) fn attempt(&mut self, waiter: Waiter, may_wait: bool) {
-        let bulk_bytes = waiter.bulk_bytes();
-        let may_wait = may_wait && self.waiting_bytes + bulk_bytes <= MAX_WAITING_BYTES;
+        let may_wait = may_wait && self.waiters.has_room_for(&waiter);
         match self.resume(&waiter).map_err(|halt| self.await_room(halt, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(Halt::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(_) if !may_wait => self.answer(&waiter, Err(Error::Busy)),
-            Err(Halt::Wait(inode)) => {
-                self.waiting_bytes += bulk_bytes;
-                self.waiters.entry(inode).or_default().push(waiter);
-            }
+            Err(Halt::Wait(inode)) => self.waiters.park(inode, waiter),
         }
     }
 
@@ -136,9 +102,11 @@ impl Volume {
             ) => self.gate_of_info(info),
             (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
             (Operation::RequestQuota { .. }, Ok(_)) => Gate::default(),
-            (Operation::OrderAppend { inode, .. }, Ok(Reply::Ordered(_))) => self.gate_of_order(*inode),
+            (Operation::OrderAppend { inode, .. }, Ok(Reply::Ordered(_))) => {
+                self.backlogs.gate_of_order(*inode)
+            }
             (Operation::OrderDirectAppend { inode, .. }, Ok(Reply::OrderedDirect { .. })) => {
-                self.gate_of_order(*inode)
+                self.backlogs.gate_of_order(*inode)
             }
             (Operation::PlaceDirectAppend { inode, .. }, Ok(Reply::Placed(_))) => {
                 self.journal.gate_of_write_epoch(*inode)
@@ -190,10 +158,12 @@ impl Volume {
             Operation::Locate { inode, bytes } => {
                 return self.locate(waiter.asker(), *inode, bytes).map(reply);
             }
-            Operation::List { directory, after, limit } => return Ok(self.list(*directory, *after, *limit)?),
-            Operation::CheckNames { inode, names } => return Ok(self.check_names(*inode, names)?),
-            Operation::GetXattr { inode, name } => return Ok(self.get_xattr(*inode, name)?),
-            Operation::ListXattrs { inode } => return Ok(self.list_xattrs(*inode)?),
+            Operation::List { directory, after, limit } => {
+                return Ok(self.tree.list(*directory, *after, *limit)?);
+            }
+            Operation::CheckNames { inode, names } => return Ok(self.tree.check_names(*inode, names)?),
+            Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
+            Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),
             Operation::TestLock { inode, lock } => return Ok(self.test_lock(client, *inode, *lock)?),
             Operation::RequestQuota { inode, epoch, allocated_bytes } => {
                 return Ok(Reply::QuotaGrant(self.request_quota(

@@ -50,7 +50,7 @@ impl Volume {
     /// Ends the expired sessions that there is no room for, the longest silent first.
     pub(super) fn end_surplus_sessions(&mut self) {
         let mut groups: BTreeMap<(usize, bool), Vec<(Moment, ClientId)>> = BTreeMap::new();
-        for (&client, session) in self.sessions.iter().filter(|&(&client, _)| self.is_expired(client)) {
+        for (&client, session) in self.sessions.iter().filter(|&(&client, _)| self.tree.is_expired(client)) {
             let group = (class(client), self.has_stake(client, session));
             groups.entry(group).or_default().push((session.heard, client));
         }

@@ -24,7 +24,7 @@ use catena_wire::meta::{
     Error, MAX_DIRECT_APPEND_BYTES, Ordered, Placement, PlacementOutcome, Reply, Serial,
 };
 
-use super::calls::Waiter;
+use super::waiters::Waiter;
 use super::writing::indexes;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Loss, Outcome, Taint};
@@ -118,14 +118,14 @@ impl Volume {
         let ordered = match direct.and_then(|direct| direct.records.get(&key)) {
             Some(record) => Ordered { serial: record.serial, durable_below: Serial(0) },
             None if !(1..=MAX_DIRECT_APPEND_BYTES).contains(&length)
-                || self.sessions[&key.0].backlogged.contains(&key.1) =>
+                || self.sessions.get(&key.0).is_some_and(|session| session.backlogged.contains(&key.1)) =>
             {
                 return Err(Error::Invalid.into());
             }
             None if is_full => return Err(Halt::Wait(inode)),
             None => self.enqueue_direct(waiter, inode, length, oldest)?,
         };
-        let may_return = !self.is_end_overwritable(inode);
+        let may_return = !self.tree.is_end_overwritable(inode);
         Ok(Reply::OrderedDirect { ordered, as_of: self.next_serial(), may_return })
     }
 
@@ -151,7 +151,7 @@ impl Volume {
                     placed.filled = Some(filled);
                     direct.wants_new_stripe |=
                         filled == PlacementOutcome::Written { has_unhealthy_chain: true };
-                    self.unwritten.insert(inode);
+                    self.backlogs.schedule(inode);
                 }
                 return Err(Halt::Wait(inode));
             }
@@ -194,19 +194,21 @@ impl Volume {
     /// For a file that has been tainted, since its repair will clear whatever was written to them.
     pub(super) fn cancel_placements(&mut self, inode: InodeId) {
         if self.backlogs.get_mut(&inode).is_some_and(|backlog| backlog.direct.cancel_placements()) {
-            self.needs_sweep.insert(inode);
-            self.woken.insert(inode);
+            self.cleanup.request_sweep(inode);
+            self.waiters.wake(inode);
         }
     }
 
     /// A silent writer's appends may have returned, so they are kept for it until someone else wants the file.
     fn is_writer_lost(&self, inode: InodeId, client: ClientId) -> bool {
         let is_wanted = || {
-            let mut waiters = self.waiters.get(&inode).into_iter().flatten();
-            waiters.any(|waiter| waiter.client != client) || self.has_backlog_of_others(inode, client)
+            let mut waiters = self.waiters.on(inode).into_iter().flatten();
+            waiters.any(|waiter| waiter.client != client)
+                || self.backlogs.has_records_of_others(inode, client)
         };
         let is_forgotten = || self.tree.orphans.contains(&inode) && self.leases.get(inode, client).is_none();
-        !self.sessions.contains_key(&client) || self.is_expired(client) && (is_wanted() || is_forgotten())
+        self.sessions.get(&client).is_none()
+            || self.tree.is_expired(client) && (is_wanted() || is_forgotten())
     }
 
     /// Returns false if a write into a hole has had one of the record's chunks bound on another chain.
@@ -247,7 +249,7 @@ impl Volume {
         let unplaced = Vec::from_iter(self.direct_ranges_from_last(inode).take(direct.unplaced));
         let first = indexes(&unplaced[unplaced.len() - 1].1).start;
         // The leader's own job may be choosing a chain for that chunk.
-        if self.is_busy(inode)
+        if self.jobs.is_busy(inode)
             && direct.planned.place(first).or(self.tree.inodes[&inode].layout.place(first)).is_none()
         {
             return Err(Halt::Wait(inode));

@@ -3,15 +3,14 @@
 //! A chunk is garbage once no layout names it and nobody can still publish its generation. Neither can
 //! ever be undone, so a verdict stays right however late it is carried out, and by whichever leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChunkId, InodeId, Layout, Place};
-use catena_wire::meta::Proposal;
+use catena_types::{ChainId, ChunkId, InodeId, Layout, Moment, Place};
 
 use super::Volume;
-use crate::tree::{Change, Garbage};
+use crate::tree::{Change, Garbage, Tree};
 
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
@@ -31,6 +30,29 @@ pub struct GarbagePage {
     pub chunks: Vec<(u64, ChainId, ChunkId)>,
     /// `None` at the end.
     pub next: Option<GarbageCursor>,
+}
+
+/// The inodes that garbage collection has yet to look at. None of this is stored.
+#[derive(Debug)]
+pub struct Cleanup {
+    /// Unlinked inodes, each with the time at which its last hold ended.
+    doomed: VecDeque<(Moment, InodeId)>,
+    /// When the holders of unlinked inodes were last reminded to release them.
+    reminded: Moment,
+    /// Files whose writers may have left chunks that no layout refers to.
+    needs_sweep: BTreeSet<InodeId>,
+}
+
+impl Cleanup {
+    /// Queues every unlinked inode. One that turns out to be held is skipped when its time comes.
+    pub fn new(tree: &Tree, now: Moment) -> Self {
+        let doomed = tree.orphans.iter().map(|&inode| (now, inode)).collect();
+        Self { doomed, reminded: now, needs_sweep: BTreeSet::new() }
+    }
+
+    pub fn request_sweep(&mut self, inode: InodeId) {
+        self.needs_sweep.insert(inode);
+    }
 }
 
 impl Volume {
@@ -68,26 +90,23 @@ impl Volume {
         if !(judged[0]..judged[1]).contains(&inode) {
             return false;
         }
-        if self.inode(inode).is_err() {
+        if self.tree.inode(inode).is_err() {
             return generation <= self.serial || chunk.is_fence();
         }
         let open =
             self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.epoch.0 == generation)
-                && (self.is_being_written(inode) || self.is_busy(inode))
+                && (self.tree.is_being_written(inode) || self.jobs.is_busy(inode))
                 && !Bug::UnpublishedSwept.is_on();
-        generation <= self.serial && !open && !self.names_chunk(inode, index, Place { generation, chain })
-    }
-
-    pub(super) fn names_chunk(&self, inode: InodeId, index: u64, place: Place) -> bool {
-        let proposed = self.tree.proposals.get(&inode).filter(|_| index == 0).map(Proposal::place);
-        [self.tree.inodes[&inode].layout.place(index), proposed].contains(&Some(place))
+        generation <= self.serial
+            && !open
+            && !self.tree.names_chunk(inode, index, Place { generation, chain })
     }
 
     /// The files that are worth searching the chains for. One that is still written is kept for later.
     pub fn take_files_to_sweep(&mut self) -> BTreeSet<InodeId> {
-        let needs_sweep = std::mem::take(&mut self.needs_sweep).into_iter();
+        let needs_sweep = std::mem::take(&mut self.cleanup.needs_sweep).into_iter();
         let quiet;
-        (self.needs_sweep, quiet) = needs_sweep.partition(|&inode| self.is_being_written(inode));
+        (self.cleanup.needs_sweep, quiet) = needs_sweep.partition(|&inode| self.tree.is_being_written(inode));
         quiet
     }
 
@@ -102,7 +121,7 @@ impl Volume {
     pub(super) fn orphaned(&mut self, inode: InodeId) {
         self.quota_ledger.last_unlink = self.now.moment;
         for client in self.leases.holders(inode).collect::<Vec<_>>() {
-            if self.is_expired(client) {
+            if self.tree.is_expired(client) {
                 self.evict(inode, client);
             } else {
                 self.tell_unlinked(inode, client);
@@ -113,19 +132,19 @@ impl Volume {
 
     pub(super) fn doom_if_unused(&mut self, inode: InodeId) {
         if self.is_unused(inode) {
-            self.doomed.push_back((self.now.moment, inode));
+            self.cleanup.doomed.push_back((self.now.moment, inode));
         }
     }
 
     /// A hold can outlive what its client knows of it, when the reply that made it was lost or overtaken.
     pub(super) fn remind_of_orphans(&mut self) {
-        if self.now.moment - self.reminded < REMINDER_INTERVAL {
+        if self.now.moment - self.cleanup.reminded < REMINDER_INTERVAL {
             return;
         }
-        self.reminded = self.now.moment;
+        self.cleanup.reminded = self.now.moment;
         let holds = |&inode: &InodeId| self.leases.holders(inode).map(move |client| (inode, client));
         for (inode, client) in self.tree.orphans.iter().flat_map(holds).collect::<Vec<_>>() {
-            if !self.is_expired(client) {
+            if !self.tree.is_expired(client) {
                 self.tell_unlinked(inode, client);
             }
         }
@@ -134,15 +153,17 @@ impl Volume {
     /// Removes the unlinked inodes that nobody has held for a while.
     pub(super) fn reap(&mut self) {
         // A session that has not come back may have any of them open.
-        if !self.unreclaimed.is_empty() {
+        if self.sessions.is_any_unreclaimed() {
             return;
         }
         let now = self.now.moment;
         for _ in 0..MAX_REAPED_PER_TICK {
-            let Some((_, inode)) = self.doomed.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE) else {
+            let Some((_, inode)) =
+                self.cleanup.doomed.pop_front_if(|(since, _)| now - *since >= ORPHAN_GRACE)
+            else {
                 break;
             };
-            if self.is_busy(inode) || self.has_backlog(inode) {
+            if self.jobs.is_busy(inode) || self.backlogs.is_pending(inode) {
                 self.doom_if_unused(inode);
             } else if self.is_unused(inode) {
                 self.remove_inode(inode);
@@ -167,7 +188,7 @@ impl Volume {
         }
         self.unmark(inode);
         self.set_locks(inode, Vec::new());
-        self.gaps.remove(&inode);
+        self.gaps.remove(inode);
         self.change(Change::Inode { inode, record: None });
     }
 }

@@ -6,7 +6,6 @@
 //! comes next caches or owns it again.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ClientId, InodeId, Moment};
@@ -20,13 +19,6 @@ use super::writing::indexes;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Record, Taint};
 
-/// How long a conflict is remembered.
-pub const CONTENTION: Duration = Duration::from_secs(2);
-/// How long after a change an inode's leases are withheld, since they would only be recalled again.
-pub const WITHHOLD: Duration = Duration::from_secs(1);
-/// Every path through a directory costs a call while its lease is withheld. So that lasts only as long again as the
-/// directory has been busy, from this up to [`WITHHOLD`].
-const MIN_WITHHOLD_DIRECTORY: Duration = Duration::from_millis(50);
 /// A layout with more runs is sent only to a client that asks to read or write.
 const MAX_UNASKED_RUNS: usize = 64;
 
@@ -38,41 +30,10 @@ pub struct Asker {
     pub reads_only: bool,
 }
 
-/// An inode's recent history.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Heat {
-    no_names_until: Moment,
-    no_cache_until: Moment,
-    /// A directory's changes have met leases, or closely followed those that did, from here on.
-    busy_since: Option<Moment>,
-    conflicts: u8,
-    conflicts_until: Moment,
-    last_user: Option<ClientId>,
-}
-
-impl Heat {
-    pub fn is_warm(&self, now: Moment) -> bool {
-        now < self.no_names_until.max(self.conflicts_until) || self.was_lately_busy(now)
-    }
-
-    fn was_lately_busy(&self, now: Moment) -> bool {
-        self.busy_since.is_some() && now < self.no_cache_until + WITHHOLD
-    }
-
-    fn is_contended(&self, now: Moment) -> bool {
-        self.conflicts >= 2 && now < self.conflicts_until
-    }
-
-    fn conflict(&mut self, now: Moment) {
-        self.conflicts = if now < self.conflicts_until { self.conflicts.saturating_add(1) } else { 1 };
-        self.conflicts_until = now + CONTENTION;
-    }
-}
-
 impl Volume {
     pub(super) fn acquire(&mut self, asker: Asker, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
         let client = asker.client;
-        self.inode(inode)?;
+        self.tree.inode(inode)?;
         if matches!(want, Want::Status | Want::Read) {
             self.await_end(inode, asker.arrived)?;
             self.decide_proposal(inode)?;
@@ -102,7 +63,7 @@ impl Volume {
 
     /// As for `Want::Read`, once no write that has returned is hidden in a hole or past the size within `bytes`.
     pub(super) fn locate(&mut self, asker: Asker, inode: InodeId, bytes: &Range<u64>) -> Attempt<InodeInfo> {
-        let past_end = bytes.end > self.file(inode)?.record.size;
+        let past_end = bytes.end > self.tree.file(inode)?.record.size;
         let end = if past_end { self.recall_ranges_past_end(inode) } else { Ok(()) };
         let holes = if Bug::ReadIgnoresRangeLeases.is_on() { 0..0 } else { indexes(bytes) };
         self.recall_ranges(inode, holes).and(end)?;
@@ -123,7 +84,7 @@ impl Volume {
     /// directory asks for its attributes, and need not wait for other clients' creates to commit.
     pub(super) fn durable_directory(&self, inode: InodeId) -> Option<&Record> {
         let durable = self.journal.durable_record(inode).filter(|record| record.kind == Kind::Directory)?;
-        let latest = &self.inode(inode).ok()?.record;
+        let latest = &self.tree.inode(inode).ok()?.record;
         let Record { modified, changed, links, .. } = *latest;
         let same = links > 0 && *latest == Record { modified, changed, links, ..durable.clone() };
         (same && !self.may_cache(inode)).then_some(durable)
@@ -139,27 +100,7 @@ impl Volume {
         if self.leases.get(inode, client).is_some_and(|hold| hold.query == Some(query)) {
             self.edit_hold(inode, client, |hold| hold.query = None);
             self.leases.report = Some(Report { inode, query, status });
-            self.woken.insert(inode);
-        }
-    }
-
-    pub(super) fn withhold_names(&mut self, inode: InodeId) {
-        self.heat.entry(inode).or_default().no_names_until = self.now.moment + WITHHOLD;
-    }
-
-    pub(super) fn withhold_cache(&mut self, inode: InodeId) {
-        let (now, heat) = (self.now.moment, self.heat.entry(inode).or_default());
-        heat.busy_since.take_if(|_| now >= heat.no_cache_until + MIN_WITHHOLD_DIRECTORY);
-        let since = *heat.busy_since.get_or_insert(now);
-        heat.no_cache_until = now + (now - since).clamp(MIN_WITHHOLD_DIRECTORY, WITHHOLD);
-    }
-
-    /// A shared file counts as contended for as long as its users take turns.
-    pub(super) fn note_shared_use(&mut self, inode: InodeId, client: ClientId) {
-        let now = self.now.moment;
-        let heat = self.heat.entry(inode).or_default();
-        if heat.last_user.replace(client) != Some(client) {
-            heat.conflict(now);
+            self.waiters.wake(inode);
         }
     }
 
@@ -168,16 +109,17 @@ impl Volume {
         let idle =
             |(&inode, &appended): (&InodeId, &Moment)| (inode, self.now.moment - appended >= SHARED_IDLE);
         for (inode, idle) in self.shared.iter().map(idle).collect::<Vec<_>>() {
-            if idle && !self.is_busy(inode) && !self.has_backlog(inode) {
+            if idle && !self.jobs.is_busy(inode) && !self.backlogs.is_pending(inode) {
                 self.stop_sequencing(inode);
             }
             let holders = |right| self.leases.holders_of(inode, right);
             let (readers, writers) = (holders(Right::SharedRead).next(), holders(Right::SharedWrite).next());
-            let written = self.is_being_written(inode) && self.leases.owner(inode).is_none();
+            let written = self.tree.is_being_written(inode) && self.leases.owner(inode).is_none();
             if readers.is_none() && !written {
                 self.shared.remove(&inode);
-            } else if !self.is_contended(inode) {
-                let mut live_writers = holders(Right::SharedWrite).filter(|&client| !self.is_expired(client));
+            } else if !self.contention.is_contended(inode, self.now.moment) {
+                let mut live_writers =
+                    holders(Right::SharedWrite).filter(|&client| !self.tree.is_expired(client));
                 let (first, second) = (live_writers.next(), live_writers.next());
                 drop(live_writers);
                 let alone = readers.is_none() && first.is_some() && second.is_none();
@@ -193,7 +135,7 @@ impl Volume {
     fn unshare(&mut self, inode: InodeId) {
         let holders = |right| self.leases.holders_of(inode, right);
         for client in holders(Right::SharedRead).chain(holders(Right::SharedWrite)).collect::<Vec<_>>() {
-            if self.is_expired(client) {
+            if self.tree.is_expired(client) {
                 self.take_mode(inode, client, true);
             } else {
                 self.send_recall(inode, client, false, true);
@@ -201,17 +143,9 @@ impl Volume {
         }
     }
 
-    fn is_contended(&self, inode: InodeId) -> bool {
-        self.heat.get(&inode).is_some_and(|heat| heat.is_contended(self.now.moment))
-    }
-
     /// A lease on a busy directory would also make its answer wait for a commit that is slow.
     pub(super) fn may_cache(&self, inode: InodeId) -> bool {
-        let now = self.now.moment;
-        let is_changing = || self.journal.durable_record(inode).is_some();
-        let is_withheld =
-            |heat: &Heat| now < heat.no_cache_until || heat.was_lately_busy(now) && is_changing();
-        !self.heat.get(&inode).is_some_and(is_withheld)
+        self.contention.may_cache(inode, self.now.moment, || self.journal.durable_record(inode).is_some())
     }
 
     /// Only an answer to a query that was sent after the call arrived will do.
@@ -219,7 +153,7 @@ impl Volume {
         let Some(owner) = self.leases.owner(inode).filter(|&owner| owner != asker.client) else {
             return Ok(None);
         };
-        if self.is_expired(owner) {
+        if self.tree.is_expired(owner) {
             // An answer that ignores its buffered writes is right only if they are lost for good.
             self.take_mode(inode, owner, true);
             return Ok(None);
@@ -242,19 +176,19 @@ impl Volume {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let free = matches!(hold.mode, LeaseMode::None | LeaseMode::Cached)
             && !hold.mode_recalled
-            && !self.barred.contains(&inode)
-            && !self.is_being_written(inode)
-            && !self.is_busy(inode)
-            && !self.has_backlog(inode)
-            && self.taint(inode) < Taint::Suspect
-            && !self.is_contended(inode)
+            && !self.waiters.is_blocked(inode)
+            && !self.tree.is_being_written(inode)
+            && !self.jobs.is_busy(inode)
+            && !self.backlogs.is_pending(inode)
+            && self.tree.taint(inode) < Taint::Suspect
+            && !self.contention.is_contended(inode, self.now.moment)
             && self.may_cache(inode)
             && self.tree.inodes[&inode].layout.runs().len() <= MAX_UNASKED_RUNS;
         free.then_some(LeaseMode::Cached)
     }
 
     fn wanted_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
-        self.file(inode)?;
+        self.tree.file(inode)?;
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let enough = match hold.mode {
             LeaseMode::None => false,
@@ -265,17 +199,19 @@ impl Volume {
         if hold.mode_recalled {
             return Err(Halt::Wait(inode));
         }
-        let mode = if enough && self.taint(inode) < Taint::Suspect {
+        let mode = if enough && self.tree.taint(inode) < Taint::Suspect {
             hold.mode
-        } else if self.barred.contains(&inode) {
+        } else if self.waiters.is_blocked(inode) {
             return Err(Halt::Wait(inode));
         } else if want == Want::Read {
             self.reading_mode(client, inode)?
         } else {
             self.writing_mode(client, inode, want)?
         };
-        if matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_)) && self.is_being_written(inode) {
-            self.note_shared_use(inode, client);
+        if matches!(mode, LeaseMode::SharedRead | LeaseMode::SharedWrite(_))
+            && self.tree.is_being_written(inode)
+        {
+            self.contention.note_shared_use(inode, client, self.now.moment);
         }
         Ok(mode)
     }
@@ -284,25 +220,25 @@ impl Volume {
         self.note_conflict(inode, client, &[Right::Owned]);
         self.recall(inode, &[Right::Owned], None)?;
         self.repair(inode, Taint::Suspect)?;
-        let shared = self.is_being_written(inode)
-            || self.is_busy(inode)
-            || self.has_backlog(inode)
-            || self.is_contended(inode);
+        let shared = self.tree.is_being_written(inode)
+            || self.jobs.is_busy(inode)
+            || self.backlogs.is_pending(inode)
+            || self.contention.is_contended(inode, self.now.moment);
         Ok(if shared { LeaseMode::SharedRead } else { LeaseMode::Cached })
     }
 
     fn writing_mode(&mut self, client: ClientId, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
         self.note_conflict(inode, client, &[Right::Cached, Right::SharedRead, Right::Owned]);
         if want == Want::WriteSlice
-            && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.is_expired(owner))
+            && self.leases.owner(inode).is_some_and(|owner| owner != client && !self.tree.is_expired(owner))
         {
-            self.heat.entry(inode).or_default().conflict(self.now.moment);
+            self.contention.record_conflict(inode, self.now.moment);
         }
         let has_company =
-            self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.is_expired(other));
+            self.leases.holders_of(inode, Right::SharedWrite).any(|other| !self.tree.is_expired(other));
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
-        let has_company = has_company || self.has_backlog_of_others(inode, client);
-        if want != Want::Own && (has_company || self.is_contended(inode)) {
+        let has_company = has_company || self.backlogs.has_records_of_others(inode, client);
+        if want != Want::Own && (has_company || self.contention.is_contended(inode, self.now.moment)) {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
             return Ok(LeaseMode::SharedWrite(epoch));
@@ -319,14 +255,14 @@ impl Volume {
         let conflict = rivals.any(|rival| rival != client && fresh(rival));
         drop(rivals);
         if conflict {
-            self.heat.entry(inode).or_default().conflict(self.now.moment);
+            self.contention.record_conflict(inode, self.now.moment);
         }
     }
 
     fn grant(&mut self, client: ClientId, inode: InodeId, mode: Option<LeaseMode>) -> InodeInfo {
         let serial = self.next_serial();
         let now = self.now.moment;
-        let names = self.heat.get(&inode).is_none_or(|heat| heat.no_names_until <= now)
+        let names = self.contention.may_grant_names(inode, now)
             && self.leases.get(inode, client).is_none_or(|hold| !hold.names.recalled);
         self.edit_hold(inode, client, |hold| {
             hold.described = serial;
@@ -350,7 +286,7 @@ impl Volume {
             *record;
         // `tar` takes a file with no blocks for one hole, so chunks that may be buffered must count.
         let allocated_bytes =
-            self.tree.inodes[&inode].allocated_bytes_with(self.leased_chunk_count(inode), size);
+            self.tree.inodes[&inode].allocated_bytes_with(self.tree.leased_chunk_count(inode), size);
         let has_xattrs = record.has_xattrs;
         Attributes {
             kind,
@@ -361,7 +297,7 @@ impl Volume {
             device,
             size,
             allocated_bytes,
-            gaps_end: self.gaps.get(&inode).copied().unwrap_or(0),
+            gaps_end: self.gaps.end(inode),
             accessed,
             modified,
             changed,

@@ -3,7 +3,7 @@
 //! A file has one job at a time, and all the calls that arrive meanwhile share the next. A job starts only
 //! once the write epoch that licenses it is durable, so a later leader knows what may still be on its way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -41,7 +41,7 @@ pub enum JobError {
 }
 
 #[derive(Debug)]
-pub enum Running {
+enum Running {
     /// Writes this many records from the front of the file's backlog.
     Write {
         appends: usize,
@@ -50,11 +50,45 @@ pub enum Running {
     Repair,
 }
 
+/// The jobs that are running or about to start. A file has at most one running job.
+#[derive(Debug, Default)]
+pub struct Jobs {
+    running: BTreeMap<InodeId, Running>,
+    /// The holes that each file's next job is to bind.
+    gathered: BTreeMap<InodeId, BTreeSet<u64>>,
+    /// Why a job has just failed. It is kept only while the calls that waited for the job are attempted again.
+    failure: Option<(InodeId, Error)>,
+}
+
+impl Jobs {
+    pub fn is_busy(&self, inode: InodeId) -> bool {
+        self.running.contains_key(&inode) || self.gathered.contains_key(&inode)
+    }
+
+    pub fn is_being_created(&self, inode: InodeId, index: u64) -> bool {
+        matches!(self.running.get(&inode), Some(Running::Write { holes, .. }) if holes.contains(&index))
+            && !Bug::LeasedWhileCreated.is_on()
+            || self.gathered.get(&inode).is_some_and(|holes| holes.contains(&index))
+    }
+
+    fn last_failure(&self, inode: InodeId) -> Result<(), Error> {
+        self.failure.filter(|(failed, _)| *failed == inode).map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    pub fn has_gathered(&self) -> bool {
+        !self.gathered.is_empty()
+    }
+
+    pub fn forget_failure(&mut self) {
+        self.failure = None;
+    }
+}
+
 impl Volume {
     /// Takes the chunks that a job created or found.
     pub fn finished(&mut self, inode: InodeId, result: Result<Layout, JobError>, now: Time) {
         self.now = now;
-        let running = self.running.remove(&inode).expect("each job finishes once");
+        let running = self.jobs.running.remove(&inode).expect("each job finishes once");
         // An append's failure is in its own outcome, and says nothing of the calls that queued behind it.
         let was_awaited = !matches!(running, Running::Write { appends: 1.., .. });
         match (running, &result) {
@@ -65,38 +99,29 @@ impl Volume {
             }
             (Running::Repair, Err(_)) => {}
         }
-        self.failure = result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
+        self.jobs.failure =
+            result.err().filter(|_| was_awaited).and_then(reported).map(|error| (inode, error));
         self.end_write_epoch_if_over(inode);
-        self.woken.insert(inode);
+        self.waiters.wake(inode);
         self.run();
     }
 
-    pub(super) fn is_busy(&self, inode: InodeId) -> bool {
-        self.running.contains_key(&inode) || self.gathered.contains_key(&inode)
-    }
-
-    pub(super) fn is_being_created(&self, inode: InodeId, index: u64) -> bool {
-        matches!(self.running.get(&inode), Some(Running::Write { holes, .. }) if holes.contains(&index))
-            && !Bug::LeasedWhileCreated.is_on()
-            || self.gathered.get(&inode).is_some_and(|holes| holes.contains(&index))
-    }
-
     pub(super) fn gather_holes(&mut self, inode: InodeId, indexes: Range<u64>) -> Halt {
-        if let Err(error) = self.last_failure(inode) {
+        if let Err(error) = self.jobs.last_failure(inode) {
             return error.into();
         }
-        if !self.running.contains_key(&inode) {
+        if !self.jobs.running.contains_key(&inode) {
             let layout = &self.tree.inodes[&inode].layout;
             let holes = Vec::from_iter(
-                indexes.filter(|&index| layout.place(index).is_none() && !self.is_leased(inode, index)),
+                indexes.filter(|&index| layout.place(index).is_none() && !self.tree.is_leased(inode, index)),
             );
-            self.gathered.entry(inode).or_default().extend(holes);
+            self.jobs.gathered.entry(inode).or_default().extend(holes);
         }
         Halt::Wait(inode)
     }
 
     pub(super) fn start_gathered(&mut self) {
-        for (inode, holes) in std::mem::take(&mut self.gathered) {
+        for (inode, holes) in std::mem::take(&mut self.jobs.gathered) {
             self.start_write(inode, Vec::new(), holes);
         }
     }
@@ -123,10 +148,10 @@ impl Volume {
             self.update(inode, |record| record.detail = None);
             self.add_taint(inode, Taint::Suspect);
         }
-        if self.taint(inode) < intolerable {
+        if self.tree.taint(inode) < intolerable {
             return Ok(());
         }
-        self.last_failure(inode)?;
+        self.jobs.last_failure(inode)?;
         self.stop_writers(inode, None)?;
         let size = self.tree.inodes[&inode].record.size;
         // Now, while nobody holds the layout: readers may come back before the job ends.
@@ -135,12 +160,13 @@ impl Volume {
         let trim = match proposal {
             Some(proposal) => Some((0, proposal.place(), proposal.size as u32)),
             None => self
+                .tree
                 .boundary(inode, size)
                 .map(|(index, place)| (index, place, (size % u64::from(CHUNK_BYTES)) as u32)),
         };
         // The trim needs a fence even after a plain truncation, or a deposed leader's trim could land on what
         // is written next.
-        let fence: Vec<_> = match self.taint(inode) {
+        let fence: Vec<_> = match self.tree.taint(inode) {
             Taint::Suspect if proposal.is_none() => self.tree.inodes[&inode].layout.chains(),
             _ => trim.iter().map(|(_, place, _)| place.chain).collect(),
         };
@@ -150,7 +176,7 @@ impl Volume {
         }
         let epoch = self.next_epoch();
         self.start(Job { inode, epoch, work: Work::Repair { fence, trim } }, Running::Repair);
-        Err(self.bar(inode))
+        Err(self.waiters.block(inode))
     }
 
     fn start(&mut self, job: Job, running: Running) {
@@ -160,7 +186,7 @@ impl Volume {
             Running::Write { .. } => self.journal.gate_of_write_epoch(job.inode),
             Running::Repair => self.journal.gate_of_inode(job.inode),
         };
-        let earlier = self.running.insert(job.inode, running);
+        let earlier = self.jobs.running.insert(job.inode, running);
         assert!(earlier.is_none(), "inode {} has one job at a time", job.inode);
         self.journal.send(gate, Output::Job(job));
     }
@@ -174,17 +200,13 @@ impl Volume {
                 }
             }
             Err(error) => {
-                self.needs_sweep.insert(inode);
+                self.cleanup.request_sweep(inode);
                 if appends > 0 {
                     self.add_taint(inode, Taint::DirtyTail);
                     reported(error).inspect(|&error| self.lose_backlog(inode, error));
                 }
             }
         }
-    }
-
-    fn last_failure(&self, inode: InodeId) -> Result<(), Error> {
-        self.failure.filter(|(failed, _)| *failed == inode).map_or(Ok(()), |(_, error)| Err(error))
     }
 }
 

@@ -3,7 +3,7 @@
 //! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{DIRECTORY_LEASE, Kind, LeaseMode, Notice, Recall, Release, Serial, Timestamp};
+use catena_wire::meta::{DIRECTORY_LEASE, LeaseMode, Notice, Recall, Release, Serial, Timestamp};
 
 use super::access::is_guest;
 use super::holders::Rights;
@@ -102,11 +102,11 @@ impl Volume {
 
     /// Not at every release: thousands may wait for thousands. The last holder may be a waiter itself.
     fn wake_after_loss(&mut self, inode: InodeId, right: Right, client: ClientId) {
-        if let Some(waiters) = self.waiters.get(&inode)
+        if let Some(waiters) = self.waiters.on(inode)
             && (self.leases.holders_of(inode, right).nth(1).is_none()
                 || waiters.iter().any(|waiter| waiter.client == client))
         {
-            self.woken.insert(inode);
+            self.waiters.wake(inode);
         }
     }
 
@@ -156,9 +156,9 @@ impl Volume {
                     (right == Right::Cached && spared == Some(client)) || self.take(inode, right, client);
             }
             if !right_clear && right == Right::Names {
-                self.withhold_names(inode);
+                self.contention.withhold_names(inode, self.now.moment);
             } else if !right_clear {
-                self.barred.insert(inode);
+                self.waiters.block(inode);
             }
             clear &= right_clear;
         }
@@ -167,10 +167,10 @@ impl Volume {
 
     /// Returns whether the right is gone. Otherwise it has been recalled.
     fn take(&mut self, inode: InodeId, right: Right, client: ClientId) -> bool {
-        let run_out = self.is_directory(inode)
+        let run_out = self.tree.is_directory(inode)
             && self.leases.get(inode, client).is_some_and(|hold| hold.until <= self.now.moment);
         // An expired session has nothing left but write modes.
-        if right != Right::Names && (run_out || self.is_expired(client)) {
+        if right != Right::Names && (run_out || self.tree.is_expired(client)) {
             self.take_mode(inode, client, true);
             return true;
         }
@@ -207,19 +207,17 @@ impl Volume {
 
     /// Whether a session that has not come back since the failover may hold the right.
     fn may_be_unreclaimed(&self, inode: InodeId, right: Right) -> bool {
-        if self.unreclaimed.is_empty() || inode >= self.first_own_inode {
+        if !self.sessions.is_any_unreclaimed() || inode >= self.first_own_inode {
             return false;
         }
         match right {
-            Right::Cached if self.is_directory(inode) => self.now.moment - self.began < DIRECTORY_LEASE_WAIT,
-            Right::Cached => !self.is_being_written(inode),
-            Right::SharedRead => !self.is_directory(inode),
+            Right::Cached if self.tree.is_directory(inode) => {
+                self.now.moment - self.began < DIRECTORY_LEASE_WAIT
+            }
+            Right::Cached => !self.tree.is_being_written(inode),
+            Right::SharedRead => !self.tree.is_directory(inode),
             Right::Names => true,
             Right::SharedWrite | Right::Owned => false,
         }
-    }
-
-    pub(super) fn is_directory(&self, inode: InodeId) -> bool {
-        self.inode(inode).is_ok_and(|inode| inode.record.kind == Kind::Directory)
     }
 }

@@ -69,11 +69,11 @@ impl Volume {
             if lock.flock && may_wait {
                 // As on Linux, or two readers that both convert would wait for each other for ever.
                 let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
-                self.set_locks(inode, with_lock(self.locks(inode), unlock));
+                self.set_locks(inode, with_lock(self.tree.locks(inode), unlock));
             }
             return Err(if may_wait { Halt::Wait(inode) } else { Error::WouldBlock.into() });
         }
-        let locks = with_lock(self.locks(inode), wanted);
+        let locks = with_lock(self.tree.locks(inode), wanted);
         if locks.len() > MAX_LOCKS_PER_FILE {
             return Err(Error::TooManyLocks.into());
         }
@@ -89,39 +89,31 @@ impl Volume {
         Ok(Reply::Conflict(blocker.map(shown)))
     }
 
-    pub(super) fn has_locks(&self, inode: InodeId, client: ClientId) -> bool {
-        self.locks(inode).iter().any(|held| held.client == client)
-    }
-
     pub(super) fn drop_locks(&mut self, inode: InodeId, client: ClientId) {
         self.set_locks(
             inode,
-            self.locks(inode).iter().filter(|held| held.client != client).copied().collect(),
+            self.tree.locks(inode).iter().filter(|held| held.client != client).copied().collect(),
         );
     }
 
     /// The first live lock in the way. An expired session in the way loses all its locks on the inode.
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
-        self.inode(inode)?;
+        self.tree.inode(inode)?;
         if wanted.lock.first > wanted.lock.last {
             return Err(Error::Invalid);
         }
         loop {
-            match self.locks(inode).iter().find(|held| held.blocks(&wanted)) {
-                Some(held) if self.is_expired(held.client) => self.drop_locks(inode, held.client),
+            match self.tree.locks(inode).iter().find(|held| held.blocks(&wanted)) {
+                Some(held) if self.tree.is_expired(held.client) => self.drop_locks(inode, held.client),
                 blocker => return Ok(blocker.copied()),
             }
         }
     }
 
-    fn locks(&self, inode: InodeId) -> &[HeldLock] {
-        self.tree.locks.get(&inode).map_or(&[], Vec::as_slice)
-    }
-
     pub(super) fn set_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {
-        if locks != self.locks(inode) {
+        if locks != self.tree.locks(inode) {
             self.change(Change::Locks { inode, locks });
-            self.woken.insert(inode);
+            self.waiters.wake(inode);
         }
     }
 }

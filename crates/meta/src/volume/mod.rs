@@ -19,7 +19,9 @@ mod appends;
 mod attributes;
 mod calls;
 mod capacity;
+mod contention;
 mod direct_appends;
+mod gaps;
 mod garbage;
 mod grants;
 mod holders;
@@ -31,34 +33,36 @@ mod namespace;
 mod proposals;
 mod quota;
 mod range_leases;
-mod search;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod waiters;
 mod writing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
-use catena_types::{ClientId, Epoch, InodeId, Moment};
-use catena_wire::meta::{Error, Kind, Reply, Request, Response, Serial, Timestamp, VolumeId};
+use catena_types::{Epoch, InodeId, Moment};
+use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Work};
 pub use sessions::LEASE_EXPIRES_AFTER;
 pub use writing::indexes;
 
-use self::appends::Backlog;
-use self::calls::Waiter;
-use self::capacity::SessionCounts;
-use self::grants::Heat;
+use self::appends::Backlogs;
+use self::contention::Contention;
+use self::gaps::Gaps;
+use self::garbage::Cleanup;
 use self::holders::Leases;
-use self::jobs::Running;
+use self::jobs::Jobs;
 use self::journal::{Gate, Journal};
 use self::quota::QuotaLedger;
-use self::sessions::Session;
+use self::range_leases::RangeRecalls;
+use self::sessions::Sessions;
+use self::waiters::Waiters;
 use crate::log::Writer;
-use crate::tree::{Change, Inode, Record, Tree};
+use crate::tree::{Change, Record, Tree};
 
 /// How often [`Volume::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(25);
@@ -122,64 +126,39 @@ impl From<Error> for Halt {
 
 type Attempt<T = ()> = Result<T, Halt>;
 
+/// One volume's state and all decisions about it, for the length of one leader's term.
+///
+/// `tree` is the durable state. The other parts live only in memory, and a new leader rebuilds them or starts them empty.
 #[derive(Debug)]
 pub struct Volume {
     settings: Settings,
     tree: Tree,
     log: Writer,
     journal: Journal,
-    /// The journal's position at the last tick.
+    /// The last group that was durable at the last tick.
     aged: Gate,
     now: Time,
+    /// When this term began.
     began: Moment,
+    /// When the last tick happened.
     ticked: Moment,
-    reminded: Moment,
-    rationed: Moment,
-    /// No session expires before this.
-    no_expiry_before: Moment,
+    /// The last serial or epoch that was given out.
     serial: u64,
     /// Inodes below this may be under an earlier leader's leases.
     first_own_inode: InodeId,
 
-    sessions: BTreeMap<ClientId, Session>,
-    session_counts: SessionCounts,
-    /// Sessions that may hold an earlier leader's leases, and have not said which.
-    unreclaimed: BTreeSet<ClientId>,
-    /// What each session is told that it may hold.
-    max_holds: u32,
+    sessions: Sessions,
+    waiters: Waiters,
     leases: Leases,
-    quota_ledger: QuotaLedger,
-    heat: BTreeMap<InodeId, Heat>,
+    contention: Contention,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
-    /// When each recent recall of a range was sent, by file, first index and end.
-    range_recalls: BTreeMap<(InodeId, u64, u64), Moment>,
-
-    waiters: BTreeMap<InodeId, Vec<Waiter>>,
-    /// The large records that waiters carry.
-    waiting_bytes: usize,
-    /// Inodes whose waiters are due another attempt.
-    woken: BTreeSet<InodeId>,
-    /// Files on which a call waits for others to finish, so that later calls must queue behind it.
-    barred: BTreeSet<InodeId>,
-
-    /// Exactly the files in the tree's `appending`.
-    backlogs: BTreeMap<InodeId, Backlog>,
-    backlog_bytes: usize,
-    /// Files whose backlogs may be ready for a job.
-    unwritten: BTreeSet<InodeId>,
-    /// The holes that each file's next job is to bind.
-    gathered: BTreeMap<InodeId, BTreeSet<u64>>,
-    running: BTreeMap<InodeId, Running>,
-    /// Why a file's last job failed, for the calls that were waiting on it.
-    failure: Option<(InodeId, Error)>,
-
-    /// Unlinked inodes, and when their last hold went.
-    doomed: VecDeque<(Moment, InodeId)>,
-    /// Files whose writers may have left chunks that nothing names.
-    needs_sweep: BTreeSet<InodeId>,
-    /// Each file's `Attributes::gaps_end`, unless that is 0.
-    gaps: BTreeMap<InodeId, u64>,
+    range_recalls: RangeRecalls,
+    backlogs: Backlogs,
+    jobs: Jobs,
+    gaps: Gaps,
+    quota_ledger: QuotaLedger,
+    cleanup: Cleanup,
 }
 
 impl Volume {
@@ -188,7 +167,7 @@ impl Volume {
         let mut volume = Self {
             settings,
             first_own_inode: settings.volume.inode(tree.next_number),
-            doomed: tree.orphans.iter().map(|&inode| (now.moment, inode)).collect(),
+            cleanup: Cleanup::new(&tree, now.moment),
             tree,
             log,
             journal: Journal::default(),
@@ -196,31 +175,17 @@ impl Volume {
             now,
             began: now.moment,
             ticked: now.moment,
-            reminded: now.moment,
-            rationed: now.moment,
-            no_expiry_before: now.moment,
             serial: term << TERM_SHIFT,
-            sessions: BTreeMap::new(),
-            session_counts: SessionCounts::default(),
-            unreclaimed: BTreeSet::new(),
-            max_holds: u32::MAX,
+            sessions: Sessions::new(now.moment),
+            waiters: Waiters::default(),
             leases: Leases::default(),
-            quota_ledger: QuotaLedger::default(),
-            heat: BTreeMap::new(),
+            contention: Contention::default(),
             shared: BTreeMap::new(),
-            range_recalls: BTreeMap::new(),
-            waiters: BTreeMap::new(),
-            waiting_bytes: 0,
-            woken: BTreeSet::new(),
-            barred: BTreeSet::new(),
-            backlogs: BTreeMap::new(),
-            backlog_bytes: 0,
-            unwritten: BTreeSet::new(),
-            gathered: BTreeMap::new(),
-            running: BTreeMap::new(),
-            failure: None,
-            needs_sweep: BTreeSet::new(),
-            gaps: BTreeMap::new(),
+            range_recalls: RangeRecalls::default(),
+            backlogs: Backlogs::default(),
+            jobs: Jobs::default(),
+            gaps: Gaps::default(),
+            quota_ledger: QuotaLedger::default(),
         };
         if volume.tree.inodes.is_empty() {
             volume.change(Change::NextNumber(volume.tree.next_number.max(FIRST_NUMBER)));
@@ -243,10 +208,10 @@ impl Volume {
             Request::Call(call) => self.call(ticket, call),
             Request::Usage => self.reply(ticket, Ok(Reply::Usage(self.usage()))),
             Request::FilesOnChains { chains, after } => {
-                self.reply_when_durable(ticket, Ok(self.files_on_chains(chains, after)))
+                self.reply_when_durable(ticket, Ok(self.tree.files_on_chains(chains, after)))
             }
-            Request::Paths { inodes, after } => self.reply(ticket, Ok(self.paths(inodes, after))),
-            Request::Layout(inode) => self.reply_when_durable(ticket, self.published_layout(inode)),
+            Request::Paths { inodes, after } => self.reply(ticket, Ok(self.tree.paths(inodes, after))),
+            Request::Layout(inode) => self.reply_when_durable(ticket, self.tree.published_layout(inode)),
             Request::FinishRestore => {
                 self.change(Change::SparedBelow(0));
                 self.reply_when_durable(ticket, Ok(Reply::Done));
@@ -269,14 +234,15 @@ impl Volume {
         self.aged = self.journal.passed();
         self.tick_sessions();
         self.ration_sessions_and_holds();
-        self.heat.retain(|_, heat| heat.is_warm(now.moment));
+        self.contention.forget_old(now.moment);
         self.tick_backlogs();
         self.drift();
-        self.forget_old_range_recalls();
+        self.range_recalls.forget_old(now.moment);
         self.remind_of_orphans();
         self.reap();
-        // Whatever waits for time to pass is simply attempted again. A call that was turned away may have left a bar.
-        self.woken.extend(self.waiters.keys().chain(&self.barred));
+        // Whatever waits for time to pass is simply attempted again.
+        self.waiters.wake_all();
+        self.waiters.wake_blocked();
         self.ticked = now.moment;
         self.run();
     }
@@ -312,9 +278,13 @@ impl Volume {
 
     pub fn load(&self) -> Load {
         Load {
-            waiting_calls: self.waiters.values().map(|waiters| waiters.len() as u64).sum(),
+            waiting_calls: self.waiters.count(),
             write_leases: self.tree.writers.len() as u64,
-            expired_sessions: self.sessions.keys().filter(|&&client| self.is_expired(client)).count() as u64,
+            expired_sessions: self
+                .sessions
+                .iter()
+                .filter(|&(&client, _)| self.tree.is_expired(client))
+                .count() as u64,
         }
     }
 
@@ -324,22 +294,23 @@ impl Volume {
 
     /// Attempts the calls that were woken, then starts the jobs that they call for.
     fn run(&mut self) {
-        while !(self.woken.is_empty() && self.gathered.is_empty() && self.unwritten.is_empty()) {
-            while let Some(inode) = self.woken.pop_first() {
-                self.barred.remove(&inode);
+        while self.waiters.is_any_woken() || self.jobs.has_gathered() || self.backlogs.has_scheduled() {
+            while let Some(inode) = self.waiters.next_woken() {
                 self.prepare_for_backlog(inode);
-                for waiter in self.waiters.remove(&inode).unwrap_or_default() {
-                    self.waiting_bytes -= waiter.bulk_bytes();
+                for waiter in self.waiters.unpark(inode) {
+                    self.waiters.uncount(&waiter);
                     self.attempt(waiter, true);
                 }
-                self.unwritten.extend(self.has_backlog(inode).then_some(inode));
+                if self.backlogs.is_pending(inode) {
+                    self.backlogs.schedule(inode);
+                }
             }
             self.start_gathered();
-            while let Some(inode) = self.unwritten.pop_first() {
+            while let Some(inode) = self.backlogs.next_scheduled() {
                 self.write_backlog(inode);
             }
         }
-        self.failure = None;
+        self.jobs.forget_failure();
         self.leases.report = None;
     }
 
@@ -376,18 +347,5 @@ impl Volume {
 
     fn next_epoch(&mut self) -> Epoch {
         Epoch(self.next_serial().0)
-    }
-
-    fn inode(&self, inode: InodeId) -> Result<&Inode, Error> {
-        self.tree.inodes.get(&inode).ok_or(Error::Stale)
-    }
-
-    fn file(&self, inode: InodeId) -> Result<&Inode, Error> {
-        let file = self.inode(inode)?;
-        match file.record.kind {
-            Kind::File => Ok(file),
-            Kind::Directory => Err(Error::IsDirectory),
-            _ => Err(Error::Invalid),
-        }
     }
 }

@@ -14,7 +14,7 @@ use super::journal::Gate;
 use super::leases::Right;
 use super::sessions::MAX_HOLDS;
 use super::{Attempt, Volume};
-use crate::tree::{Change, Detail, Link, Record};
+use crate::tree::{Change, Detail, Link, Record, Tree};
 
 const MAX_LINKS: u32 = i32::MAX as u32;
 const MAX_LISTED: u32 = 4096;
@@ -28,6 +28,85 @@ type Path<'a> = (InodeId, &'a [u8]);
 
 pub(super) fn entry((cookie, link): (u64, &Link)) -> Entry {
     Entry { name: link.name.to_vec(), inode: link.inode, kind: link.kind, cookie }
+}
+
+/// The checks and the calls that only read the tree.
+impl Tree {
+    pub(super) fn check_names(&self, inode: InodeId, names: &[(InodeId, Name)]) -> Result<Reply, Error> {
+        let leads_there = |(parent, name): &(InodeId, Name)| {
+            self.find(*parent, name).is_some_and(|(_, link)| link.inode == inode)
+        };
+        if names.iter().all(leads_there) { Ok(Reply::Done) } else { Err(Error::NotFound) }
+    }
+
+    pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
+        let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
+        let mut rest = self.entries_from(directory, after.saturating_add(1));
+        let entries = rest.by_ref().take(limit.clamp(1, MAX_LISTED) as usize).map(entry).collect();
+        let newest_cookie = self.entries_from(directory, 0).next_back().map_or(0, |(cookie, _)| cookie);
+        Ok(Reply::Listing(Listing { parent, entries, is_last_page: rest.next().is_none(), newest_cookie }))
+    }
+
+    fn directory(&self, inode: InodeId) -> Result<&Record, Error> {
+        let record = &self.inode(inode)?.record;
+        if record.kind == Kind::Directory { Ok(record) } else { Err(Error::NotDirectory) }
+    }
+
+    /// The permission checks on taking `inode` out of `parent` that depend on which inode it is. A directory that
+    /// `changes_parent` has its `..` rewritten, which needs permission to write it.
+    fn check_may_take(
+        &self,
+        by: &Requester,
+        approved: Option<Ownership>,
+        parent: InodeId,
+        inode: InodeId,
+        changes_parent: bool,
+    ) -> Result<(), Error> {
+        let [parent, inode] = [parent, inode].map(|inode| {
+            let Record { kind, uid, gid, permissions, .. } = self.inodes[&inode].record;
+            Ownership { kind, uid, gid, permissions }
+        });
+        if approved == Some(inode) {
+            Ok(())
+        } else if !by.passes_sticky_bit(parent, inode) {
+            Err(Error::Sticky)
+        } else if changes_parent && inode.kind == Kind::Directory && !by.may_write(inode) {
+            Err(Error::MayNotMove)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_replaceable(&self, (inode, kind): (InodeId, Kind), as_directory: bool) -> Result<(), Error> {
+        match (kind == Kind::Directory, as_directory) {
+            (true, false) => Err(Error::IsDirectory),
+            (false, true) => Err(Error::NotDirectory),
+            (true, true) if self.entries_from(inode, 0).next().is_some() => Err(Error::NotEmpty),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a linked directory is `ancestor`, or lies below it.
+    fn is_within(&self, directory: InodeId, ancestor: InodeId) -> bool {
+        let above = |inode: &InodeId| self.inodes[inode].record.position().map(|(parent, _)| parent);
+        std::iter::successors(Some(directory), above).any(|inode| inode == ancestor)
+    }
+
+    fn find_checked(&self, (directory, name): Path) -> Result<Option<(u64, &Link)>, Error> {
+        if self.directory(directory)?.links == 0 {
+            Err(Error::NotFound)
+        } else if name.len() > MAX_NAME_BYTES {
+            Err(Error::NameTooLong)
+        } else if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
+            Err(Error::Invalid)
+        } else {
+            Ok(self.find(directory, name))
+        }
+    }
+
+    fn check_vacant(&self, path: Path) -> Result<(), Error> {
+        self.find_checked(path)?.map_or(Ok(()), |_| Err(Error::Exists))
+    }
 }
 
 impl Volume {
@@ -53,7 +132,7 @@ impl Volume {
         name: &[u8],
         want: Want,
     ) -> Attempt<Reply> {
-        let directory = self.directory(parent)?;
+        let directory = self.tree.directory(parent)?;
         if name == b"." || name == b".." {
             let inode = directory.position().filter(|_| name == b"..").map_or(parent, |(above, _)| above);
             let mut info = self.acquire(asker, inode, want)?;
@@ -61,7 +140,7 @@ impl Volume {
             info.names = false;
             return Ok(reply(info));
         }
-        let inode = self.find((parent, name))?.ok_or(Error::NotFound)?.1.inode;
+        let inode = self.tree.find_checked((parent, name))?.ok_or(Error::NotFound)?.1.inode;
         if !self.is_local(inode) {
             return Ok(Reply::Volume(VolumeId::of(inode)));
         }
@@ -108,21 +187,6 @@ impl Volume {
         (settled.map(|link| (link.name.to_vec(), link.inode)).collect(), end)
     }
 
-    pub(super) fn check_names(&self, inode: InodeId, names: &[(InodeId, Name)]) -> Result<Reply, Error> {
-        let leads_there = |(parent, name): &(InodeId, Name)| {
-            self.tree.find(*parent, name).is_some_and(|(_, link)| link.inode == inode)
-        };
-        if names.iter().all(leads_there) { Ok(Reply::Done) } else { Err(Error::NotFound) }
-    }
-
-    pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
-        let parent = self.directory(directory)?.position().map_or(directory, |(parent, _)| parent);
-        let mut rest = self.tree.entries_from(directory, after.saturating_add(1));
-        let entries = rest.by_ref().take(limit.clamp(1, MAX_LISTED) as usize).map(entry).collect();
-        let newest_cookie = self.tree.entries_from(directory, 0).next_back().map_or(0, |(cookie, _)| cookie);
-        Ok(Reply::Listing(Listing { parent, entries, is_last_page: rest.next().is_none(), newest_cookie }))
-    }
-
     pub(super) fn create(
         &mut self,
         client: ClientId,
@@ -130,7 +194,7 @@ impl Volume {
         name: &[u8],
         new: &NewInode,
     ) -> Attempt<InodeId> {
-        self.check_vacant((parent, name))?;
+        self.tree.check_vacant((parent, name))?;
         match &new.target {
             target if target.is_some() != (new.kind == Kind::Symlink) => return Err(Error::Invalid.into()),
             Some(target) if target.is_empty() => return Err(Error::NotFound.into()),
@@ -179,8 +243,8 @@ impl Volume {
         if !self.is_local(inode) || !self.is_local(parent) {
             return Err(Error::CrossVolume.into());
         }
-        self.check_vacant((parent, name))?;
-        let Record { kind, links, .. } = self.inode(inode)?.record;
+        self.tree.check_vacant((parent, name))?;
+        let Record { kind, links, .. } = self.tree.inode(inode)?.record;
         match links {
             _ if kind == Kind::Directory => return Err(Error::NotPermitted.into()),
             0 => return Err(Error::NotFound.into()),
@@ -195,7 +259,7 @@ impl Volume {
     }
 
     pub(super) fn graft(&mut self, parent: InodeId, name: &[u8], volume: VolumeId) -> Attempt {
-        self.check_vacant((parent, name))?;
+        self.tree.check_vacant((parent, name))?;
         // Volumes only ever hang below lower ones, so they cannot form a cycle.
         if volume <= self.settings.volume {
             return Err(Error::Invalid.into());
@@ -213,8 +277,8 @@ impl Volume {
         by: &Requester,
     ) -> Attempt {
         let victim = self.movable((parent, name))?.ok_or(Error::NotFound)?;
-        self.check_may_take(by, by.approved[0], parent, victim.0, false)?;
-        self.check_replaceable(victim, directory)?;
+        self.tree.check_may_take(by, by.approved[0], parent, victim.0, false)?;
+        self.tree.check_replaceable(victim, directory)?;
         if self.leases.holders_of(victim.0, Right::Names).next().is_some() {
             self.recall_ahead(client, parent, victim.0);
         }
@@ -252,21 +316,21 @@ impl Volume {
             (RenameMode::NoReplace, Some(_)) => return Err(Error::Exists.into()),
             (RenameMode::Exchange, None) => return Err(Error::NotFound.into()),
             (_, Some(other)) if other == moved => return Ok(()),
-            _ if self.is_within(to.0, moved.0) => return Err(Error::Invalid.into()),
-            (RenameMode::Exchange, Some(other)) if self.is_within(from.0, other.0) => {
+            _ if self.tree.is_within(to.0, moved.0) => return Err(Error::Invalid.into()),
+            (RenameMode::Exchange, Some(other)) if self.tree.is_within(from.0, other.0) => {
                 return Err(Error::Invalid.into());
             }
             _ => {}
         }
         let changes_parent = from.0 != to.0;
-        self.check_may_take(by, by.approved[0], from.0, moved.0, changes_parent)?;
+        self.tree.check_may_take(by, by.approved[0], from.0, moved.0, changes_parent)?;
         if let Some((other, _)) = other {
             let changes_parent = changes_parent && how == RenameMode::Exchange;
-            self.check_may_take(by, by.approved[1], to.0, other, changes_parent)?;
+            self.tree.check_may_take(by, by.approved[1], to.0, other, changes_parent)?;
         }
         match (how, other) {
             (RenameMode::Replace, Some(other)) => {
-                self.check_replaceable(other, moved.1 == Kind::Directory)?
+                self.tree.check_replaceable(other, moved.1 == Kind::Directory)?
             }
             (_, None) if to.1.len() > from.1.len() => self.check_room_for_records()?,
             _ => {}
@@ -308,83 +372,22 @@ impl Volume {
         VolumeId::of(inode) == self.settings.volume
     }
 
-    fn directory(&self, inode: InodeId) -> Result<&Record, Error> {
-        let record = &self.inode(inode)?.record;
-        if record.kind == Kind::Directory { Ok(record) } else { Err(Error::NotDirectory) }
-    }
-
-    fn find(&self, (directory, name): Path) -> Result<Option<(u64, &Link)>, Error> {
-        if self.directory(directory)?.links == 0 {
-            Err(Error::NotFound)
-        } else if name.len() > MAX_NAME_BYTES {
-            Err(Error::NameTooLong)
-        } else if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
-            Err(Error::Invalid)
-        } else {
-            Ok(self.tree.find(directory, name))
-        }
-    }
-
-    fn check_vacant(&self, path: Path) -> Result<(), Error> {
-        self.find(path)?.map_or(Ok(()), |_| Err(Error::Exists))
-    }
-
     fn movable(&self, path: Path) -> Result<Option<(InodeId, Kind)>, Error> {
-        match self.find(path)? {
+        match self.tree.find_checked(path)? {
             Some((_, link)) if !self.is_local(link.inode) => Err(Error::VolumeRoot),
             found => Ok(found.map(|(_, link)| (link.inode, link.kind))),
         }
-    }
-
-    /// The permission checks on taking `inode` out of `parent` that depend on which inode it is. A directory that
-    /// `changes_parent` has its `..` rewritten, which needs permission to write it.
-    fn check_may_take(
-        &self,
-        by: &Requester,
-        approved: Option<Ownership>,
-        parent: InodeId,
-        inode: InodeId,
-        changes_parent: bool,
-    ) -> Result<(), Error> {
-        let [parent, inode] = [parent, inode].map(|inode| {
-            let Record { kind, uid, gid, permissions, .. } = self.tree.inodes[&inode].record;
-            Ownership { kind, uid, gid, permissions }
-        });
-        if approved == Some(inode) {
-            Ok(())
-        } else if !by.passes_sticky_bit(parent, inode) {
-            Err(Error::Sticky)
-        } else if changes_parent && inode.kind == Kind::Directory && !by.may_write(inode) {
-            Err(Error::MayNotMove)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn check_replaceable(&self, (inode, kind): (InodeId, Kind), as_directory: bool) -> Result<(), Error> {
-        match (kind == Kind::Directory, as_directory) {
-            (true, false) => Err(Error::IsDirectory),
-            (false, true) => Err(Error::NotDirectory),
-            (true, true) if self.tree.entries_from(inode, 0).next().is_some() => Err(Error::NotEmpty),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whether a linked directory is `ancestor`, or lies below it.
-    fn is_within(&self, directory: InodeId, ancestor: InodeId) -> bool {
-        let above = |inode: &InodeId| self.tree.inodes[inode].record.position().map(|(parent, _)| parent);
-        std::iter::successors(Some(directory), above).any(|inode| inode == ancestor)
     }
 
     /// Recalls, all at once, what covers the entries of `directories` and the names of `inodes`.
     fn recall_for(&mut self, directories: &[InodeId], inodes: &[InodeId]) -> Attempt {
         let mut verdict = Ok(());
         for &inode in directories.iter().chain(inodes) {
-            if self.is_directory(inode) {
+            if self.tree.is_directory(inode) {
                 let recalled = self.recall(inode, &[Right::Cached], None);
                 // Leases are harmless in a directory that one client fills alone, as it offers its own.
                 if recalled.is_err() || !self.may_cache(inode) {
-                    self.withhold_cache(inode);
+                    self.contention.withhold_cache(inode, self.now.moment);
                 }
                 verdict = verdict.and(recalled);
             }

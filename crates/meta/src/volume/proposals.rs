@@ -27,7 +27,7 @@ impl Volume {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(proposal.epoch)) {
             return Err(Error::Revoked);
         }
-        let file = self.file(inode)?;
+        let file = self.tree.file(inode)?;
         let is_small = (file.record.size.max(1)..CHUNK_BYTES.into()).contains(&proposal.size);
         if !is_small || !file.layout.is_empty() || self.tree.proposals.contains_key(&inode) {
             return Err(Error::Invalid);

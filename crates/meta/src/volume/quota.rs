@@ -89,7 +89,7 @@ impl Volume {
             log_bytes: self.log.stored_bytes(),
             store_bytes: self.quota_ledger.store_bytes,
             max_store_bytes: self.settings.max_store_bytes(),
-            sessions: self.sessions.len() as u64,
+            sessions: self.sessions.count() as u64,
             holds: self.leases.hold_count() as u64,
             garbage_chunks: totals.garbage_chunks,
             is_restoring: self.tree.spared_below > 0,
@@ -173,7 +173,7 @@ impl Volume {
             return Err(Error::Recalled);
         }
         let promised = self.quota_ledger.promised_to(inode);
-        let wanted = needed.saturating_sub(self.file(inode)?.allocated_bytes());
+        let wanted = needed.saturating_sub(self.tree.file(inode)?.allocated_bytes());
         match self.free_bytes() {
             Some(free) if wanted.saturating_sub(promised) > free => return Err(self.refusal_of_bytes()),
             Some(_) => self.quota_ledger.promise(inode, wanted.max(promised)),
@@ -196,7 +196,7 @@ impl Volume {
     }
 
     pub(super) fn quota_grant(&self, inode: InodeId) -> u64 {
-        match (self.free_bytes(), self.inode(inode)) {
+        match (self.free_bytes(), self.tree.inode(inode)) {
             (Some(_), Ok(file)) => {
                 file.allocated_bytes().saturating_add(self.quota_ledger.promised_to(inode))
             }

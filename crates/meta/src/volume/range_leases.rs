@@ -11,11 +11,12 @@
 //!   write epoch. Its chunks are never bound, so the sweep collects them.
 //! - No exact size is told, and no append is ordered, while a lease reaches past the size.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ClientId, Epoch, InodeId, MAX_FILE_BYTES};
+use catena_types::{CHUNK_BYTES, ClientId, Epoch, InodeId, MAX_FILE_BYTES, Moment};
 use catena_wire::meta::{Error, LeaseMode, Leased, MAX_LEASED_CHUNKS, Notice, Publication, Reply};
 
 use super::journal::Gate;
@@ -26,6 +27,24 @@ use crate::tree::{Change, Taint};
 const CHUNK: u64 = CHUNK_BYTES as u64;
 /// A recall can overtake the grant of its lease, and is then ignored. So it is repeated while a call waits.
 const RECALL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// When each recent recall of a range was sent, by file, first index and end.
+#[derive(Debug, Default)]
+pub struct RangeRecalls(BTreeMap<(InodeId, u64, u64), Moment>);
+
+impl RangeRecalls {
+    /// Returns false if the same recall was sent too recently to be repeated.
+    fn insert(&mut self, inode: InodeId, indexes: Range<u64>, now: Moment) -> bool {
+        let key = (inode, indexes.start, indexes.end);
+        let is_new = !self.0.contains_key(&key);
+        self.0.entry(key).or_insert(now);
+        is_new
+    }
+
+    pub fn forget_old(&mut self, now: Moment) {
+        self.0.retain(|_, sent| now - *sent < RECALL_INTERVAL);
+    }
+}
 
 impl Volume {
     /// Leases the first hole in `needed`, and the holes that follow it up to `ahead` chunks past `needed`. Returns
@@ -42,8 +61,8 @@ impl Volume {
         if needed.is_empty() || end < needed.end || end - needed.start > MAX_LEASED_CHUNKS {
             return Err(Error::Invalid.into());
         }
-        self.file(inode)?;
-        self.note_shared_use(inode, client);
+        self.tree.file(inode)?;
+        self.contention.note_shared_use(inode, client, self.now.moment);
         self.check_shared_writer(client, inode, epoch)?;
         self.recall_ranges(inode, needed.clone())?;
         // That may have taken an expired writer's lease.
@@ -52,16 +71,17 @@ impl Volume {
         let Some(start) = needed.clone().find(|&index| layout.place(index).is_none()) else {
             return Ok(0..0);
         };
-        if self.is_being_created(inode, start) || self.barred.contains(&inode) && end > self.end_index(inode)
+        if self.jobs.is_being_created(inode, start)
+            || self.waiters.is_blocked(inode) && end > self.tree.end_index(inode)
         {
             return Err(Halt::Wait(inode));
         }
-        let end = if self.has_backlog(inode) { end.min(self.end_index(inode)) } else { end };
+        let end = if self.backlogs.is_pending(inode) { end.min(self.tree.end_index(inode)) } else { end };
         let end = end.min(start.saturating_add(self.spare_bytes() / CHUNK));
         let is_free = |&index: &u64| {
             layout.place(index).is_none()
-                && !self.is_leased(inode, index)
-                && !self.is_being_created(inode, index)
+                && !self.tree.is_leased(inode, index)
+                && !self.jobs.is_being_created(inode, index)
         };
         let leased = start..start + (start..end).take_while(is_free).count() as u64;
         if !leased.is_empty() {
@@ -77,7 +97,7 @@ impl Volume {
         needed: &Range<u64>,
         indexes: Range<u64>,
     ) -> Result<Reply, Error> {
-        let file = self.file(inode)?;
+        let file = self.tree.file(inode)?;
         Ok(Reply::Leased(Leased {
             indexes,
             bound: file.layout.slice(needed.clone()),
@@ -97,7 +117,7 @@ impl Volume {
         self.bind(inode, bound.clone());
         self.discard_losers(inode, epoch, discarded);
         if gaps_end > self.tree.inodes[&inode].record.size {
-            self.note_gap(inode, gaps_end.min(size));
+            self.gaps.record(inode, gaps_end.min(size));
         }
         if !bound.is_empty() {
             self.grow(inode, size);
@@ -126,7 +146,7 @@ impl Volume {
         if !is_valid {
             return Err(Error::Invalid);
         }
-        self.check_room_for_runs(*inode, bound)
+        self.tree.check_room_for_runs(*inode, bound)
     }
 
     /// Succeeds once no chunk at these indexes is leased.
@@ -144,12 +164,12 @@ impl Volume {
     /// its holder publishes usually covers all the others.
     pub(super) fn recall_ranges_past_end(&mut self, inode: InodeId) -> Attempt {
         while !Bug::SizeIgnoresRangeLeases.is_on() {
-            let first = self.end_index(inode);
+            let first = self.tree.end_index(inode);
             let Some((leased, holder)) = self.tree.range_leases_in(inode, first..u64::MAX).next() else {
                 break;
             };
             if !self.take_range(inode, holder, leased.start.max(first)..leased.end) {
-                return Err(self.bar(inode));
+                return Err(self.waiters.block(inode));
             }
         }
         Ok(())
@@ -157,25 +177,20 @@ impl Volume {
 
     /// Returns whether the lease is gone. Otherwise it has been recalled.
     fn take_range(&mut self, inode: InodeId, holder: ClientId, indexes: Range<u64>) -> bool {
-        if self.is_expired(holder) {
+        if self.tree.is_expired(holder) {
             self.take_mode(inode, holder, true);
             return true;
         }
-        if self.taint(inode) != Taint::Clean {
+        if self.tree.taint(inode) != Taint::Clean {
             // The holder may have abandoned its leases, in a release that a newer grant of its mode overtook.
             self.send_recall(inode, holder, false, true);
         }
         let (first, end) = (indexes.start, indexes.end);
-        if !self.range_recalls.contains_key(&(inode, first, end)) {
-            self.range_recalls.insert((inode, first, end), self.now.moment);
+        if self.range_recalls.insert(inode, indexes, self.now.moment) {
             let serial = self.next_serial();
             self.notify(holder, Gate::default(), Notice::RecallRange { inode, serial, first, end });
         }
         false
-    }
-
-    pub(super) fn forget_old_range_recalls(&mut self) {
-        self.range_recalls.retain(|_, sent| self.now.moment - *sent < RECALL_INTERVAL);
     }
 
     /// For a client whose mode is ending.
@@ -199,19 +214,6 @@ impl Volume {
             }
         }
         self.quota_ledger.redeem(inode, (indexes.end - indexes.start) * CHUNK);
-        self.woken.insert(inode);
-    }
-
-    pub(super) fn is_leased(&self, inode: InodeId, index: u64) -> bool {
-        self.tree.range_leases_in(inode, index..index + 1).next().is_some()
-    }
-
-    pub(super) fn leased_chunk_count(&self, inode: InodeId) -> u64 {
-        self.tree.range_leases_in(inode, 0..u64::MAX).map(|(leased, _)| leased.end - leased.start).sum()
-    }
-
-    /// The first chunk that has room past the file's size.
-    fn end_index(&self, inode: InodeId) -> u64 {
-        self.tree.inodes[&inode].record.size / CHUNK
+        self.waiters.wake(inode);
     }
 }

@@ -17,6 +17,7 @@ use catena_wire::meta::{
 
 use super::access::GUEST_TIMEOUT;
 use super::appends::LostAppend;
+use super::capacity::SessionCounts;
 use super::journal::Gate;
 use super::leases::Hold;
 use super::{Ticket, Volume};
@@ -80,18 +81,61 @@ impl Session {
     }
 }
 
-impl Volume {
-    pub(super) fn session(&mut self, client: ClientId) -> &mut Session {
-        self.sessions.get_mut(&client).expect("holds and calls end with their session")
+/// What the leader knows of its sessions besides their durable state, which is in the tree.
+#[derive(Debug)]
+pub struct Sessions {
+    table: BTreeMap<ClientId, Session>,
+    counts: SessionCounts,
+    /// Sessions that may hold an earlier leader's leases, and have not yet said which.
+    unreclaimed: BTreeSet<ClientId>,
+    /// The limit on holds that every session is told.
+    max_holds: u32,
+    /// When `max_holds` was last computed, and surplus sessions were ended.
+    rationed: Moment,
+    /// No session expires before this.
+    no_expiry_before: Moment,
+}
+
+impl Sessions {
+    pub fn new(now: Moment) -> Self {
+        let (table, counts, unreclaimed) = Default::default();
+        Self { table, counts, unreclaimed, max_holds: u32::MAX, rationed: now, no_expiry_before: now }
     }
 
-    pub(super) fn is_expired(&self, client: ClientId) -> bool {
-        matches!(self.tree.sessions.get(&client), Some(SessionState::Expired { .. }))
+    pub fn get(&self, client: &ClientId) -> Option<&Session> {
+        self.table.get(client)
+    }
+
+    pub fn get_mut(&mut self, client: &ClientId) -> Option<&mut Session> {
+        self.table.get_mut(client)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&ClientId, &Session)> {
+        self.table.iter()
+    }
+
+    pub fn count(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Whether the client may still rely on an earlier leader's leases that this leader does not know of.
+    pub fn is_unreclaimed(&self, client: ClientId) -> bool {
+        self.unreclaimed.contains(&client)
+    }
+
+    pub fn is_any_unreclaimed(&self) -> bool {
+        !self.unreclaimed.is_empty()
     }
 
     /// Expired sessions count.
-    pub(super) fn awaits_any_join(&self) -> bool {
-        self.sessions.values().any(|session| session.joining.is_some())
+    pub fn awaits_any_join(&self) -> bool {
+        self.table.values().any(|session| session.joining.is_some())
+    }
+}
+
+impl Volume {
+    pub(super) fn session(&mut self, client: ClientId) -> &mut Session {
+        self.sessions.get_mut(&client).expect("holds and calls end with their session")
     }
 
     pub(super) fn inherit_sessions(&mut self) {
@@ -99,10 +143,13 @@ impl Volume {
         for (client, state) in self.tree.sessions.clone() {
             let joining = Some(BTreeSet::new());
             self.sessions
+                .table
                 .insert(client, Session { floor, joining, heard: self.now.moment, ..Session::default() });
-            self.session_counts.add(client);
+            self.sessions.counts.add(client);
             match state {
-                SessionState::Active | SessionState::Returning => _ = self.unreclaimed.insert(client),
+                SessionState::Active | SessionState::Returning => {
+                    _ = self.sessions.unreclaimed.insert(client)
+                }
                 SessionState::Expired { mut orphans } => {
                     orphans.retain(|inode| self.tree.orphans.contains(inode));
                     orphans.into_iter().for_each(|inode| self.edit_hold(inode, client, |_| ()));
@@ -113,7 +160,7 @@ impl Volume {
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
         let Join { client, floor, claims, appends, is_last_page: last } = join;
-        if floor.is_none() && !self.sessions.contains_key(&client) {
+        if floor.is_none() && !self.sessions.table.contains_key(&client) {
             self.open_session(client)?;
         }
         let session = self.sessions.get_mut(&client).ok_or(Error::SessionEnded)?;
@@ -127,14 +174,14 @@ impl Volume {
         if let Some(claimed) = &mut session.joining {
             claimed.extend(claims.iter().map(|claim| claim.inode));
         }
-        if self.is_expired(client) {
+        if self.tree.is_expired(client) {
             self.set_session_state(client, SessionState::Returning);
         }
         let expired = self.tree.sessions[&client] == SessionState::Returning;
         let lost =
             claims.iter().filter(|claim| !self.stands(client, claim)).map(|claim| claim.inode).collect();
         let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
-        let unlocked = locked.filter(|&inode| !self.has_locks(inode, client)).collect();
+        let unlocked = locked.filter(|&inode| !self.tree.has_locks(inode, client)).collect();
         if claiming {
             claims.into_iter().for_each(|claim| self.reclaim(client, claim, expired));
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
@@ -183,14 +230,14 @@ impl Volume {
 
     /// The clients' silence may be this leader's fault, so they get time to reconnect before any session expires.
     pub fn postpone_expiry(&mut self, now: Moment) {
-        self.no_expiry_before = now + RECONNECTION;
+        self.sessions.no_expiry_before = now + RECONNECTION;
     }
 
     /// Whether several sessions are open, and no client at all is heard.
     fn is_isolated(&self) -> bool {
-        let last_heard = self.sessions.values().map(|session| session.heard).max().unwrap_or_default();
+        let last_heard = self.sessions.table.values().map(|session| session.heard).max().unwrap_or_default();
         (ISOLATED_AFTER..MAX_ISOLATION).contains(&(self.now.moment - last_heard))
-            && self.sessions.keys().filter(|&&client| !self.is_expired(client)).nth(1).is_some()
+            && self.sessions.table.keys().filter(|&&client| !self.tree.is_expired(client)).nth(1).is_some()
     }
 
     pub(super) fn tick_sessions(&mut self) {
@@ -200,7 +247,7 @@ impl Volume {
         }
         let stood_still = now - self.ticked > MAX_COUNTED_GAP;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
-        for (&client, session) in &mut self.sessions {
+        for (&client, session) in &mut self.sessions.table {
             if stood_still {
                 session.heard = now;
             }
@@ -208,7 +255,7 @@ impl Volume {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
-            polls.extend(session.take_poll(self.aged, self.max_holds, now));
+            polls.extend(session.take_poll(self.aged, self.sessions.max_holds, now));
             if now - session.heard >= LEASE_EXPIRES_AFTER {
                 silent.push((client, now - session.heard));
             }
@@ -217,7 +264,7 @@ impl Volume {
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER {
                 self.end_session(client);
-            } else if !self.is_expired(client) && now >= self.no_expiry_before {
+            } else if !self.tree.is_expired(client) && now >= self.sessions.no_expiry_before {
                 self.expire(client);
             }
         }
@@ -225,11 +272,12 @@ impl Volume {
 
     /// Also sets the most that one session should hold. An expired one cannot give any back, and nobody waits for it.
     pub(super) fn ration_sessions_and_holds(&mut self) {
-        if self.now.moment - self.rationed >= RATIONING_INTERVAL {
+        if self.now.moment - self.sessions.rationed >= RATIONING_INTERVAL {
             self.end_surplus_sessions();
-            let live = self.sessions.iter().filter(|&(&client, _)| !self.is_expired(client));
-            self.max_holds = ration(live.map(|(_, session)| session.held.len()).collect(), MAX_HOLDS);
-            self.rationed = self.now.moment;
+            let live = self.sessions.iter().filter(|&(&client, _)| !self.tree.is_expired(client));
+            self.sessions.max_holds =
+                ration(live.map(|(_, session)| session.held.len()).collect(), MAX_HOLDS);
+            self.sessions.rationed = self.now.moment;
         }
     }
 
@@ -242,20 +290,20 @@ impl Volume {
         }
         self.change(Change::Session { client, state: None });
         self.stop_awaiting(client);
-        self.session_counts.remove(client);
-        let session = self.sessions.remove(&client).expect("it was just used");
+        self.sessions.counts.remove(client);
+        let session = self.sessions.table.remove(&client).expect("it was just used");
         for ticket in session.tickets.into_values().chain(session.poll.map(|(ticket, _)| ticket)) {
             self.reply_when_durable(ticket, Err(Error::SessionEnded));
         }
     }
 
     fn open_session(&mut self, client: ClientId) -> Result<(), Error> {
-        if !self.session_counts.has_room_for(client) {
+        if !self.sessions.counts.has_room_for(client) {
             return Err(Error::Busy);
         }
-        self.session_counts.add(client);
+        self.sessions.counts.add(client);
         let floor = self.next_serial();
-        self.sessions.insert(client, Session { floor, ..Session::default() });
+        self.sessions.table.insert(client, Session { floor, ..Session::default() });
         self.set_session_state(client, SessionState::Active);
         Ok(())
     }
@@ -268,7 +316,7 @@ impl Volume {
         let mode = self.leases.get(claim.inode, client).map_or(LeaseMode::None, |hold| hold.mode);
         self.tree.inodes.contains_key(&claim.inode)
             && (claim.mode.epoch().is_none() || claim.mode == mode)
-            && (!claim.locked || self.has_locks(claim.inode, client))
+            && (!claim.locked || self.tree.has_locks(claim.inode, client))
     }
 
     fn reclaim(&mut self, client: ClientId, claim: Claim, expired: bool) {
@@ -337,13 +385,13 @@ impl Volume {
     }
 
     fn stop_awaiting(&mut self, client: ClientId) {
-        if self.unreclaimed.remove(&client) && self.unreclaimed.is_empty() {
-            self.woken.extend(self.waiters.keys());
+        if self.sessions.unreclaimed.remove(&client) && self.sessions.unreclaimed.is_empty() {
+            self.waiters.wake_all();
         }
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (aged, max_holds, now) = (self.aged, self.max_holds, self.now.moment);
+        let (aged, max_holds, now) = (self.aged, self.sessions.max_holds, self.now.moment);
         if let Some((ticket, reply)) = self.session(client).take_poll(aged, max_holds, now) {
             self.reply(ticket, Ok(reply));
         }

@@ -17,14 +17,9 @@ use super::leases::Right;
 use super::{Attempt, Halt, Volume};
 use crate::tree::{Change, Taint, WriteEpoch};
 
-/// Keeps a layout within one message.
-const MAX_RUNS: usize = 500_000;
 /// A shared write that needs a chunk bound gets this many more if the chunks before it are bound, as the file is likely
 /// to go on. One that begins among holes may be the start of a slice, whose writer will lease the next chunks.
 const BIND_AHEAD: u64 = 3;
-/// Gaps are remembered for this many files. Forgetting one only makes an ambiguous write into it be refused.
-const MAX_FILES_WITH_GAPS: usize = 100_000;
-
 /// The indexes of the chunks that hold these bytes.
 pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / u64::from(CHUNK_BYTES)..bytes.end.div_ceil(CHUNK_BYTES.into())
@@ -51,21 +46,11 @@ impl Volume {
                         ..write_epoch
                     },
                 );
-                self.needs_sweep.insert(inode);
+                self.cleanup.request_sweep(inode);
             }
             // Only a job may have kept it going. Its generation now counts as garbage, and must not be reused.
             self.end_write_epoch_if_over(inode);
         }
-    }
-
-    pub(super) fn taint(&self, inode: InodeId) -> Taint {
-        self.tree.write_epochs.get(&inode).map_or(Taint::Clean, |write_epoch| write_epoch.taint)
-    }
-
-    pub(super) fn is_being_written(&self, inode: InodeId) -> bool {
-        let write_epoch = self.tree.write_epochs.get(&inode);
-        write_epoch
-            .is_some_and(|write_epoch| write_epoch.sequenced || self.tree.writers_of(inode).next().is_some())
     }
 
     pub(super) fn add_taint(&mut self, inode: InodeId, taint: Taint) {
@@ -78,7 +63,7 @@ impl Volume {
 
     pub(super) fn suspect(&mut self, inode: InodeId) {
         self.add_taint(inode, Taint::Suspect);
-        self.needs_sweep.insert(inode);
+        self.cleanup.request_sweep(inode);
     }
 
     /// Begins a write epoch of ownership in a file that has no write epoch.
@@ -115,8 +100,8 @@ impl Volume {
     /// As [`Self::quiesce`], but appends may remain to be written afterwards.
     pub(super) fn stop_writers(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
         self.recall(inode, Right::MODES, spared)?;
-        if self.is_busy(inode) {
-            return Err(self.bar(inode));
+        if self.jobs.is_busy(inode) {
+            return Err(self.waiters.block(inode));
         }
         self.stop_sequencing(inode);
         Ok(())
@@ -152,7 +137,7 @@ impl Volume {
         }
         if abandoned || self.tree.proposals.contains_key(&inode) {
             self.suspect(inode);
-            self.woken.insert(inode);
+            self.waiters.wake(inode);
         }
         self.end_write_epoch_if_over(inode);
     }
@@ -160,7 +145,7 @@ impl Volume {
     pub(super) fn end_write_epoch_if_over(&mut self, inode: InodeId) {
         let clean =
             self.tree.write_epochs.get(&inode).is_some_and(|write_epoch| write_epoch.taint == Taint::Clean);
-        if clean && !self.is_being_written(inode) && !self.is_busy(inode) {
+        if clean && !self.tree.is_being_written(inode) && !self.jobs.is_busy(inode) {
             self.change(Change::WriteEpoch { inode, write_epoch: None });
         }
     }
@@ -180,7 +165,7 @@ impl Volume {
         if size > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge);
         }
-        self.check_room_for_runs(inode, &commit.bound)?;
+        self.tree.check_room_for_runs(inode, &commit.bound)?;
         let runs = commit.bound.runs();
         if runs.iter().any(|run| run.generation != epoch.0)
             || commit.discarded.iter().any(|&(index, _)| index >= indexes(&(0..MAX_FILE_BYTES)).end)
@@ -197,7 +182,7 @@ impl Volume {
             self.drop_proposal(inode);
         }
         self.discard_losers(inode, epoch, &commit.discarded);
-        self.note_gap(inode, commit.gaps_end.min(size));
+        self.gaps.record(inode, commit.gaps_end.min(size));
         self.update(inode, |record| {
             record.size = record.size.max(size);
             record.modified = modified.unwrap_or(record.modified);
@@ -218,16 +203,11 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn check_room_for_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
-        let is_full = self.file(inode)?.layout.runs().len() > MAX_RUNS && !bound.is_empty();
-        if is_full { Err(Error::FileTooLarge) } else { Ok(()) }
-    }
-
     /// Collects the copies that a writer sent and did not choose.
     pub(super) fn discard_losers(&mut self, inode: InodeId, epoch: Epoch, losers: &[(u64, ChainId)]) {
         for &(index, chain) in losers {
             let place = Place { generation: epoch.0, chain };
-            if !self.names_chunk(inode, index, place) {
+            if !self.tree.names_chunk(inode, index, place) {
                 self.discard(inode, [Run::single(index, place)].into_iter().collect());
             }
         }
@@ -261,31 +241,14 @@ impl Volume {
     pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
-            return self.repair(inode, Taint::DirtyTail).map(|()| self.note_gap(inode, size));
+            return self.repair(inode, Taint::DirtyTail).map(|()| self.gaps.record(inode, size));
         }
-        self.gaps.entry(inode).and_modify(|end| *end = size.min(*end));
+        self.gaps.truncate(inode, size);
         self.truncate(inode, size);
-        if size < old_size && self.boundary(inode, size).is_some() {
+        if size < old_size && self.tree.boundary(inode, size).is_some() {
             self.add_taint(inode, Taint::DirtyTail);
         }
         Ok(())
-    }
-
-    /// The file has grown past bytes that nobody wrote, up to `end`.
-    pub(super) fn note_gap(&mut self, inode: InodeId, end: u64) {
-        if end > self.gaps.get(&inode).copied().unwrap_or(0) {
-            if self.gaps.len() == MAX_FILES_WITH_GAPS {
-                self.gaps.pop_first();
-            }
-            self.gaps.insert(inode, end);
-        }
-    }
-
-    /// The chunk inside which a file of this size ends.
-    pub(super) fn boundary(&self, inode: InodeId, size: u64) -> Option<(u64, Place)> {
-        let index = size / u64::from(CHUNK_BYTES);
-        let place = self.tree.inodes[&inode].layout.place(index)?;
-        (!size.is_multiple_of(CHUNK_BYTES.into())).then_some((index, place))
     }
 
     /// Returns whether the write extends the file.
@@ -296,13 +259,13 @@ impl Volume {
         epoch: Epoch,
         bytes: Range<u64>,
     ) -> Attempt<bool> {
-        let size = self.file(inode)?.record.size;
+        let size = self.tree.file(inode)?.record.size;
         if bytes.end > MAX_FILE_BYTES {
             return Err(Error::FileTooLarge.into());
         } else if bytes.is_empty() || bytes.end - bytes.start > MAX_RESERVE_BYTES {
             return Err(Error::Invalid.into());
         }
-        self.note_shared_use(inode, client);
+        self.contention.note_shared_use(inode, client, self.now.moment);
         let extends = bytes.end > size;
         self.check_shared_writer(client, inode, epoch)?;
         self.recall_ranges(inode, indexes(&bytes))?;
@@ -311,7 +274,7 @@ impl Volume {
         self.check_room_to_grow(inode, &bytes)?;
         if extends && bytes.start < size {
             return Err(Error::NeedsOwnership.into());
-        } else if extends && self.barred.contains(&inode) {
+        } else if extends && self.waiters.is_blocked(inode) {
             return Err(Halt::Wait(inode));
         } else if extends {
             self.drain_backlog(inode)?;
@@ -341,7 +304,7 @@ impl Volume {
     }
 
     pub(super) fn reserved(&self, inode: InodeId, bytes: &Range<u64>, extends: bool) -> Result<Reply, Error> {
-        let file = self.file(inode)?;
+        let file = self.tree.file(inode)?;
         let needed = indexes(bytes);
         let bound = file.layout.slice(needed.start..needed.end + BIND_AHEAD);
         Ok(Reply::Reserved(Reserved { bound, size: file.record.size, extends }))
@@ -358,12 +321,12 @@ impl Volume {
                 return Err(Error::Revoked.into());
             }
             self.change(Change::Reservation { inode, start, reservation: None });
-            if start > self.file(inode)?.record.size {
-                self.note_gap(inode, start);
+            if start > self.tree.file(inode)?.record.size {
+                self.gaps.record(inode, start);
             }
             self.grow(inode, end);
-            self.woken.insert(inode);
-        } else if self.is_being_written(inode) && self.leases.owner(inode).is_none() {
+            self.waiters.wake(inode);
+        } else if self.tree.is_being_written(inode) && self.leases.owner(inode).is_none() {
             self.grow(inode, 0);
         }
         Ok(())
@@ -386,7 +349,7 @@ impl Volume {
         if hold.mode != LeaseMode::SharedWrite(epoch) || hold.mode_recalled {
             return Err(Error::Recalled);
         }
-        if self.taint(inode) != Taint::Clean {
+        if self.tree.taint(inode) != Taint::Clean {
             // Its next grant waits for the repair.
             self.send_recall(inode, client, false, true);
             return Err(Error::Recalled);
@@ -399,15 +362,10 @@ impl Volume {
             let holder = self.tree.reservations_in(inode, bytes.clone()).next().map(|(_, holder)| holder);
             match holder {
                 None => return Ok(()),
-                Some(holder) if self.is_expired(holder) => self.take_mode(inode, holder, true),
+                Some(holder) if self.tree.is_expired(holder) => self.take_mode(inode, holder, true),
                 Some(_) => return Err(Halt::Wait(inode)),
             }
         }
-    }
-
-    pub(super) fn bar(&mut self, inode: InodeId) -> Halt {
-        self.barred.insert(inode);
-        Halt::Wait(inode)
     }
 
     pub(super) fn set_write_epoch(&mut self, inode: InodeId, write_epoch: WriteEpoch) {

@@ -1,7 +1,7 @@
 use super::*;
 use crate::volume::Work;
-use crate::volume::calls::MAX_WAITING_BYTES;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
+use crate::volume::waiters::MAX_WAITING_BYTES;
 
 /// Appends one byte, and returns what its client must keep.
 fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -> PendingAppend {
@@ -224,7 +224,7 @@ fn a_new_writer_does_not_wait_for_the_unwritten_appends_of_a_host_that_has_gone_
     let mut rig = Rig::new();
     let inode = rig.make_written("log", 10);
     order(&mut rig, A, inode, 1);
-    rig.pass(2 * crate::volume::grants::CONTENTION);
+    rig.pass(2 * crate::volume::contention::CONTENTION);
     let ask = rig.send(B, acquire(inode, Want::Write));
     let granted = info(rig.answer(ask).expect("the batch is still being written")).grant;
     assert!(matches!(granted, Some((LeaseMode::SharedWrite(_), _))));

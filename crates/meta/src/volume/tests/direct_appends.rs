@@ -79,7 +79,7 @@ fn a_silent_writer_loses_its_records_only_to_another_which_moves_up_after_a_fenc
     order_small(&mut rig, A, inode, 5);
     rig.peer(A).manner = Manner::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + 2 * POLL_WAIT);
-    assert!(rig.volume.has_backlog(inode));
+    assert!(rig.volume.backlogs.is_pending(inode));
 
     let waiting = Direct::order(&mut rig, B, inode, CHUNK).send(&mut rig, None);
     assert_eq!(rig.wait(waiting, 2 * TICK), None);

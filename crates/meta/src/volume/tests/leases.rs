@@ -1,6 +1,6 @@
 use super::*;
 use crate::volume::calls::MAX_WAITING_CALLS;
-use crate::volume::grants::CONTENTION;
+use crate::volume::contention::CONTENTION;
 use crate::volume::sessions::{LEASE_EXPIRES_AFTER, SESSION_ENDS_AFTER};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -120,7 +120,7 @@ fn after_a_leader_was_cut_off_the_first_client_back_takes_nothing_from_the_livin
     assert_eq!(rig.volume.load().expired_sessions, 0);
     rig.peer(A).manner = Manner::Manual;
     rig.pass(2 * SECOND);
-    assert_eq!([A, C].map(|client| rig.volume.is_expired(client)), [false, true]);
+    assert_eq!([A, C].map(|client| rig.volume.tree.is_expired(client)), [false, true]);
 }
 
 #[test]

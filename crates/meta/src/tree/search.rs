@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use catena_types::{ChainId, InodeId, Run};
 use catena_wire::meta::{Name, Reply, Response, SearchCursor};
 
-use super::Volume;
+use super::Tree;
 
 const ENTRIES_PER_PAGE: usize = 20_000;
 const PATH_BYTES_PER_PAGE: usize = 256 << 10;
 
-impl Volume {
-    pub(super) fn files_on_chains(&self, chains: Vec<ChainId>, from: Option<SearchCursor>) -> Reply {
+impl Tree {
+    pub fn files_on_chains(&self, chains: Vec<ChainId>, from: Option<SearchCursor>) -> Reply {
         let chains = BTreeSet::from_iter(chains);
         let (found, next) = self.search(from, |inode| {
             let runs = self.inode(inode).map_or(&[][..], |file| file.layout.runs());
@@ -20,7 +20,7 @@ impl Volume {
         Reply::FilesOnChains { paths: found.into_iter().map(|(_, path)| path).collect(), next }
     }
 
-    pub(super) fn paths(&self, inodes: Vec<InodeId>, from: Option<SearchCursor>) -> Reply {
+    pub fn paths(&self, inodes: Vec<InodeId>, from: Option<SearchCursor>) -> Reply {
         let is_linked = |inode: &InodeId| self.inode(*inode).is_ok_and(|inode| inode.record.links > 0);
         let inodes = BTreeSet::from_iter(inodes.into_iter().filter(is_linked));
         let (paths, next) = if inodes.is_empty() {
@@ -31,7 +31,7 @@ impl Volume {
         Reply::Paths { paths, next }
     }
 
-    pub(super) fn published_layout(&self, inode: InodeId) -> Response {
+    pub fn published_layout(&self, inode: InodeId) -> Response {
         let (file, is_being_written) = (self.file(inode)?, self.is_being_written(inode));
         Ok(Reply::Layout { size: file.record.size, layout: file.layout.clone(), is_being_written })
     }
@@ -43,12 +43,12 @@ impl Volume {
     ) -> (Vec<(InodeId, Name)>, Option<SearchCursor>) {
         let from = from.map_or_else(Default::default, |cursor| (cursor.directory, cursor.cookie));
         let (mut found, mut bytes) = (Vec::new(), 0);
-        for (seen, (&(directory, cookie), link)) in self.tree.entries.range(from..).enumerate() {
+        for (seen, (&(directory, cookie), link)) in self.entries.range(from..).enumerate() {
             if seen == ENTRIES_PER_PAGE || bytes >= PATH_BYTES_PER_PAGE {
                 return (found, Some(SearchCursor { directory, cookie }));
             }
             if is_wanted(link.inode) {
-                let path = self.tree.path(directory, &link.name);
+                let path = self.path(directory, &link.name);
                 bytes += path.len();
                 found.push((link.inode, path));
             }

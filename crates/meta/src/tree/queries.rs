@@ -1,0 +1,84 @@
+//! Questions about inodes, files and sessions that the durable state answers by itself.
+
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Place};
+use catena_wire::meta::{Error, Kind, Proposal};
+
+use super::{HeldLock, Inode, SessionState, Taint, Tree};
+
+/// Keeps a layout within one message.
+const MAX_RUNS: usize = 500_000;
+
+impl Tree {
+    pub fn inode(&self, inode: InodeId) -> Result<&Inode, Error> {
+        self.inodes.get(&inode).ok_or(Error::Stale)
+    }
+
+    pub fn file(&self, inode: InodeId) -> Result<&Inode, Error> {
+        let file = self.inode(inode)?;
+        match file.record.kind {
+            Kind::File => Ok(file),
+            Kind::Directory => Err(Error::IsDirectory),
+            _ => Err(Error::Invalid),
+        }
+    }
+
+    pub fn is_directory(&self, inode: InodeId) -> bool {
+        self.inode(inode).is_ok_and(|inode| inode.record.kind == Kind::Directory)
+    }
+
+    pub fn is_expired(&self, client: ClientId) -> bool {
+        matches!(self.sessions.get(&client), Some(SessionState::Expired { .. }))
+    }
+
+    pub fn taint(&self, inode: InodeId) -> Taint {
+        self.write_epochs.get(&inode).map_or(Taint::Clean, |write_epoch| write_epoch.taint)
+    }
+
+    pub fn is_being_written(&self, inode: InodeId) -> bool {
+        let write_epoch = self.write_epochs.get(&inode);
+        write_epoch
+            .is_some_and(|write_epoch| write_epoch.sequenced || self.writers_of(inode).next().is_some())
+    }
+
+    /// The chunk inside which a file of this size ends.
+    pub fn boundary(&self, inode: InodeId, size: u64) -> Option<(u64, Place)> {
+        let index = size / u64::from(CHUNK_BYTES);
+        let place = self.inodes[&inode].layout.place(index)?;
+        (!size.is_multiple_of(CHUNK_BYTES.into())).then_some((index, place))
+    }
+
+    pub fn check_room_for_runs(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
+        let is_full = self.file(inode)?.layout.runs().len() > MAX_RUNS && !bound.is_empty();
+        if is_full { Err(Error::FileTooLarge) } else { Ok(()) }
+    }
+
+    pub fn is_end_overwritable(&self, inode: InodeId) -> bool {
+        self.overwritable.get(&inode).is_some_and(|&below| self.inodes[&inode].record.size < below)
+    }
+
+    pub fn is_leased(&self, inode: InodeId, index: u64) -> bool {
+        self.range_leases_in(inode, index..index + 1).next().is_some()
+    }
+
+    pub fn leased_chunk_count(&self, inode: InodeId) -> u64 {
+        self.range_leases_in(inode, 0..u64::MAX).map(|(leased, _)| leased.end - leased.start).sum()
+    }
+
+    /// The first chunk that has room past the file's size.
+    pub fn end_index(&self, inode: InodeId) -> u64 {
+        self.inodes[&inode].record.size / u64::from(CHUNK_BYTES)
+    }
+
+    pub fn names_chunk(&self, inode: InodeId, index: u64, place: Place) -> bool {
+        let proposed = self.proposals.get(&inode).filter(|_| index == 0).map(Proposal::place);
+        [self.inodes[&inode].layout.place(index), proposed].contains(&Some(place))
+    }
+
+    pub fn locks(&self, inode: InodeId) -> &[HeldLock] {
+        self.locks.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_locks(&self, inode: InodeId, client: ClientId) -> bool {
+        self.locks(inode).iter().any(|held| held.client == client)
+    }
+}

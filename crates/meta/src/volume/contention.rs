@@ -1,0 +1,96 @@
+//! Recent conflicts over each inode. They decide whether a file is shared, and for how long leases are withheld.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catena_types::{ClientId, InodeId, Moment};
+
+/// How long a conflict is remembered.
+pub const CONTENTION: Duration = Duration::from_secs(2);
+/// How long after a change an inode's leases are withheld, since they would only be recalled again.
+pub const WITHHOLD: Duration = Duration::from_secs(1);
+/// Every path through a directory costs a call while its lease is withheld. So that lasts only as long again as the
+/// directory has been busy, from this up to [`WITHHOLD`].
+const MIN_WITHHOLD_DIRECTORY: Duration = Duration::from_millis(50);
+
+/// An inode's recent history.
+#[derive(Clone, Copy, Debug, Default)]
+struct History {
+    no_names_until: Moment,
+    no_cache_until: Moment,
+    /// A directory's changes have met leases, or closely followed those that did, from here on.
+    busy_since: Option<Moment>,
+    conflicts: u8,
+    conflicts_until: Moment,
+    last_user: Option<ClientId>,
+}
+
+impl History {
+    fn is_recent(&self, now: Moment) -> bool {
+        now < self.no_names_until.max(self.conflicts_until) || self.was_lately_busy(now)
+    }
+
+    fn was_lately_busy(&self, now: Moment) -> bool {
+        self.busy_since.is_some() && now < self.no_cache_until + WITHHOLD
+    }
+
+    fn is_contended(&self, now: Moment) -> bool {
+        self.conflicts >= 2 && now < self.conflicts_until
+    }
+
+    fn conflict(&mut self, now: Moment) {
+        self.conflicts = if now < self.conflicts_until { self.conflicts.saturating_add(1) } else { 1 };
+        self.conflicts_until = now + CONTENTION;
+    }
+}
+
+/// The histories of the inodes that have had a conflict or a recall lately.
+#[derive(Debug, Default)]
+pub struct Contention {
+    inodes: BTreeMap<InodeId, History>,
+}
+
+impl Contention {
+    pub fn withhold_names(&mut self, inode: InodeId, now: Moment) {
+        self.inodes.entry(inode).or_default().no_names_until = now + WITHHOLD;
+    }
+
+    pub fn withhold_cache(&mut self, inode: InodeId, now: Moment) {
+        let history = self.inodes.entry(inode).or_default();
+        history.busy_since.take_if(|_| now >= history.no_cache_until + MIN_WITHHOLD_DIRECTORY);
+        let since = *history.busy_since.get_or_insert(now);
+        history.no_cache_until = now + (now - since).clamp(MIN_WITHHOLD_DIRECTORY, WITHHOLD);
+    }
+
+    /// A shared file counts as contended for as long as its users take turns.
+    pub fn note_shared_use(&mut self, inode: InodeId, client: ClientId, now: Moment) {
+        let history = self.inodes.entry(inode).or_default();
+        if history.last_user.replace(client) != Some(client) {
+            history.conflict(now);
+        }
+    }
+
+    pub fn is_contended(&self, inode: InodeId, now: Moment) -> bool {
+        self.inodes.get(&inode).is_some_and(|history| history.is_contended(now))
+    }
+
+    pub fn record_conflict(&mut self, inode: InodeId, now: Moment) {
+        self.inodes.entry(inode).or_default().conflict(now);
+    }
+
+    pub fn may_grant_names(&self, inode: InodeId, now: Moment) -> bool {
+        self.inodes.get(&inode).is_none_or(|history| history.no_names_until <= now)
+    }
+
+    /// `is_changing` tells whether the inode has changes that are not durable yet.
+    pub fn may_cache(&self, inode: InodeId, now: Moment, is_changing: impl Fn() -> bool) -> bool {
+        let is_withheld =
+            |history: &History| now < history.no_cache_until || history.was_lately_busy(now) && is_changing();
+        !self.inodes.get(&inode).is_some_and(is_withheld)
+    }
+
+    /// Drops the histories that no longer affect any decision.
+    pub fn forget_old(&mut self, now: Moment) {
+        self.inodes.retain(|_, history| history.is_recent(now));
+    }
+}

@@ -1,0 +1,118 @@
+//! The calls that cannot be answered yet. Each is parked on an inode, and is attempted again when that inode is woken.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::{ClientId, InodeId, Moment};
+use catena_wire::meta::{Operation, Serial};
+
+use super::Halt;
+use super::grants::Asker;
+
+/// A large call holds its share of the server's memory for such calls while it waits, and must leave others some.
+pub const MAX_WAITING_BYTES: usize = catena_wire::LARGE_FRAME_BUDGET_BYTES / 2;
+
+/// A call that has been admitted and not yet answered.
+#[derive(Debug)]
+pub struct Waiter {
+    pub client: ClientId,
+    pub sequence: u64,
+    pub operation: Operation,
+    pub since: Moment,
+    /// The latest serial when the call arrived.
+    pub arrived: Serial,
+}
+
+impl Waiter {
+    pub fn bulk_bytes(&self) -> usize {
+        // Its envelope may take a shorter one over the threshold.
+        let is_large = |length: &usize| *length > catena_wire::LARGE_FRAME_BYTES / 2;
+        self.operation.record().map(|record| record.len()).filter(is_large).unwrap_or(0)
+    }
+
+    pub fn asker(&self) -> Asker {
+        let reads_only = matches!(
+            self.operation,
+            Operation::Lookup { .. }
+                | Operation::LookupWithPrefetch { .. }
+                | Operation::Acquire { .. }
+                | Operation::Locate { .. }
+        );
+        Asker { client: self.client, arrived: self.arrived, reads_only }
+    }
+}
+
+/// The parked calls of a volume, by inode.
+#[derive(Debug, Default)]
+pub struct Waiters {
+    parked: BTreeMap<InodeId, Vec<Waiter>>,
+    /// The total size of the large appends among the parked calls.
+    bulk_bytes: usize,
+    /// Inodes whose parked calls are due another attempt.
+    woken: BTreeSet<InodeId>,
+    /// Files on which a call waits for the present users to finish. Later calls queue behind that call, or they
+    /// could starve it.
+    blocked: BTreeSet<InodeId>,
+}
+
+impl Waiters {
+    pub fn count(&self) -> u64 {
+        self.parked.values().map(|waiters| waiters.len() as u64).sum()
+    }
+
+    /// The calls that are parked on an inode, or `None` if there are none.
+    pub fn on(&self, inode: InodeId) -> Option<&[Waiter]> {
+        self.parked.get(&inode).map(Vec::as_slice)
+    }
+
+    pub fn has_room_for(&self, waiter: &Waiter) -> bool {
+        self.bulk_bytes + waiter.bulk_bytes() <= MAX_WAITING_BYTES
+    }
+
+    pub fn park(&mut self, inode: InodeId, waiter: Waiter) {
+        self.bulk_bytes += waiter.bulk_bytes();
+        self.parked.entry(inode).or_default().push(waiter);
+    }
+
+    /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].
+    pub fn unpark(&mut self, inode: InodeId) -> Vec<Waiter> {
+        self.parked.remove(&inode).unwrap_or_default()
+    }
+
+    pub fn uncount(&mut self, waiter: &Waiter) {
+        self.bulk_bytes -= waiter.bulk_bytes();
+    }
+
+    pub fn wake(&mut self, inode: InodeId) {
+        self.woken.insert(inode);
+    }
+
+    pub fn wake_all(&mut self) {
+        self.woken.extend(self.parked.keys());
+    }
+
+    /// A call that blocked a file and was then refused is not parked, so only this unblocks the file.
+    pub fn wake_blocked(&mut self) {
+        self.woken.extend(&self.blocked);
+    }
+
+    pub fn is_any_woken(&self) -> bool {
+        !self.woken.is_empty()
+    }
+
+    /// Takes the next woken inode and unblocks it. A call that still has to wait will block it again.
+    pub fn next_woken(&mut self) -> Option<InodeId> {
+        let inode = self.woken.pop_first()?;
+        self.blocked.remove(&inode);
+        Some(inode)
+    }
+
+    /// Makes later calls on the file queue behind the current call, and returns the reason for that call to park.
+    pub fn block(&mut self, inode: InodeId) -> Halt {
+        self.blocked.insert(inode);
+        Halt::Wait(inode)
+    }
+
+    pub fn is_blocked(&self, inode: InodeId) -> bool {
+        self.blocked.contains(&inode)
+    }
+}
