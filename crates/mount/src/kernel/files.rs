@@ -87,6 +87,15 @@ impl Remembered {
         self.set_latest(size);
     }
 
+    /// The kernel shrinks its size to `end`, if that is smaller. Its size can exceed `latest`, if it ignored that answer.
+    fn note_end_of_pages(&mut self, end: u64) {
+        if end < self.latest.max(self.least) {
+            self.tell(end, Instant::now());
+        } else {
+            self.sizes.allow_shrinking_to(end);
+        }
+    }
+
     fn set_latest(&mut self, size: u64) {
         self.latest = size;
         if size < self.least {
@@ -240,11 +249,7 @@ impl Files {
 
     /// The kernel takes a short answer to a read of pages for the end of the file.
     pub fn note_end_of_pages(&self, node: u64, end: u64) {
-        self.change(node, |file| {
-            if end < file.latest.max(file.least) {
-                file.tell(end, Instant::now());
-            }
-        });
+        self.change(node, |file| file.note_end_of_pages(end));
     }
 
     /// Serves a request that fills the pages of `bytes`.
@@ -392,5 +397,21 @@ impl Files {
 
     fn change(&self, node: u64, change: impl FnOnce(&mut Remembered)) {
         self.table.lock().get_mut(&node).map(change);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_page_read_can_give_the_kernel_a_size_that_it_ignored_in_a_stat() {
+        let (mut file, asked) = (Remembered::default(), Instant::now());
+        // Another host has truncated the file to 19 bytes. The kernel ignores the `stat`, as its write overtook that.
+        file.sizes.note_write(39..40, 39, None);
+        file.tell(19, asked);
+        assert!(file.sizes.is_passed(19));
+        file.note_end_of_pages(19);
+        assert!(file.sizes.may_have_been(19) && file.sizes.may_have_been(40));
     }
 }

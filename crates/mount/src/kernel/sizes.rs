@@ -142,6 +142,14 @@ impl Sizes {
         self.allow_for_zeroing();
     }
 
+    /// For an answer whose size the kernel adopts only if its own size is larger.
+    pub fn allow_shrinking_to(&mut self, size: u64) {
+        if size < self.highest && size != self.latest {
+            self.keep(size);
+            self.lowest = self.lowest.min(size);
+        }
+    }
+
     /// For an answer whose size the kernel adopts while it holds the file's lock.
     pub fn replace(&mut self, size: u64) {
         self.reach(size);
