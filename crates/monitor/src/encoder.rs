@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use crate::histogram::{BOUNDS_US, Histogram};
 
+/// The names and values of one sample's labels.
 pub type Labels<'a> = &'a [(&'static str, &'a dyn Display)];
 
-/// Samples may come in any order. The format wants those of one name together.
+/// Collects one scrape's samples, in any order, and groups them by name as the format requires.
 #[derive(Default)]
 pub struct Encoder(BTreeMap<&'static str, String>);
 
-/// Durations are given in seconds, and truths as 1 or 0.
+/// A value that can be a sample. Durations are given in seconds, and booleans as 1 or 0.
 pub trait MetricValue {
     fn number(self) -> f64;
 }
 
-macro_rules! figures {
+macro_rules! numbers {
     ($($kind:ty),*) => {
         $(impl MetricValue for $kind {
             fn number(self) -> f64 {
@@ -27,7 +28,7 @@ macro_rules! figures {
     };
 }
 
-figures!(u8, u32, u64, usize);
+numbers!(u8, u32, u64, usize);
 
 impl MetricValue for bool {
     fn number(self) -> f64 {
@@ -42,12 +43,12 @@ impl MetricValue for Duration {
 }
 
 impl Encoder {
-    pub fn gauge(&mut self, name: &'static str, labels: Labels, figure: impl MetricValue, help: &str) {
-        sample(self.family(name, "gauge", help), name, labels, figure);
+    pub fn gauge(&mut self, name: &'static str, labels: Labels, value: impl MetricValue, help: &str) {
+        sample(self.family(name, "gauge", help), name, labels, value);
     }
 
-    pub fn counter(&mut self, name: &'static str, labels: Labels, figure: impl MetricValue, help: &str) {
-        sample(self.family(name, "counter", help), name, labels, figure);
+    pub fn counter(&mut self, name: &'static str, labels: Labels, value: impl MetricValue, help: &str) {
+        sample(self.family(name, "counter", help), name, labels, value);
     }
 
     pub fn histogram(&mut self, name: &'static str, labels: Labels, histogram: &Histogram, help: &str) {
@@ -69,12 +70,12 @@ impl Encoder {
     }
 }
 
-fn sample(text: &mut String, name: &str, labels: Labels, figure: impl MetricValue) {
+fn sample(text: &mut String, name: &str, labels: Labels, value: impl MetricValue) {
     let escape = |value: String| value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
     let pairs =
         Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}=\"{}\"", escape(value.to_string()))));
     let labels = if pairs.is_empty() { String::new() } else { format!("{{{}}}", pairs.join(",")) };
-    *text += &format!("{name}{labels} {}\n", figure.number());
+    *text += &format!("{name}{labels} {}\n", value.number());
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! How long things take. Recording is two atomic additions.
+//! Latency histograms. Recording is two atomic additions.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 pub const BOUNDS_US: [u64; 12] =
     [100, 300, 1_000, 3_000, 10_000, 30_000, 100_000, 300_000, 1_000_000, 3_000_000, 10_000_000, 30_000_000];
 
+/// Counts durations in fixed buckets from 100 µs to 30 s. Any thread may record, without a lock.
 #[derive(Default)]
 pub struct Histogram {
     /// The last is for what exceeds every bound.

@@ -1,7 +1,7 @@
-//! A read-only web server that strangers cannot use to hurt its node.
+//! A read-only HTTP server whose unauthenticated clients cannot exhaust the node's resources.
 //!
-//! It has one thread of its own, at the usual priority. A connection gets one answer and a limited life. When there
-//! are too many the oldest is closed, so idle ones cannot lock Prometheus out.
+//! It has one thread of its own, at the default priority. A connection gets one response, and is closed after ten
+//! seconds at most. When there are too many the oldest is closed, so idle ones cannot lock Prometheus out.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -27,16 +27,18 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A page may load nothing from elsewhere, and runs no script that is written into it.
 const POLICY: &str = "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'";
 
+/// The body of a response, and its content type.
 pub struct Document {
     pub media_type: &'static str,
     pub body: Bytes,
 }
 
-type Site = Arc<dyn Fn(&str) -> Option<Document> + Send + Sync>;
+type Router = Arc<dyn Fn(&str) -> Option<Document> + Send + Sync>;
 
 /// Answers with what `find` has for each path, until the process ends. `setting` is where the address came from.
 ///
-/// A port that is taken is waited for: a second mount on a host must not fail for want of metrics.
+/// If the port is in use, the server waits for it in the background: a second mount on a host must not fail because it
+/// cannot serve metrics.
 pub fn serve(
     setting: &str,
     address: SocketAddr,
@@ -74,7 +76,7 @@ fn await_port(address: SocketAddr) -> std::net::TcpListener {
     }
 }
 
-async fn accept(socket: std::net::TcpListener, site: Site) -> io::Result<Infallible> {
+async fn accept(socket: std::net::TcpListener, router: Router) -> io::Result<Infallible> {
     socket.set_nonblocking(true)?;
     let is_private = socket.local_addr()?.ip().is_loopback();
     let (listener, mut by_age) = (TcpListener::from_std(socket)?, VecDeque::<JoinHandle<_>>::new());
@@ -87,20 +89,20 @@ async fn accept(socket: std::net::TcpListener, site: Site) -> io::Result<Infalli
         if by_age.len() >= MAX_CONNECTIONS {
             by_age.pop_front().inspect(JoinHandle::abort);
         }
-        let site = site.clone();
+        let router = router.clone();
         let service = service_fn(move |request| {
-            std::future::ready(Ok::<_, Infallible>(answer(&site, &request, is_private)))
+            std::future::ready(Ok::<_, Infallible>(answer(&router, &request, is_private)))
         });
         let mut builder = http1::Builder::new();
         builder.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
         let connection = builder.serve_connection(TokioIo::new(stream), service);
         by_age.push_back(tokio::spawn(timeout(CONNECTION_LIFETIME, connection)));
-        // Those that have asked are answered before the next is let in.
+        // Lets accepted connections be answered before the next one can evict them.
         tokio::task::yield_now().await;
     }
 }
 
-fn answer<Body>(site: &Site, request: &Request<Body>, is_private: bool) -> Response<Full<Bytes>> {
+fn answer<Body>(router: &Router, request: &Request<Body>, is_private: bool) -> Response<Full<Bytes>> {
     let refusal =
         |status, text: &'static str| (status, Document { media_type: "text/plain", body: text.into() });
     let (status, document) = if ![Method::GET, Method::HEAD].contains(request.method()) {
@@ -111,7 +113,7 @@ fn answer<Body>(site: &Site, request: &Request<Body>, is_private: bool) -> Respo
             "This listens on loopback: ask for it as localhost, or by its address.\n",
         )
     } else {
-        let found = site(request.uri().path()).map(|document| (StatusCode::OK, document));
+        let found = router(request.uri().path()).map(|document| (StatusCode::OK, document));
         found.unwrap_or(refusal(StatusCode::NOT_FOUND, "There is nothing at this path.\n"))
     };
     let response = Response::builder()
@@ -123,7 +125,8 @@ fn answer<Body>(site: &Site, request: &Request<Body>, is_private: bool) -> Respo
     response.body(Full::new(document.body)).expect("the headers are valid")
 }
 
-/// Any web site can point a name of its own at 127.0.0.1, and so read this through the operator's browser.
+/// Whether the Host header is `localhost` or an address. This defeats DNS rebinding: any web site can point a name of
+/// its own at 127.0.0.1, and so read these pages through the operator's browser.
 fn is_addressed_directly<Body>(request: &Request<Body>) -> bool {
     let Some(host) = request.headers().get(header::HOST) else { return true };
     hyper::http::uri::Authority::try_from(host.as_bytes()).is_ok_and(|authority| {

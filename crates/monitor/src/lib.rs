@@ -1,11 +1,11 @@
-//! What a node shows of itself over HTTP.
+//! A node's Prometheus metrics, the HTTP server for them and for the status page, and the paths of hot files.
 //!
-//! There is no registry. A node keeps its figures where it needs them anyway, and copies them onto a [`Encoder`]
-//! when it is scraped. So the data path pays only for its [`Histogram`]s, and a drive that has gone takes its
-//! series with it.
+//! There is no registry of metrics. A node keeps its counters where it needs them anyway, and writes them to an
+//! [`Encoder`] when it is scraped. So the data path pays only for its [`Histogram`]s, and a removed drive's series
+//! disappear with it.
 //!
-//! A label's values are fixed words, or name the scraped node's own drives. Only the manager names servers, and
-//! nobody names a file, a chain or a client.
+//! To bound the number of series, a label's values are fixed words or the scraped node's own drives. Only the manager
+//! labels by server, and no metric is labelled by file, chain or client.
 
 mod encoder;
 mod histogram;
@@ -24,6 +24,7 @@ pub use names::{HotFile, Names};
 
 use crate::http::Document;
 
+/// The metrics flag that every kind of node shares.
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[group(id = "monitor")]
 pub struct Config {
@@ -32,7 +33,7 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
 }
 
-/// What kind of node this is, and what would lock it out.
+/// What kind of node this is, and the certificates whose expiry its metrics report.
 pub struct Identity {
     pub role: &'static str,
     pub credentials: Credentials,

@@ -1,7 +1,7 @@
-//! Puts paths to the hot files of a status.
+//! Finds the paths of the hot files in the manager's status.
 //!
-//! Storage servers know only inodes, and a file does not record its names, so meta has to search for them. That is
-//! done only for someone who is looking, and what is found is kept for a while.
+//! Storage servers know only inodes, and a file does not record its names, so meta has to search for them. That is done
+//! only while someone is viewing the status, and the results are cached.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 /// A file that is renamed shows under its old name for this long.
-const MEMORY: Duration = Duration::from_secs(10);
-const ATTEMPT: Duration = Duration::from_secs(1);
+const CACHE_LIFETIME: Duration = Duration::from_secs(10);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// With rates in bytes a second, counting one copy.
+/// One of the busiest files. Its rates are in bytes a second, and count a write once, not once for each replica.
 #[derive(Clone, Debug, Serialize)]
 pub struct HotFile {
     pub inode: InodeId,
@@ -35,6 +35,7 @@ struct Found {
     is_deleted: bool,
 }
 
+/// A cache of hot files' paths, which [`Self::learn`] fills by asking the meta leaders.
 pub struct Names {
     endpoint: Endpoint,
     known: Mutex<BTreeMap<InodeId, Found>>,
@@ -58,13 +59,13 @@ impl Names {
         files.collect()
     }
 
-    /// Finds as many as it can within the limit.
+    /// Looks up the paths that are not cached, for at most `limit`.
     pub async fn learn(&self, status: &Status, limit: Duration) {
         let (deadline, mut wanted) = (Instant::now() + limit, BTreeMap::<_, BTreeSet<_>>::new());
         {
             let mut known = self.known.lock();
-            known.retain(|_, found| found.at.elapsed() < 3 * MEMORY);
-            let is_fresh = |inode| known.get(&inode).is_some_and(|found| found.at.elapsed() < MEMORY);
+            known.retain(|_, found| found.at.elapsed() < 3 * CACHE_LIFETIME);
+            let is_fresh = |inode| known.get(&inode).is_some_and(|found| found.at.elapsed() < CACHE_LIFETIME);
             for file in status.file_traffic.iter().filter(|file| !is_fresh(file.inode)) {
                 wanted.entry(VolumeId::of(file.inode)).or_default().insert(file.inode);
             }
@@ -85,7 +86,8 @@ impl Names {
         let (leader, mut page) = (LeaderClient::<Meta>::new(&self.endpoint, &metas), Some(None));
         while let Some(after) = page.filter(|_| !inodes.is_empty()) {
             let request = Request::Paths { inodes: inodes.iter().copied().collect(), after };
-            let Ok(Ok(Reply::Paths { paths, next })) = leader.call(&request, ATTEMPT, deadline).await else {
+            let Ok(Ok(Reply::Paths { paths, next })) = leader.call(&request, ATTEMPT_TIMEOUT, deadline).await
+            else {
                 return;
             };
             for (inode, path) in paths.into_iter().filter(|(inode, _)| inodes.remove(inode)) {

@@ -44,7 +44,7 @@ impl Batch {
         self.bytes
     }
 
-    /// Whether the batch would be within the limits after so many more operations and bytes.
+    /// Whether the batch would be within the limits after this many more operations and bytes.
     pub fn has_room_for(&self, operations: usize, bytes: usize) -> bool {
         self.len() + operations <= MAX_BATCH_OPERATIONS && self.bytes + bytes <= MAX_BATCH_BYTES
     }

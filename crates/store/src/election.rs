@@ -1,50 +1,50 @@
 //! The timing rules of an election, free of I/O.
 //!
 //! The store holds a *renewal record* for each role, whose revision changes whenever the leader renews. A renewal
-//! succeeds only while the leader's term is current. A standby claims the next term by compare-and-swap on
-//! the renewal record's revision.
+//! succeeds only while the leader's term is current. A standby acquires the next term by compare-and-swap on the
+//! renewal record's revision.
 //!
-//! Why two leaders are never valid at once: the leader counts [`VALIDITY`] from when it *asked* to renew,
-//! which is before the renewal record changed. A standby counts [`SILENCE`] from when it *saw* that renewal record, which is
-//! after. The claim fails if there has been a later renewal, and renewals fail after the claim. So it is
-//! enough that no clock runs more than a seventh faster than another.
+//! Why two leaders are never valid at once: the leader counts [`VALIDITY`] from when it *asked* to renew, which is
+//! before the renewal record changed. A standby counts [`SILENCE`] from when it *saw* that renewal record, which is
+//! after. Its compare-and-swap fails if there has been a later renewal, and renewals fail once it has succeeded. So it
+//! is enough that no clock runs more than a seventh faster than another.
 //!
 //! A leader may hand out leases that outlast its term. It times them from its [anchor](LeaderLease::anchor), the moment
-//! at which it asked for its last renewal. Each renewal record carries the leader's clock, and replaces only an earlier one.
-//! So a standby can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last renewal record
-//! seconds late.
+//! at which it asked for its last renewal. Each renewal record carries the leader's clock, and replaces only an earlier
+//! one. So a standby can [bound the last anchor](Watch::last_anchor) on its own clock, even if it sees the last renewal
+//! record seconds late.
 
 use std::time::Duration;
 
 use catena_types::Moment;
 use catena_types::sabotage::Bug;
 
-/// How often a leader renews, and a standby looks.
+/// How often a leader renews, and a standby reads the renewal record.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a leader may act after asking for a renewal that succeeded.
 pub const VALIDITY: Duration = Duration::from_millis(700);
 
-/// How long a standby must watch an unchanged renewal record before it claims the next term.
+/// How long a standby must watch an unchanged renewal record before it acquires the next term.
 pub const SILENCE: Duration = Duration::from_millis(800);
 
-/// The most that the time between two looks counts for. While the store was away, the leader could not
-/// renew however healthy it was, so that time is not held against it.
+/// The most that the time between two reads adds to the observed silence. While the store is unreachable even a healthy
+/// leader cannot renew, so that time must not count against it.
 const MAX_COUNTED_GAP: Duration = Duration::from_millis(150);
 
-/// A leader that has heard nothing from the store for this long stops renewing, and only asks whether it
-/// still leads. Renewals that arrive but go unanswered would keep the standby out and make nobody valid.
+/// A leader that has heard nothing from the store for this long stops renewing, and only asks whether it still leads.
+/// Renewals that arrive but go unanswered would keep the standby out while the leader itself is not valid either.
 const MAX_UNHEARD: Duration = Duration::from_millis(350);
 
-/// What a renewal writes. One term's stamps are all from one clock.
+/// What a renewal writes. One term's renewal times are all from one clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RenewalTime {
     pub term: u64,
     pub asked: Moment,
 }
 
-/// The longest that a span of another's clock can take on ours.
-fn stretched(span: Duration) -> Duration {
+/// The longest that a span measured on another machine's clock can be on this one's.
+fn with_clock_drift(span: Duration) -> Duration {
     span.saturating_add(span / 7)
 }
 
@@ -86,18 +86,19 @@ impl LeaderLease {
 /// A standby's view of the renewal record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Watch {
-    last_look: Option<(u64, Moment)>,
+    last_read: Option<(u64, Moment)>,
     silence: Duration,
-    /// The last renewal record's stamp, and a moment on this clock by which it had been asked for.
-    dated: Option<(RenewalTime, Moment)>,
+    /// The last renewal time seen, and a moment on this clock by which that renewal had been requested.
+    last_renewal: Option<(RenewalTime, Moment)>,
 }
 
 impl Watch {
-    /// Takes the renewal record's revision and stamp from an answer that arrived at `now`. Returns whether the standby may
-    /// claim the next term, on condition that the revision is still the same.
+    /// Takes the renewal record's revision and renewal time from an answer that arrived at `now`. Returns whether the
+    /// standby may acquire the next term, on condition that the revision is still the same.
     pub fn saw(&mut self, renewal_revision: u64, renewal_time: Option<RenewalTime>, now: Moment) -> bool {
-        self.dated = renewal_time.map(|renewal_time| (renewal_time, self.date(renewal_time, now)));
-        self.silence = match self.last_look.replace((renewal_revision, now)) {
+        self.last_renewal =
+            renewal_time.map(|renewal_time| (renewal_time, self.bound_request_time(renewal_time, now)));
+        self.silence = match self.last_read.replace((renewal_revision, now)) {
             Some((last, then)) if last == renewal_revision => {
                 self.silence + (now - then).min(MAX_COUNTED_GAP)
             }
@@ -106,23 +107,25 @@ impl Watch {
         self.silence >= SILENCE
     }
 
-    /// A stamp was asked for before it was seen, and as long after an earlier one as the two say.
-    fn date(&self, renewal_time: RenewalTime, now: Moment) -> Moment {
-        match (self.dated, self.last_look) {
+    /// An upper bound, on this clock, for when the renewal was requested: no later than now, and no later than the
+    /// previous renewal's bound plus the time between the two on the leader's clock.
+    fn bound_request_time(&self, renewal_time: RenewalTime, now: Moment) -> Moment {
+        match (self.last_renewal, self.last_read) {
             (Some((earlier, by)), _) if earlier == renewal_time => by,
-            (Some((earlier, by)), Some((_, looked)))
+            (Some((earlier, by)), Some((_, read_at)))
                 if earlier.term == renewal_time.term && earlier < renewal_time =>
             {
-                // Never before the last look, so that a clock that once stood still leaves no lasting error.
-                (by + stretched(renewal_time.asked - earlier.asked).min(now - by)).max(looked)
+                // Never before the last read, so that a clock that once stood still leaves no lasting error.
+                (by + with_clock_drift(renewal_time.asked - earlier.asked).min(now - by)).max(read_at)
             }
             _ => now,
         }
     }
 
-    /// No earlier leader's anchor was later than this. A claim on the last renewal record that was seen has succeeded by `now`.
+    /// An upper bound for every earlier leader's anchor. Call it at `now`, after acquiring the term on the last renewal
+    /// record that was seen.
     pub fn last_anchor(&self, now: Moment) -> Moment {
-        self.dated.map_or(now, |(_, by)| by)
+        self.last_renewal.map_or(now, |(_, by)| by)
     }
 }
 
@@ -135,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn a_standby_claims_only_after_the_leader_has_expired() {
+    fn a_standby_takes_over_only_after_the_leader_lease_has_ended() {
         let (mut leader_lease, mut watch) = (LeaderLease::default(), Watch::default());
         leader_lease.renewed(at(0));
         let acquire_ms = (0..).step_by(100).find(|&ms| watch.saw(7, None, at(ms))).unwrap();
@@ -146,7 +149,7 @@ mod tests {
     #[test]
     fn a_renewal_starts_the_wait_again() {
         let mut watch = Watch::default();
-        assert!((0..100).all(|look| !watch.saw(look / 8, None, at(look * 100))));
+        assert!((0..100).all(|read_election| !watch.saw(read_election / 8, None, at(read_election * 100))));
     }
 
     #[test]
@@ -165,7 +168,7 @@ mod tests {
     }
 
     #[test]
-    fn a_pulse_that_is_seen_late_is_dated_by_the_leaders_clock() {
+    fn a_renewal_that_is_seen_late_is_dated_by_the_leaders_clock() {
         let (mut leader_lease, mut watch) = (LeaderLease::default(), Watch::default());
         let renewal_time = |term, ms| Some(RenewalTime { term, asked: at(ms) });
         watch.saw(1, renewal_time(1, 50_000), at(10));

@@ -31,6 +31,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 type Bytes = &'static [u8];
 type LeaderLock = Arc<tokio::sync::Mutex<()>>;
 
+/// The locked directory and its open files, shared by all the roles in it.
 pub struct Directory {
     path: PathBuf,
     files: Mutex<Option<Files>>,
@@ -44,7 +45,7 @@ impl Directory {
         fs::create_dir_all(path).with_context(context)?;
         let lock = File::open(path).with_context(context)?;
         lock.try_lock()
-            .context("another process has it: give each its own directory, or use etcd for standbys")
+            .context("another process has it locked: give each its own directory, or use etcd for standbys")
             .with_context(context)?;
         let directory = Self {
             path: path.to_owned(),
@@ -90,23 +91,23 @@ impl Files {
         let path = directory.join("journal");
         let journal = salt.map_or_else(|| Journal::create(&path), |salt| Journal::recover(&path, salt))?;
         let mut files = Self { database, journal };
-        files.empty_journal()?;
+        files.apply_journal()?;
         Ok(files)
     }
 
     fn commit(&mut self, entry: journal::Entry) -> anyhow::Result<()> {
-        if self.journal.append(entry)? { Ok(()) } else { self.empty_journal() }
+        if self.journal.append(entry)? { Ok(()) } else { self.apply_journal() }
     }
 
-    /// The database, with every commit in it.
+    /// The database, after the journal's entries have been applied to it.
     fn current(&mut self) -> anyhow::Result<&Database> {
         if !self.journal.entries().is_empty() {
-            self.empty_journal()?;
+            self.apply_journal()?;
         }
         Ok(&self.database)
     }
 
-    fn empty_journal(&mut self) -> anyhow::Result<()> {
+    fn apply_journal(&mut self) -> anyhow::Result<()> {
         let (transaction, salt) = (self.database.begin_write()?, rand::random());
         for entries in self.journal.entries().chunk_by(|one, next| one.table == next.table) {
             let mut table =
@@ -125,6 +126,7 @@ impl Files {
     }
 }
 
+/// One role's table, and the lock that its leader holds.
 #[derive(Clone)]
 pub struct Role {
     directory: Arc<Directory>,
@@ -141,7 +143,7 @@ impl Role {
                 return Leader::new(
                     term,
                     Moment::now(),
-                    watch::Sender::new(LeaderState::Unopposed),
+                    watch::Sender::new(LeaderState::Exclusive),
                     Backend::Embedded(committer),
                 );
             }
@@ -180,15 +182,18 @@ impl Role {
     }
 
     fn run_here<T>(&self, work: impl FnOnce(&Self, &mut Files) -> anyhow::Result<T>) -> Option<T> {
-        let complain = |error: &anyhow::Error| {
+        let log_error = |error: &anyhow::Error| {
             let path = self.directory.path.display();
-            tracing::error!("the store in {path} failed; check its disk for room and errors: {error:#}");
+            tracing::error!(
+                "the store in {path} failed; check its disk for free space and errors: {error:#}"
+            );
             std::thread::sleep(PAUSE_AFTER_FAILURE);
         };
-        self.directory.with_files(|files| work(self, files)).inspect_err(complain).ok()
+        self.directory.with_files(|files| work(self, files)).inspect_err(log_error).ok()
     }
 }
 
+/// The leader's right to write. Dropping it lets the next candidate lead.
 pub struct Committer {
     role: Role,
     leader_lock: Option<OwnedMutexGuard<()>>,
@@ -203,11 +208,12 @@ impl Committer {
         self.role.run_here(|role, files| role.commit(files, batch)).ok_or(Deposed)
     }
 
-    pub fn vacate(&mut self) {
+    pub fn resign(&mut self) {
         self.leader_lock = None;
     }
 }
 
+/// Reads a range in pages, all from one snapshot of the database.
 pub struct Scan {
     role: Role,
     snapshot: Option<Arc<ReadOnlyTable<Bytes, Bytes>>>,

@@ -5,10 +5,10 @@
 //!
 //! 1. A standby counts the users that reach it but not the leader. If there are any, it writes that count to the
 //!    store as its [`Bid`], again and again while it holds.
-//! 2. The leader counts the users that reach it but not that standby. If the bid stays clearly higher, the leader
-//!    ends its own validity and then names the standby as its successor, which claims the next term at once.
+//! 2. The leader counts the users that reach it but not that standby. If the bid stays clearly higher, the leader ends
+//!    its own validity and then names the standby as its successor, which acquires the next term at once.
 //!
-//! A user that is dead, or cut off from all candidates, checks in with nobody and counts for nobody. So neither the
+//! A user that is dead, or partitioned from all candidates, checks in with nobody and counts for nobody. So neither the
 //! end of a large job nor a fault that hits all candidates alike causes a handover. None of this bears on safety: a
 //! needless handover costs one failover.
 
@@ -156,7 +156,7 @@ pub struct Nomination {
 }
 
 impl Nomination {
-    /// Whether `standby` may claim the term after `current_term` without waiting out the leader's silence.
+    /// Whether `standby` may acquire the term after `current_term` without waiting for the leader's lease to end.
     pub fn admits(self, standby: CandidateId, current_term: u64) -> bool {
         self.successor == standby && (self.term == current_term || Bug::OldNominationAccepted.is_on())
     }
@@ -173,7 +173,7 @@ pub enum Verdict {
     HandOver(CandidateId),
 }
 
-/// A leader's view of the bids against it. It outlasts the term, to slow down leaders that trade places.
+/// A leader's view of the bids against it. It is kept across terms, so that repeated handovers back off.
 #[derive(Clone, Debug, Default)]
 pub struct BidTracker {
     term_began: Moment,

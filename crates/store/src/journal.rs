@@ -1,8 +1,8 @@
-//! The embedded store's latest batches, which its database has yet to take in.
+//! The embedded store's write-ahead log: the latest batches, which have not been applied to its database yet.
 //!
-//! A commit to the database writes eight scattered pages; one here writes a single page. Every entry starts on
-//! a page and is synced before the next is written, so only the last can be torn. Entries count only if they
-//! bear the stamp that the database holds, and it draws a new one whenever it takes them in.
+//! A commit to the database writes eight scattered pages; one here writes a single page. Every entry starts on a page
+//! and is synced before the next is written, so only the last can be torn. Entries count only if they have the [`Salt`]
+//! that the database holds, and a new salt is drawn whenever they are applied to the database.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -51,11 +51,11 @@ impl Journal {
         let bytes = std::fs::read(path).context("cannot read the journal")?;
         ensure!(bytes.len() == FILE_BYTES, "the journal has the wrong length");
         let (mut entries, mut end) = (Vec::new(), 0);
-        while let Some((body, length)) = unseal(&bytes[end..], salt) {
+        while let Some((body, length)) = decode(&bytes[end..], salt) {
             entries.push(postcard::from_bytes(body)?);
             end += length;
         }
-        let has_gap = (end..FILE_BYTES).step_by(PAGE_BYTES).any(|at| unseal(&bytes[at..], salt).is_some());
+        let has_gap = (end..FILE_BYTES).step_by(PAGE_BYTES).any(|at| decode(&bytes[at..], salt).is_some());
         ensure!(!has_gap, "the journal is damaged at byte {end}");
         Ok(Self { file: File::options().write(true).open(path)?, salt, end: FILE_BYTES, entries })
     }
@@ -64,34 +64,35 @@ impl Journal {
         &self.entries
     }
 
-    /// Returns whether the entry is durable. If there was no room, it is so once the database has it.
+    /// Returns whether the entry is durable. If the journal is full, the caller must apply all its entries to the
+    /// database.
     pub fn append(&mut self, entry: Entry) -> anyhow::Result<bool> {
-        let sealed = seal(&postcard::to_stdvec(&entry)?, self.salt)?;
-        let fits = self.end + sealed.len() <= FILE_BYTES;
+        let encoded = encode(&postcard::to_stdvec(&entry)?, self.salt)?;
+        let fits = self.end + encoded.len() <= FILE_BYTES;
         if fits {
-            self.file.write_all_at(&sealed, self.end as u64)?;
+            self.file.write_all_at(&encoded, self.end as u64)?;
             self.file.sync_data()?;
-            self.end += sealed.len();
+            self.end += encoded.len();
         }
         self.entries.push(entry);
         Ok(fits)
     }
 
-    /// Once the database durably holds every entry, and this stamp.
+    /// Empties the journal. Call it only once the database durably holds every entry, and this salt.
     pub fn restart(&mut self, salt: Salt) {
         (self.salt, self.end) = (salt, 0);
         self.entries.clear();
     }
 }
 
-fn seal(body: &[u8], salt: Salt) -> postcard::Result<Vec<u8>> {
-    let mut sealed = postcard::to_stdvec(&(salt, checksum(body), body))?;
-    sealed.resize(sealed.len().next_multiple_of(PAGE_BYTES), 0);
-    Ok(sealed)
+fn encode(body: &[u8], salt: Salt) -> postcard::Result<Vec<u8>> {
+    let mut encoded = postcard::to_stdvec(&(salt, checksum(body), body))?;
+    encoded.resize(encoded.len().next_multiple_of(PAGE_BYTES), 0);
+    Ok(encoded)
 }
 
 /// The body of the entry at the start of `bytes`, and the room that it takes.
-fn unseal(bytes: &[u8], salt: Salt) -> Option<(&[u8], usize)> {
+fn decode(bytes: &[u8], salt: Salt) -> Option<(&[u8], usize)> {
     let ((found, sum, body), rest): ((Salt, u32, &[u8]), _) = postcard::take_from_bytes(bytes).ok()?;
     (found == salt && !body.is_empty() && checksum(body) == sum)
         .then(|| (body, (bytes.len() - rest.len()).next_multiple_of(PAGE_BYTES)))
@@ -107,7 +108,7 @@ mod tests {
     }
 
     #[test]
-    fn only_the_last_entry_may_be_torn_and_only_the_current_stamp_counts() {
+    fn only_the_last_entry_may_be_torn_and_only_the_current_salt_counts() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("journal");
         let mut journal = Journal::create(&path).unwrap();

@@ -19,7 +19,7 @@ pub struct Deposed;
 pub(crate) enum LeaderState {
     Elected(LeaderLease),
     /// The store is locked by this process, so there can be no rival.
-    Unopposed,
+    Exclusive,
     Deposed,
 }
 
@@ -27,7 +27,7 @@ impl LeaderState {
     fn is_valid(self, now: Moment) -> bool {
         match self {
             Self::Elected(leader_lease) => leader_lease.is_valid(now),
-            Self::Unopposed => true,
+            Self::Exclusive => true,
             Self::Deposed => false,
         }
     }
@@ -35,16 +35,16 @@ impl LeaderState {
 
 pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
 
-/// One term in office. It is renewed by a thread of its own until the last clone is dropped.
+/// This process's leadership for one term. It is renewed by a thread of its own until the last clone is dropped.
 ///
-/// Its validity expires while the store is away. Unless it is deposed meanwhile it then becomes valid again,
-/// and nobody else has written: what it holds in memory is still right.
+/// Its validity expires while the store is unreachable. Unless it is deposed meanwhile it then becomes valid again, and
+/// nobody else has written: what it holds in memory is still right.
 #[derive(Clone)]
 pub struct Leader {
     term: u64,
     inherited_anchor: Moment,
     state: watch::Receiver<LeaderState>,
-    verdict: watch::Sender<LeaderState>,
+    state_sender: watch::Sender<LeaderState>,
     committer: Arc<Mutex<Committer>>,
     pub(crate) outbid: Arc<AtomicBool>,
 }
@@ -53,14 +53,14 @@ impl Leader {
     pub(crate) fn new(
         term: u64,
         inherited_anchor: Moment,
-        verdict: watch::Sender<LeaderState>,
+        state_sender: watch::Sender<LeaderState>,
         committer: Committer,
     ) -> Self {
         Self {
             term,
             inherited_anchor,
-            state: verdict.subscribe(),
-            verdict,
+            state: state_sender.subscribe(),
+            state_sender,
             committer: Arc::new(Mutex::new(committer)),
             outbid: Arc::default(),
         }
@@ -115,8 +115,8 @@ impl Leader {
         let _ = self.state.clone().wait_for(|state| *state == LeaderState::Deposed).await;
     }
 
-    /// Applies `batch` atomically and durably, waiting for as long as the store is away. It needs no
-    /// validity: the store itself checks the term. Commits run one at a time, in the order of their calls.
+    /// Applies `batch` atomically and durably, waiting for as long as the store is unreachable. It needs no validity:
+    /// the store itself checks the term. Commits run one at a time, in the order of their calls.
     ///
     /// After [`Deposed`] the batch may or may not have been applied; the next leader reads which. Dropping
     /// the future does not stop a commit that has begun.
@@ -126,21 +126,22 @@ impl Leader {
     pub async fn commit(&self, batch: Batch) -> Result<(), Deposed> {
         let mut committer = self.committer.clone().lock_owned().await;
         self.admit(&batch)?;
-        let verdict = self.verdict.clone();
+        let state_sender = self.state_sender.clone();
         let commit = tokio::spawn(async move {
             let outcome = match &mut *committer {
                 Backend::Etcd(committer) => committer.commit(&batch).await,
                 Backend::Embedded(committer) => committer.commit(batch).await,
             };
             if outcome.is_err() {
-                verdict.send_replace(LeaderState::Deposed);
+                state_sender.send_replace(LeaderState::Deposed);
             }
             outcome
         });
         commit.await.unwrap_or(Err(Deposed))
     }
 
-    /// As [`Self::commit`], for a plain thread. It does the work itself, which spares each commit three hand-overs.
+    /// As [`Self::commit`], for a plain thread. It does the work itself, which saves three switches between threads for
+    /// each commit.
     pub fn commit_blocking(&self, batch: Batch, runtime: &Handle) -> Result<(), Deposed> {
         let mut committer = self.committer.blocking_lock();
         self.admit(&batch)?;
@@ -148,7 +149,7 @@ impl Leader {
             Backend::Etcd(committer) => runtime.block_on(committer.commit(&batch)),
             Backend::Embedded(committer) => committer.commit_blocking(batch),
         };
-        outcome.inspect_err(|_| _ = self.verdict.send_replace(LeaderState::Deposed))
+        outcome.inspect_err(|_| _ = self.state_sender.send_replace(LeaderState::Deposed))
     }
 
     fn admit(&self, batch: &Batch) -> Result<(), Deposed> {
@@ -156,13 +157,13 @@ impl Leader {
         if self.is_deposed() { Err(Deposed) } else { Ok(()) }
     }
 
-    /// Ends the term, so that a standby takes over without waiting out the silence. Like any other call it
-    /// waits while the store is away.
+    /// Ends the term, so that a standby takes over without waiting for this leader's lease to end. Like any other call
+    /// it waits while the store is unreachable.
     pub async fn resign(&self) {
-        self.verdict.send_replace(LeaderState::Deposed);
+        self.state_sender.send_replace(LeaderState::Deposed);
         match &mut *self.committer.lock().await {
-            Backend::Etcd(committer) => committer.vacate().await,
-            Backend::Embedded(committer) => committer.vacate(),
+            Backend::Etcd(committer) => committer.resign().await,
+            Backend::Embedded(committer) => committer.resign(),
         }
     }
 }

@@ -48,11 +48,12 @@ pub use location::Location;
 
 use crate::handover::UserKind;
 
-const VACANCY_WAIT: Duration = Duration::from_secs(10);
+const RESTORE_ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
 
+/// A handle on an etcd cluster or an embedded database. Clones share it.
 #[derive(Clone)]
 pub struct Store(Backend<Arc<etcd::Cluster>, Arc<embedded::Directory>>);
 
@@ -83,13 +84,14 @@ impl Store {
     }
 }
 
-/// One elected office and the keys that belong to it. Reads see every batch committed before they began.
+/// One service that elects a leader, such as the manager or a volume's meta, and the keys that belong to it. Reads see
+/// every batch committed before they began.
 #[derive(Clone)]
 pub struct Role(Backend<Arc<etcd::Role>, embedded::Role>);
 
 impl Role {
-    /// Stands by until this process leads, and returns a leader that has just been valid. Every earlier
-    /// leader's validity has ended by then. Other standbys learn `address`.
+    /// Stands by until this process leads, and returns a leader that was valid a moment ago. Every earlier leader's
+    /// validity has ended by then. Other standbys learn `address`.
     pub async fn campaign(&self, address: &str) -> Leader {
         self.campaign_from(address, 0).await
     }
@@ -102,9 +104,11 @@ impl Role {
         }
     }
 
-    /// For a restore: takes the office, which nobody may be holding, and deletes every key, lowest first.
+    /// For a restore: becomes the leader, which fails if the role has a running leader, and deletes every key, lowest
+    /// first.
     pub async fn take_and_clear(&self, min_term: u64) -> anyhow::Result<Leader> {
-        let elected = tokio::time::timeout(VACANCY_WAIT, self.campaign_from("a restore", min_term)).await;
+        let elected =
+            tokio::time::timeout(RESTORE_ELECTION_TIMEOUT, self.campaign_from("a restore", min_term)).await;
         let leader = elected.map_err(|_| anyhow::anyhow!("the store has a leader, or does not answer"))?;
         loop {
             let Ok(page) = self.scan_prefix(b"").next_page().await else { continue };
@@ -132,9 +136,9 @@ impl Role {
     }
 
     /// The address of the leader that a running [`Self::campaign`] last saw. A hint, for redirecting clients.
-    pub fn rival_address(&self) -> Option<String> {
+    pub fn leader_address(&self) -> Option<String> {
         match &self.0 {
-            Backend::Etcd(role) => role.rival_address(),
+            Backend::Etcd(role) => role.leader_address(),
             Backend::Embedded(_) => None,
         }
     }
@@ -184,7 +188,7 @@ impl Role {
         }
     }
 
-    /// What counts against etcd's quota and cannot be reused: every role's keys, and their history. Nothing if the
+    /// What counts against etcd's quota and cannot be reused: every role's keys, and their history. `None` if the
     /// member that was asked does not answer, or the store is embedded.
     pub async fn store_bytes(&self) -> Option<u64> {
         match &self.0 {
@@ -223,8 +227,8 @@ impl Scan {
     }
 }
 
-/// The instant that a scan reads from is gone: it took over five seconds while its role was being written to,
-/// or an embedded store's disk failed under it. Start it again.
+/// The snapshot that a scan reads from is gone: the scan took over five seconds while its role was being written to, or
+/// an embedded store's disk failed under it. Start it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the store no longer has the revision that the scan began at")]
 pub struct Expired;

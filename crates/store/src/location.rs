@@ -21,7 +21,7 @@ pub enum Location {
 }
 
 impl Location {
-    /// What this process shows to etcd.
+    /// The path of the client certificate that this process presents to etcd.
     pub fn certificate(&self) -> Option<PathBuf> {
         let Self::Etcd { tls, .. } = self else { return None };
         Some(tls.as_ref()?.join(etcd::CERTIFICATE_FILE))

@@ -1,7 +1,7 @@
 //! Page-aligned buffers for bulk data.
 //!
-//! Faulting in fresh memory costs more than copying into it, so freed buffers wait in a pool. The pool gives
-//! way to those in use: together they pass its limit only if those in use do so alone.
+//! Faulting in fresh memory costs more than copying into it, so freed buffers wait in a pool. The pool's limit covers
+//! the buffers in use too: free ones are released to keep the total under it, but an allocation is never refused.
 
 use std::alloc::{Layout, alloc_zeroed, dealloc, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
@@ -22,9 +22,9 @@ static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_LIMIT_BYTES));
 
 struct Pool {
     limit_bytes: usize,
-    /// Of every buffer, in use or free.
+    /// The total size of all buffers, in use or free.
     bytes: usize,
-    /// The free ones, by the logarithm of their size.
+    /// The free buffers, by the logarithm of their size.
     by_size: [Vec<Memory>; usize::BITS as usize],
 }
 
@@ -33,7 +33,8 @@ impl Pool {
         Self { limit_bytes, bytes: 0, by_size: [const { Vec::new() }; usize::BITS as usize] }
     }
 
-    /// Free memory of that size. Otherwise the caller makes some, and frees what has made room for it.
+    /// Returns free memory of that size. If there is none, the caller must allocate it, and free the evicted memory
+    /// that the error carries.
     fn take(&mut self, size: usize) -> Result<Memory, Vec<Memory>> {
         self.by_size[size.ilog2() as usize].pop().ok_or_else(|| {
             self.bytes += size;
@@ -41,19 +42,19 @@ impl Pool {
         })
     }
 
-    /// Returns what the caller is to free.
+    /// Adds freed memory to the pool, and returns the evicted memory, which the caller must free.
     fn admit(&mut self, memory: Memory) -> Vec<Memory> {
         self.by_size[memory.layout.size().ilog2() as usize].push(memory);
         self.evict()
     }
 
-    /// Makes room at the expense of the size that holds most, so that sizes no longer in use give way.
+    /// Evicts from the size that has the most free bytes, so that sizes that are no longer used drain away.
     fn evict(&mut self) -> Vec<Memory> {
         let mut evicted = Vec::new();
         while self.bytes > self.limit_bytes {
-            let most =
+            let largest =
                 self.by_size.iter_mut().enumerate().max_by_key(|(logarithm, all)| all.len() << logarithm);
-            let Some(memory) = most.and_then(|(_, all)| all.pop()) else { break };
+            let Some(memory) = largest.and_then(|(_, all)| all.pop()) else { break };
             self.bytes -= memory.layout.size();
             evicted.push(memory);
         }
@@ -180,8 +181,8 @@ impl Buffer {
         self.length = self.length.min(length);
     }
 
-    /// Frees a buffer of 256 KiB or more whose pages a socket may still hold. The kernel keeps those pages unchanged for
-    /// as long as it needs them.
+    /// Frees a buffer of 256 KiB or more whose pages a socket may still hold. The kernel keeps those pages unchanged
+    /// for as long as it needs them.
     pub fn unmap(mut self) {
         let memory = self.memory.take().expect("present until dropped");
         assert!(memory.layout.size() >= MIN_MAPPED_BYTES, "the allocator would reuse a small buffer's pages");
@@ -249,7 +250,7 @@ mod tests {
     }
 
     #[test]
-    fn free_buffers_give_way_to_those_in_use() {
+    fn free_buffers_are_evicted_for_those_in_use() {
         let mut pool = Pool::new(4 * PAGE_BYTES);
         assert!((0..5).all(|_| pool.take(PAGE_BYTES).is_err_and(|evicted| evicted.is_empty())));
         let freed = [(); 5].map(|()| pool.admit(Memory::new(PAGE_BYTES)).len());

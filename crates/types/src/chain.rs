@@ -13,6 +13,7 @@ pub struct Member {
     pub address: SocketAddr,
 }
 
+/// How far a [`Joiner`]'s resync has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JoinStage {
     /// Copies from the tail in the background. Writes do not wait for it.
@@ -21,33 +22,33 @@ pub enum JoinStage {
     Live,
 }
 
-/// A target on its way to becoming the tail. It serves nothing, and is no copy to rely on.
+/// A target on its way to becoming the tail. It serves nothing, and does not count as a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Joiner {
     pub member: Member,
     pub stage: JoinStage,
 }
 
-/// Published versions start at 1.
+/// The members of a chain and its state, at one chain version. Published versions start at 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Chain {
     pub id: ChainId,
     pub version: ChainVersion,
-    /// Head first. Members leave from anywhere, enter only as the tail, and change places only in a turn.
+    /// Head first. Members leave from anywhere, enter only as the tail, and change places only in a reorder.
     pub members: Vec<Member>,
     pub joiner: Option<Joiner>,
-    /// Former members that still hold everything a client has seen or been promised, so that any one
-    /// of them can take over should the last member be lost. To keep that true, nothing commits while
-    /// there are heirs. Only a chain of at most one member has any.
+    /// Former members that still hold every write that was acknowledged or read, so that any one of them can take over
+    /// should the last member be lost. To keep that true, nothing commits while there are heirs. Only a chain of at
+    /// most one member has any.
     pub heirs: Vec<TargetId>,
     /// Holders from before an outage of the whole chain, whose copies have yet to be compared with the members'.
     /// As joiners they keep whatever they have that is newer. While there are any, the chain takes no writes.
     pub unreconciled: Vec<TargetId>,
-    /// Until the unreconciled replicas have been heard, nothing is served.
+    /// Reads are refused too, until the unreconciled replicas have been compared.
     pub withholds_reads: bool,
     /// With fewer members than this, the chain serves reads and refuses new writes.
     pub min_copies: u8,
-    /// The operator has given its data up for lost. It has no members, and never will again.
+    /// The operator has declared the chain's data lost. The chain has no members, and never will again.
     pub abandoned: bool,
     /// The head holds new writes back, so that the next version can put the members in another order.
     pub is_reordering: bool,
@@ -80,6 +81,7 @@ impl Chain {
         self.is_reordering || !self.unreconciled.is_empty()
     }
 
+    /// Whether the chain has enough members, and neither heirs nor unreconciled replicas.
     pub fn takes_writes(&self) -> bool {
         self.heirs.is_empty()
             && self.unreconciled.is_empty()

@@ -53,8 +53,8 @@ pub struct Overwrite {
 }
 
 impl ChunkState {
-    /// The ranges of this version that, laid over `base`, turn it into this version; nothing if that is not
-    /// known. They are in order, and no two touch the same block.
+    /// The ranges of this version that differ from `base`, or `None` if the history does not reach back to `base`. They
+    /// are in order, and no two touch the same block.
     pub fn changed_since(&self, base: Version) -> Option<Vec<Range<u32>>> {
         let since = self.overwrites.iter().skip_while(|overwrite| overwrite.base != base);
         let mut ranges: Vec<_> = since.map(|overwrite| overwrite.range.clone()).collect();
@@ -71,8 +71,8 @@ impl ChunkState {
     }
 }
 
-/// Cuts a chunk to at most `keep` bytes, then writes `length` bytes at `offset`. A gap reads as zeros,
-/// and the chunk reaches `offset` even if `length` is zero.
+/// One write to one chunk. It truncates the chunk to at most `keep` bytes, then writes `length` bytes at `offset`. A
+/// gap reads as zeros, and the chunk reaches `offset` even if `length` is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Patch {
     pub keep: u32,
@@ -101,13 +101,12 @@ impl Patch {
     }
 }
 
+/// What a [`Write`] does to its chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
     /// Without `create`, a chunk that does not exist is refused, so that lost data never turns into zeros.
-    Patch {
-        patch: Patch,
-        create: bool,
-    },
+    Patch { patch: Patch, create: bool },
+    /// Replaces the chunk with a tombstone.
     Delete,
     /// Addressed to [`ChunkId::fence_of`]. Once it is acknowledged, no write to the file from below the
     /// request's epoch can take effect on this chain.
@@ -129,11 +128,12 @@ pub struct Write {
 /// Why a replica did not do what it was asked.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// A write that meets this may still take effect: retry it under the same identity.
+    /// The request named an old chain version. A write that gets this may still take effect, so retry it with the same
+    /// [`RequestId`].
     #[error("the chain has moved on to {}", .0.version)]
     NewerChain(Box<Chain>),
-    /// No lease, not a member, behind the client's chain version, or out of time. Try another replica,
-    /// or later. A write that meets this may still take effect.
+    /// No lease, not a member, behind the client's chain version, or out of time. Try another replica, or later. A
+    /// write that gets this may still take effect.
     #[error("the replica cannot serve now")]
     Unavailable,
     #[error("the chain has too few copies to take writes")]

@@ -8,21 +8,21 @@ use std::time::Duration;
 
 use crate::Moment;
 
-const CENSUS_INTERVAL: Duration = Duration::from_millis(5);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_CORES: usize = 4;
 
 /// Whether the whole machine's runnable threads would leave a quarter of this process's cores idle.
 pub fn has_spare_cores() -> bool {
     static CORES: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-    static NEXT_CENSUS_NS: AtomicU64 = AtomicU64::new(0);
-    static VERDICT: AtomicBool = AtomicBool::new(false);
+    static NEXT_SAMPLE_NS: AtomicU64 = AtomicU64::new(0);
+    static HAS_SPARE_CORES: AtomicBool = AtomicBool::new(false);
     let now = Moment::now().0;
-    if *CORES >= MIN_CORES && now.as_nanos() as u64 >= NEXT_CENSUS_NS.load(Relaxed) {
-        NEXT_CENSUS_NS.store((now + CENSUS_INTERVAL).as_nanos() as u64, Relaxed);
-        VERDICT.store(runnable_threads().is_some_and(|threads| 4 * threads <= 3 * *CORES), Relaxed);
+    if *CORES >= MIN_CORES && now.as_nanos() as u64 >= NEXT_SAMPLE_NS.load(Relaxed) {
+        NEXT_SAMPLE_NS.store((now + SAMPLE_INTERVAL).as_nanos() as u64, Relaxed);
+        HAS_SPARE_CORES.store(runnable_threads().is_some_and(|threads| 4 * threads <= 3 * *CORES), Relaxed);
     }
-    VERDICT.load(Relaxed)
+    HAS_SPARE_CORES.load(Relaxed)
 }
 
 fn runnable_threads() -> Option<usize> {
@@ -37,7 +37,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_census_counts_at_least_its_own_thread() {
+    fn the_count_of_runnable_threads_includes_the_caller() {
         assert!(runnable_threads().is_some_and(|threads| threads >= 1));
     }
 }

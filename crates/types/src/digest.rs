@@ -1,8 +1,8 @@
 //! Digests of ranges of a chain's chunks, by which two replicas find that they agree without listing the chunks.
 //!
-//! A range ends at a *boundary*: a chunk whose identifier has a rare hash. So replicas that hold the same chunks cut
-//! them into the same ranges, whatever their history, and a new chunk changes only the range that it falls in.
-//! Drives store these digests, so the two hashes are part of the drive's format.
+//! A range ends at a *boundary*: a chunk whose identifier has a rare hash. So replicas that hold the same chunks split
+//! them into the same ranges, whatever their history, and a new chunk changes only the range that it falls in. Drives
+//! store these digests, so the two hashes are part of the drive's format.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};

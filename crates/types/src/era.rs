@@ -1,11 +1,12 @@
 //! Keeps identifiers unique across a restore.
 //!
-//! A backup does not know which terms, versions and numbers were used after it. So every such counter has its range
-//! cut into *eras*, and a restore carries on from the start of one that nobody has been in. The cluster's era is that
-//! of its chain table's revision, which every drive remembers. No volume's is later.
+//! A backup does not know which terms, versions and numbers were used after it. So every such counter's range is
+//! divided into *eras*, and a restore continues from the start of an unused era. The cluster's era is that of its chain
+//! table's revision, which every drive remembers. No volume's era is later than the cluster's.
 
 use serde::{Deserialize, Serialize};
 
+/// The number of restores from backup. It selects a range of terms, inode numbers and revisions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Era(u8);
 

@@ -1,4 +1,5 @@
-//! The conversation between a storage server and the manager: a heartbeat asks, a grant answers.
+//! The messages between a storage server and the manager: the server sends a [`Heartbeat`], and the manager answers
+//! with a [`Grant`].
 //!
 //! A server has one heartbeat in flight. It applies a grant whole, chains first and lease last, and
 //! times the lease from the moment at which it sent the heartbeat.
@@ -14,13 +15,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CHUNK_BYTES, Chain, ChainId, ChainVersion, InodeId, TargetId, Version};
 
+/// How often a storage server reports to the manager.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Heartbeats that take longer than this are queueing, or being lost and sent again.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
+/// How much data one [`Probe`] moves.
 pub const PROBE_BYTES: u32 = CHUNK_BYTES;
-/// A part that cannot finish a probe in this time is stalled. A network probe then ends.
+/// A drive or a link that cannot finish a probe in this time is stalled. A network probe then ends.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A storage server's report of its drives and its network, which also asks for its lease to be renewed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The operator's name for the server. It outlives restarts and drives.
@@ -42,11 +46,11 @@ pub struct Heartbeat {
     /// The drives that the server should have, and cannot use.
     pub unusable: Vec<BayInfo>,
     pub network: NetworkReport,
-    /// Those that the last grant ordered.
+    /// The progress of the probes that the last grant ordered.
     pub probes: Vec<Probe>,
 }
 
-/// How a server's bulk traffic is getting on.
+/// A server's bulk traffic, from which the manager detects slow or lossy links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NetworkReport {
     /// Sent and received since the process started, with clients and with other servers.
@@ -96,6 +100,7 @@ pub struct BayInfo {
     pub problem: Option<String>,
 }
 
+/// One drive's part of a [`Heartbeat`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TargetReport {
     pub id: TargetId,
@@ -103,10 +108,11 @@ pub struct TargetReport {
     pub drive_number: u16,
     /// Rises when the same process opens the drive again. The manager treats that as a restart of this one drive.
     pub open_sequence: u32,
-    /// Counts the drive's durable commits. A drive that opens below a mark it once reported is an old copy.
+    /// Counts the drive's durable commits. A drive that opens with a lower count than it once reported is an old copy.
     pub commit_sequence: u64,
     pub commit_sequence_at_open: u64,
-    /// Changes unless the drive is provably as its last process left it: after a reboot, a copy or a rollback.
+    /// Stays the same across a restart only if the drive has provably lost no writes. A reboot, a copy or a rollback
+    /// changes it.
     pub continuity_token: u64,
     /// The latest chain table that the drive has served under, in any incarnation.
     pub lineage: Option<Lineage>,
@@ -120,7 +126,7 @@ pub struct TargetReport {
     pub refused_chains: Vec<ChainId>,
     /// It holds a chunk with a block of which no member has a good copy.
     pub has_lost_blocks: bool,
-    /// Why the target has stopped for the rest of this opening, if it has.
+    /// Why the drive has failed, if it has. It serves nothing until it is opened again.
     pub failure: Option<String>,
     /// What the operator should know about a target that still works.
     pub warning: Option<String>,
@@ -130,11 +136,11 @@ pub struct TargetReport {
     /// Every chain with chunks on the drive. Sent until the first grant, and every few seconds after it.
     /// Also sent while one of the chains has unreconciled replicas, and then no older than the notes.
     pub inventory: Option<Vec<ChainInventory>>,
-    /// Sent with the holdings: the newest version of each chain that the drive knows to be committed.
+    /// Sent with the inventory: the newest version of each chain that the drive knows to be committed.
     pub newest_committed: Vec<(ChainId, Version)>,
-    /// Sent with the holdings.
+    /// Sent with the inventory.
     pub hot_files: Option<Vec<FileTraffic>>,
-    /// Repeated in every heartbeat for as long as they hold.
+    /// The replicas' requests to the manager. Each is repeated in every heartbeat for as long as it applies.
     pub notes: Vec<ReplicaNote>,
 }
 
@@ -143,11 +149,11 @@ pub fn low_space_bytes(capacity_bytes: u64) -> u64 {
     capacity_bytes / 50
 }
 
-/// How far a record has come, and which record it is. Whoever depends on a store keeps one of these elsewhere,
-/// so that a store that is empty, somebody else's or an old copy is found out.
+/// A store's identity and revision. A node that depends on the store saves this elsewhere, to detect a store that is
+/// empty, another cluster's or an old copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage {
-    /// Drawn at random when the record was begun.
+    /// Drawn at random when the store was first written.
     pub lineage_id: u64,
     /// Counts durable changes.
     pub revision: u64,
@@ -167,7 +173,7 @@ pub enum ProbeSubject {
 /// How far a probe has come. The manager orders probes to compare a drive or a link with its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Probe {
-    /// As the manager ordered it.
+    /// The number under which the manager ordered it.
     pub number: u64,
     pub is_finished: bool,
     /// Of a network probe: one of its many attempts to connect has succeeded.
@@ -179,7 +185,7 @@ pub struct Probe {
     pub moved_bytes: u64,
 }
 
-/// Totals since the process started.
+/// One drive's totals since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
     pub reads: u64,
@@ -221,6 +227,7 @@ impl Counters {
     }
 }
 
+/// How much of one chain a drive stores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainInventory {
     pub chain: ChainId,
@@ -230,7 +237,7 @@ pub struct ChainInventory {
     pub highest: Version,
 }
 
-/// In bytes a second, counting one copy.
+/// One file's read and write rates, in bytes a second. A write counts once, not once for each replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileTraffic {
     pub inode: InodeId,
@@ -264,20 +271,21 @@ pub struct ReplicaNote {
     pub note: Note,
 }
 
+/// The event or request that a [`ReplicaNote`] reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Note {
     /// The joiner has finished its pass: a copying one may go live, and a live one may become the tail.
     CaughtUp,
     /// An unreconciled replica has finished its live pass, and has versions that the members lack. It should take over.
     Ahead,
-    /// The only member must commit something to get on, and asks that the chain's heirs be dropped.
+    /// The only member must commit something to make progress, and asks that the chain's heirs be dropped.
     BlockedByHeirs,
     /// This replica cannot follow the chain: its copy does not match, or it is a joiner with no room.
     /// It must leave, and may join again.
     Broken,
-    /// This neighbour has owed an answer for over a second and sent nothing at all.
+    /// A request to this neighbour has been unanswered for over a second, and nothing else has arrived from it.
     Silent(TargetId),
-    /// The chain is turning or has unreconciled replicas, and this member has nothing pending.
+    /// The chain is reordering or has unreconciled replicas, and this member has nothing pending.
     Quiesced,
 }
 
@@ -291,17 +299,18 @@ pub struct GrantId {
     pub table: u64,
 }
 
+/// The manager's answer to a [`Heartbeat`]: a renewed lease, the chains that have changed, and work to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grant {
     pub id: GrantId,
-    /// Of the chain table. See [`Lineage`].
+    /// The identity of the chain table. See [`Lineage`].
     pub lineage_id: u64,
     pub lease: Duration,
     /// Every chain that changed since `Heartbeat::applied` and that names, or used to name, one of the
     /// server's targets. A restarted server gets no grant until each chain that it was a member or the
     /// joiner of has a new version.
     pub chains: Vec<Chain>,
-    /// Replicas that this lease does not cover. Applying the grant hands their earlier leases back.
+    /// Replicas that this lease does not cover. Applying the grant also ends their earlier leases.
     pub withheld: Vec<(TargetId, ChainId)>,
     /// Copies that their chains no longer need.
     pub discard: Vec<(TargetId, ChainId)>,

@@ -26,14 +26,18 @@ macro_rules! identifier {
 }
 
 identifier!(
-    /// Drawn at random when a cluster's credentials are created, and stamped on every drive.
+    /// Drawn at random when a cluster's credentials are created, and recorded on every drive.
     ClusterId(u64), "{:016x}"
 );
 identifier!(
     /// One drive's contents. Drawn at random when it is formatted, so a wiped drive is a new target.
     TargetId(u64), "t{:x}"
 );
-identifier!(ChainId(u32), "c{}");
+identifier!(
+    /// A chain's number. The manager numbers chains from zero.
+    ChainId(u32),
+    "c{}"
+);
 identifier!(
     /// Raised by the manager at every change to a chain.
     ChainVersion(u64), "v{}"

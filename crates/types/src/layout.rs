@@ -1,8 +1,8 @@
 //! Where a file's chunks are.
 //!
-//! A layout is a sorted list of disjoint runs, never a row for each chunk. An index in no run is a hole;
-//! a chunk in a run exists, so that a missing one is lost data. An exception, such as a chunk written
-//! around a slow drive, is a run of one. Runs share their stripes, in memory and when encoded.
+//! A layout is a sorted list of disjoint runs, never a row for each chunk. An index in no run is a hole; a chunk in a
+//! run must exist, so a missing one means lost data. An exception, such as a chunk written around a slow drive, is a
+//! run of one. Runs share their stripes, in memory and when encoded.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -29,7 +29,7 @@ impl Place {
     }
 }
 
-/// Consecutive chunks of one generation, dealt over one stripe.
+/// Consecutive chunks of one generation, spread over one stripe.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
     pub indexes: Range<u64>,
@@ -53,7 +53,8 @@ impl Run {
 
     /// The chains that hold a chunk of this run, in the order of its first chunks. Some may come twice.
     pub fn chains(&self) -> impl Iterator<Item = ChainId> + '_ {
-        // Turns over the cluster differ, so it takes a whole one to be sure of every chain.
+        // Each round of a cluster stripe has another order, so only a whole round is sure to include every chain. Any
+        // two rounds' worth of chunks contains a whole one.
         let rounds = if matches!(self.stripe, Stripe::Listed(_)) { 1 } else { 2 };
         self.indexes.clone().take(rounds * self.stripe.width()).map(|index| self.stripe.chain(index))
     }
@@ -62,8 +63,8 @@ impl Run {
     pub fn narrowed(&self) -> Self {
         let Stripe::Listed(_) = self.stripe else { return self.clone() };
         let mut chains: Vec<_> = self.chains().collect();
-        let turn = self.indexes.start % chains.len() as u64;
-        chains.rotate_right(turn as usize);
+        let shift = self.indexes.start % chains.len() as u64;
+        chains.rotate_right(shift as usize);
         Self { stripe: chains.into(), ..self.clone() }
     }
 
@@ -79,6 +80,7 @@ impl Run {
     }
 }
 
+/// The map from a file's chunk indexes to their generations and chains.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Encoded", try_from = "Encoded")]
 pub struct Layout {
@@ -276,7 +278,7 @@ mod tests {
             generation: 1 << 41,
             stripe: stripe.clone(),
         };
-        let layout: Layout = (0..3000).map(|turn| slice(turn * 7 % 3000)).collect();
+        let layout: Layout = (0..3000).map(|writer| slice(writer * 7 % 3000)).collect();
         assert!(layout.chunk_count() == 3_600_000 && postcard::to_stdvec(&layout).unwrap().len() < 32);
         assert_eq!(std::collections::BTreeSet::from_iter(layout.runs()[0].chains()).len(), 30_000);
     }

@@ -1,4 +1,5 @@
-//! The nouns that every part of Catena shares. Nothing here talks to a socket or a disk.
+//! The types that every part of Catena shares: identifiers, chains, chunks, layouts, buffers and the heartbeat's
+//! messages. Nothing here uses the network or a drive.
 
 mod buffer;
 mod chain;

@@ -12,8 +12,8 @@ pub fn default_cache_mib() -> u32 {
     ((bytes / CACHE_SHARE) >> 20).try_into().unwrap_or(u32::MAX)
 }
 
-/// What a mount gives its cache of file data, unless it is told otherwise: an eighth of that memory, and at most 16 GiB.
-/// Most of a training host's memory is for the job.
+/// What a mount gives its cache of file data, unless it is told otherwise: an eighth of that memory, and at most 16
+/// GiB. Most of a training host's memory is for the job.
 pub fn default_host_cache_mib() -> u32 {
     (default_cache_mib() / 2).min(16 << 10)
 }

@@ -9,13 +9,13 @@ use crate::BLOCK_BYTES;
 /// Little enough to stay in the second-level cache.
 const RECEIVE_STEP_BYTES: usize = 256 << 10;
 
-/// CRC-32C. A fuzzer would never get past it.
+/// CRC-32C. It is always zero in a fuzzing build, since a fuzzer could never produce matching checksums.
 pub fn checksum(bytes: &[u8]) -> u32 {
     if cfg!(fuzzing) { 0 } else { crc_fast::crc32_iscsi(bytes) }
 }
 
-/// Cuts `length` bytes that start `offset` into a chunk at the block boundaries. The ranges count from
-/// the first of those bytes.
+/// Splits `length` bytes that start `offset` into a chunk at the block boundaries. The ranges count from the first of
+/// those bytes.
 pub fn block_pieces(offset: u32, length: usize) -> impl Iterator<Item = Range<usize>> {
     let block = BLOCK_BYTES as usize;
     let mut start = 0;
@@ -25,6 +25,7 @@ pub fn block_pieces(offset: u32, length: usize) -> impl Iterator<Item = Range<us
     })
 }
 
+/// The error of [`Payload::verify`]: the bytes or their checksums were corrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("bytes do not match their checksums")]
 pub struct BadChecksum;
@@ -39,13 +40,13 @@ pub struct Payload {
 }
 
 impl Payload {
-    /// For the writer, where the bytes begin their life.
+    /// Computes the checksums. Only the original writer may do this; everyone else must [verify](Self::verify) them.
     pub fn checksummed(offset: u32, bytes: Bytes) -> Self {
         let checksums = block_pieces(offset, bytes.len()).map(|piece| checksum(&bytes[piece])).collect();
         Self { offset, bytes, checksums }
     }
 
-    /// For everyone after the writer.
+    /// Checks bytes against the checksums that came with them.
     pub fn verify(offset: u32, bytes: Bytes, checksums: &[u32]) -> Result<Self, BadChecksum> {
         let payload = Self::checksummed(offset, bytes);
         if payload.checksums == checksums { Ok(payload) } else { Err(BadChecksum) }
@@ -112,13 +113,13 @@ mod tests {
     #[test]
     fn bytes_that_trickle_in_are_checked_like_any_others() {
         let mut bytes: Vec<u8> = (0..700_000u32).map(|index| (index % 251) as u8).collect();
-        let sealed = Payload::checksummed(5, bytes.clone().into());
+        let payload = Payload::checksummed(5, bytes.clone().into());
         let receive = |mut rest: &[u8]| {
             let source =
                 |into: &mut [u8]| std::io::Read::read(&mut std::io::Read::take(&mut rest, 50_001), into);
-            Payload::receive(5, vec![0; 700_000], sealed.checksums(), source).unwrap()
+            Payload::receive(5, vec![0; 700_000], payload.checksums(), source).unwrap()
         };
-        assert_eq!(receive(&bytes).as_ref(), Ok(&sealed));
+        assert_eq!(receive(&bytes).as_ref(), Ok(&payload));
         bytes[699_999] ^= 1;
         assert_eq!(receive(&bytes), Err(BadChecksum));
     }
@@ -126,10 +127,10 @@ mod tests {
     #[test]
     fn a_flipped_bit_or_a_missing_checksum_is_refused() {
         let mut bytes = vec![7; 100_000];
-        let sealed = Payload::checksummed(5, bytes.clone().into());
-        assert!(Payload::verify(5, bytes.clone().into(), sealed.checksums()).is_ok());
-        assert!(Payload::verify(5, bytes.clone().into(), &sealed.checksums()[..3]).is_err());
+        let payload = Payload::checksummed(5, bytes.clone().into());
+        assert!(Payload::verify(5, bytes.clone().into(), payload.checksums()).is_ok());
+        assert!(Payload::verify(5, bytes.clone().into(), &payload.checksums()[..3]).is_err());
         bytes[99_999] ^= 1;
-        assert!(Payload::verify(5, bytes.into(), sealed.checksums()).is_err());
+        assert!(Payload::verify(5, bytes.into(), payload.checksums()).is_err());
     }
 }

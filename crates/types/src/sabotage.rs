@@ -6,6 +6,7 @@
 
 macro_rules! bugs {
     ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A planted bug. Each variant describes the wrong behaviour that it switches on.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Bug {
             $($(#[$doc])* $name,)*
@@ -70,7 +71,7 @@ bugs! {
     OldCopyTrusted,
     /// The first holder back from an outage overwrites the others, though it may be a copy too recent to recognise.
     RecentCopyTrusted,
-    /// The first holder back from an outage serves reads alone, though nothing vouches for it.
+    /// The first holder back from an outage serves reads alone, though it cannot prove that it is current.
     LoneSurvivorTrusted,
     /// A member that was evicted while writes went on may take its chain over.
     EvictedTakesOver,
@@ -92,19 +93,19 @@ bugs! {
     FullLinkBlamed,
     /// A reader takes the answer of a fetch that was already out when it arrived.
     EarlierFetchJoined,
-    /// A fetch that was given up counts as having found the kept copy current.
+    /// A fetch that was given up counts as having found the cached copy current.
     FailedFetchValidates,
-    /// A kept copy outlives the news that its chunk is gone.
+    /// A cached copy is kept after a fetch has found its chunk deleted.
     DeletedCopyKept,
     /// A new chunk is bound to the first chain that was tried, whichever acknowledged it.
     HedgeCreditedToStripe,
-    /// A commit does not name the copies that lost.
+    /// A commit does not report the copies that a hedged write left on other chains.
     LoserUnreported,
-    /// The chains of a round that nobody won are not counted among the losers.
+    /// The chains of a round of hedged writes in which none succeeded are not reported as possibly holding a copy.
     EarlierRoundForgotten,
     /// A chunk is sent again while its chain is still being chosen.
     OverwriteOvertakesRace,
-    /// A commit is cut while chunks are still on their way.
+    /// A commit is sealed while chunks are still on their way.
     SizeBeforeChunks,
     /// An owner moves a chunk that it placed itself to another chain.
     MovedWithinEpoch,

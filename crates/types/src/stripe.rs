@@ -8,17 +8,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{ChainId, InodeId};
 
 /// A stripe is stored as a list of chains. One that begins with this is [`Stripe::Cluster`], and its fields follow.
-const CLUSTER_MARK: ChainId = ChainId(u32::MAX);
+const CLUSTER_TAG: ChainId = ChainId(u32::MAX);
 const MAX_CLUSTER_CHAINS: u32 = 1 << 20;
 
-/// Deals chunks over chains in *turns*: each `width` chunks, counted from index 0, use every chain once.
+/// Spreads chunks over chains in *rounds*: each `width` chunks, counted from index 0, use every chain once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "Vec<ChainId>", try_from = "Stored")]
 pub enum Stripe {
     /// Chunk `index` is on the chain at `index % length`. Never empty.
     Listed(Arc<[ChainId]>),
-    /// All the chains numbered below `chains`, in a few bytes. Each turn begins at a place drawn from the seed, so that
-    /// writers whose slices are a whole number of turns apart do not meet on one chain.
+    /// All the chains numbered below `chains`, in a few bytes. Each round begins at a place drawn from the seed, so
+    /// that writers whose slices are a whole number of rounds apart do not meet on one chain.
     Cluster { chains: u32, seed: u32 },
 }
 
@@ -78,7 +78,7 @@ impl From<Stripe> for Vec<ChainId> {
     fn from(stripe: Stripe) -> Self {
         match stripe {
             Stripe::Listed(chains) => chains.to_vec(),
-            Stripe::Cluster { chains, seed } => vec![CLUSTER_MARK, ChainId(chains), ChainId(seed)],
+            Stripe::Cluster { chains, seed } => vec![CLUSTER_TAG, ChainId(chains), ChainId(seed)],
         }
     }
 }
@@ -91,10 +91,10 @@ impl TryFrom<Stored> for Stripe {
 
     fn try_from(Stored(list): Stored) -> Result<Self, Self::Error> {
         match list[..] {
-            [CLUSTER_MARK, ChainId(chains @ 1..=MAX_CLUSTER_CHAINS), ChainId(seed)] => {
+            [CLUSTER_TAG, ChainId(chains @ 1..=MAX_CLUSTER_CHAINS), ChainId(seed)] => {
                 Ok(Self::Cluster { chains, seed })
             }
-            [CLUSTER_MARK, ..] => Err("a stripe over the cluster is malformed"),
+            [CLUSTER_TAG, ..] => Err("a stripe over the cluster is malformed"),
             _ => Ok(list.into()),
         }
     }
@@ -107,11 +107,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_turn_over_the_cluster_uses_every_chain_once() {
+    fn each_round_over_the_cluster_uses_every_chain_once() {
         for chains in [1, 2, 96, 30_000] {
             let stripe = Stripe::of_cluster(chains, InodeId(7)).unwrap();
-            let turn = (5 * u64::from(chains)..).take(chains as usize).map(|index| stripe.chain(index));
-            assert!(BTreeSet::from_iter(turn).into_iter().eq((0..chains).map(ChainId)));
+            let round = (5 * u64::from(chains)..).take(chains as usize).map(|index| stripe.chain(index));
+            assert!(BTreeSet::from_iter(round).into_iter().eq((0..chains).map(ChainId)));
         }
     }
 

@@ -48,7 +48,7 @@ impl Role {
                     users,
                     "handing over to a standby, as nodes that reach it cannot reach this leader"
                 );
-                // The successor does not wait out the silence, so this leader's validity must end first.
+                // The successor does not wait for this leader's lease to end, so this leader's validity must end first.
                 state.send_replace(LeaderState::Deposed);
                 let nomination = [holder.term(), successor.0].map(u64::to_be_bytes).concat();
                 return self.put_while_led_by(&holder, &self.nominee_key, &nomination).await;

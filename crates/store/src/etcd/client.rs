@@ -1,8 +1,8 @@
 //! Calls to whichever member of an etcd cluster answers.
 //!
-//! Silence is the usual failure: a frozen member says nothing, and a live one says nothing about a request
-//! that it forwarded to a dead leader. So a call never waits for an error. It repeats itself on the next
-//! member, and takes the first answer. Every request that we make is safe to repeat.
+//! Most failures produce no error: a frozen member never answers, and a live one does not answer a request that it
+//! forwarded to a dead leader. So a call never waits for an error. It sends the request to the next member too, and
+//! takes the first answer. Every request that we make is safe to repeat.
 
 use std::error::Error;
 use std::fs;
@@ -26,25 +26,26 @@ use tonic_prost::ProstCodec;
 use super::ETCD_FLAGS;
 use super::messages::{RANGE, Range, RangeAnswer};
 
-/// A connection that has owed an answer for this long is not used again: after a partition, TCP may back
-/// off for minutes, while a new connection works at once.
+/// A connection that has had a request unanswered for this long is not used again: after a partition, TCP may back off
+/// for minutes, while a new connection works at once.
 const SILENT_CONNECTION: Duration = Duration::from_millis(400);
 
 /// An attempt is given up after this many later ones have been started, which bounds those in flight.
 const ATTEMPTS_IN_FLIGHT: u32 = 24;
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(30);
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const TRIAL_TIMEOUT: Duration = Duration::from_millis(125);
 
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 
+/// The addresses of an etcd cluster's members, and the credentials for them.
 pub struct Cluster {
     members: Vec<Member>,
     tls: Option<PathBuf>,
-    /// The member that last answered, on any lane.
+    /// The member that last answered, for any [`Client`].
     preferred: AtomicUsize,
-    last_complaint: Mutex<Option<Instant>>,
+    last_warning: Mutex<Option<Instant>>,
 }
 
 struct Member {
@@ -66,7 +67,7 @@ impl Cluster {
             members: members.collect::<anyhow::Result<_>>()?,
             tls: tls.map(Into::into),
             preferred: AtomicUsize::new(0),
-            last_complaint: Mutex::default(),
+            last_warning: Mutex::default(),
         })
     }
 
@@ -84,7 +85,7 @@ impl Cluster {
         outcomes
     }
 
-    /// Takes up a renewed certificate. While its files are being replaced, the old one still serves.
+    /// Reads the certificate again, in case it was renewed. If its files cannot be read, the previous one is used.
     fn connect(&self, member: usize) -> Channel {
         let endpoint = &self.members[member].endpoint;
         let old = endpoint.lock().clone();
@@ -94,9 +95,9 @@ impl Cluster {
         endpoint.lock().connect_lazy()
     }
 
-    fn complain(&self, member: usize, status: &Status) {
-        let mut last = self.last_complaint.lock();
-        if last.is_some_and(|last| last.elapsed() < COMPLAINT_INTERVAL) {
+    fn log_error(&self, member: usize, status: &Status) {
+        let mut last = self.last_warning.lock();
+        if last.is_some_and(|last| last.elapsed() < WARNING_INTERVAL) {
             return;
         }
         *last = Some(Instant::now());
@@ -142,10 +143,11 @@ fn read_tls(directory: &Path) -> anyhow::Result<ClientTlsConfig> {
 #[derive(Default)]
 struct Connection {
     channel: Option<Channel>,
-    owing_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
 }
 
-/// A connection to each member. Requests on one lane never queue behind those on another.
+/// A connection to each member. Each [`Client::new`] makes connections of its own, so its requests never queue behind
+/// another client's.
 #[derive(Clone)]
 pub struct Client {
     cluster: Arc<Cluster>,
@@ -167,21 +169,21 @@ impl Client {
         self.cluster.preferred.load(Ordering::Relaxed)
     }
 
-    /// Asks until a member answers, turning to the next one after each `time_limit` without an answer.
-    pub async fn call<Question, Answer>(
+    /// Asks until a member answers, moving on to the next one after each `time_limit` without an answer.
+    pub async fn call<Query, Answer>(
         &self,
         method: &'static str,
-        question: &Question,
+        query: &Query,
         time_limit: Duration,
     ) -> Result<Answer, Compacted>
     where
-        Question: Message + Clone + 'static,
+        Query: Message + Clone + 'static,
         Answer: Message + Default + 'static,
     {
         let mut attempts = JoinSet::new();
         let mut member = self.preferred();
         loop {
-            attempts.spawn(self.clone().attempt(member, method, question.clone(), time_limit));
+            attempts.spawn(self.clone().attempt(member, method, query.clone(), time_limit));
             member += 1;
             match timeout(time_limit, attempts.join_next()).await {
                 Ok(Some(Ok(Ok(answer)))) => return Ok(answer),
@@ -193,44 +195,42 @@ impl Client {
     }
 
     /// Asks one member once, for a caller that starts an attempt every `time_limit`. `member` wraps around.
-    pub async fn attempt<Question, Answer>(
+    pub async fn attempt<Query, Answer>(
         self,
         member: usize,
         method: &'static str,
-        question: Question,
+        query: Query,
         time_limit: Duration,
     ) -> Result<Answer, Status>
     where
-        Question: Message + 'static,
+        Query: Message + 'static,
         Answer: Message + Default + 'static,
     {
         let member = member % self.connections.len();
         let mut client = Grpc::new(self.channel(member)).max_decoding_message_size(usize::MAX);
         let exchange = async {
             client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
-            client
-                .unary(Request::new(question), PathAndQuery::from_static(method), ProstCodec::default())
-                .await
+            client.unary(Request::new(query), PathAndQuery::from_static(method), ProstCodec::default()).await
         };
         let outcome = timeout(time_limit * ATTEMPTS_IN_FLIGHT, exchange).await;
         let outcome = outcome.unwrap_or_else(|_| Err(Status::deadline_exceeded("timed out")));
         match &outcome {
             Ok(_) => {
-                self.connections[member].lock().owing_since = None;
+                self.connections[member].lock().unanswered_since = None;
                 self.cluster.preferred.store(member, Ordering::Relaxed);
             }
             Err(status) if status.code() == Code::OutOfRange => {}
-            Err(status) => self.cluster.complain(member, status),
+            Err(status) => self.cluster.log_error(member, status),
         }
         outcome.map(tonic::Response::into_inner)
     }
 
     fn channel(&self, member: usize) -> Channel {
         let mut connection = self.connections[member].lock();
-        if connection.owing_since.is_some_and(|since| since.elapsed() > SILENT_CONNECTION) {
+        if connection.unanswered_since.is_some_and(|since| since.elapsed() > SILENT_CONNECTION) {
             *connection = Connection::default();
         }
-        connection.owing_since.get_or_insert_with(Instant::now);
+        connection.unanswered_since.get_or_insert_with(Instant::now);
         connection.channel.get_or_insert_with(|| self.cluster.connect(member)).clone()
     }
 }

@@ -4,15 +4,15 @@
 //!
 //! | Key | Holds | Written by |
 //! |---|---|---|
-//! | `office/bid/ID` | how many users reach that standby but not the leader | a standby; a claim deletes them |
-//! | `office/holder` | the term, a random number, and the leader's [`CandidateId`] and address | a claim |
+//! | `office/bid/ID` | how many users reach that standby but not the leader | a standby; an election deletes them |
+//! | `office/holder` | the term, a random number, and the leader's [`CandidateId`] and address | an election |
 //! | `office/nominee` | a term, and the standby to which its leader has handed over | that leader |
-//! | `office/pulse` | the [`RenewalTime`] of the latest renewal; nothing before the first | a claim, each renewal |
-//! | `serial` | the holder, and how many batches it has committed | a claim, each batch |
+//! | `office/pulse` | the [`RenewalTime`] of the latest renewal; nothing before the first | an election, each renewal |
+//! | `serial` | the holder, and how many batches it has committed | an election, each batch |
 //! | `data/...` | the role's own keys | batches |
 //!
-//! A batch applies only if `serial` is as its predecessor left it. That one condition fences a deposed
-//! leader and disarms a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
+//! A batch applies only if `serial` is as its predecessor left it. That one condition fences a deposed leader and
+//! rejects a duplicate, and reading `serial` tells a leader what became of an unanswered attempt.
 
 mod bids;
 mod client;
@@ -74,7 +74,7 @@ impl Holder {
         Self([numbers.as_flattened(), address.as_bytes()].concat())
     }
 
-    /// `None` if the office is vacant.
+    /// `None` if the role has no leader.
     fn candidate(&self) -> Option<CandidateId> {
         Some(CandidateId(u64::from_be_bytes(*self.0.get(16..)?.first_chunk()?)))
     }
@@ -83,7 +83,7 @@ impl Holder {
         self.0.first_chunk().map_or(0, |term| u64::from_be_bytes(*term))
     }
 
-    /// `None` if the office is vacant.
+    /// `None` if the role has no leader.
     fn address(&self) -> Option<String> {
         let after_candidate = self.0.get(16..)?.get(8..).unwrap_or_default();
         Some(String::from_utf8_lossy(after_candidate).into_owned())
@@ -94,7 +94,7 @@ impl Holder {
     }
 }
 
-/// In the order of the stamps themselves.
+/// The encoded bytes sort in the same order as the renewal times, so that etcd can compare them.
 fn encode_renewal_time(renewal_time: RenewalTime) -> Vec<u8> {
     [renewal_time.term, renewal_time.asked.0.as_nanos() as u64].map(u64::to_be_bytes).concat()
 }
@@ -105,8 +105,8 @@ fn decode_renewal_time(bytes: &[u8]) -> Option<RenewalTime> {
     Some(RenewalTime { term: u64::from_be_bytes(*term), asked: Moment(asked) })
 }
 
-/// What a standby reads of the office.
-struct View {
+/// The election's keys, as a standby has read them.
+struct ElectionState {
     holder: Holder,
     /// The revision of the renewal record.
     renewal_revision: i64,
@@ -114,6 +114,7 @@ struct View {
     nomination: Option<Nomination>,
 }
 
+/// One role's keys in etcd, and this process's state as a candidate for it.
 pub struct Role {
     candidate: CandidateId,
     pub check_ins: Mutex<CheckIns>,
@@ -126,7 +127,7 @@ pub struct Role {
     renewal_key: Vec<u8>,
     serial_key: Vec<u8>,
     data_prefix: Vec<u8>,
-    rival_address: Mutex<Option<String>>,
+    leader_address: Mutex<Option<String>>,
 }
 
 impl Role {
@@ -146,32 +147,33 @@ impl Role {
             renewal_key: key("office/pulse"),
             serial_key: key("serial"),
             data_prefix: key("data/"),
-            rival_address: Mutex::default(),
+            leader_address: Mutex::default(),
         }
     }
 
-    pub fn rival_address(&self) -> Option<String> {
-        self.rival_address.lock().clone()
+    pub fn leader_address(&self) -> Option<String> {
+        self.leader_address.lock().clone()
     }
 
     pub async fn campaign(self: &Arc<Self>, address: &str, min_term: u64) -> Leader {
         let mut watch = Watch::default();
         loop {
-            let View { holder: rival, renewal_revision, renewal_time, nomination } = self.look().await;
+            let ElectionState { holder: current, renewal_revision, renewal_time, nomination } =
+                self.read_election().await;
             let silent = watch.saw(renewal_revision as u64, renewal_time, Moment::now());
-            *self.rival_address.lock() = rival.address();
-            let is_nominated = nomination.is_some_and(|named| named.admits(self.candidate, rival.term()));
-            if silent || is_nominated || rival.address().is_none() {
-                let holder = Holder::new(min_term.max(rival.term() + 1), self.candidate, address);
+            *self.leader_address.lock() = current.address();
+            let is_nominated = nomination.is_some_and(|named| named.admits(self.candidate, current.term()));
+            if silent || is_nominated || current.address().is_none() {
+                let holder = Holder::new(min_term.max(current.term() + 1), self.candidate, address);
                 if self.acquire_term(&holder, renewal_revision).await {
-                    *self.rival_address.lock() = None;
+                    *self.leader_address.lock() = None;
                     let leader = self.become_leader(holder, watch.last_anchor(Moment::now()));
                     if leader.valid().await.is_ok() {
                         return leader;
                     }
                 }
             }
-            tokio::join!(self.bid_against(&rival), tokio::time::sleep(RENEWAL_INTERVAL));
+            tokio::join!(self.bid_against(&current), tokio::time::sleep(RENEWAL_INTERVAL));
         }
     }
 
@@ -180,13 +182,13 @@ impl Role {
         attempt.await.ok().map(|status: StatusAnswer| status.bytes_in_use as u64)
     }
 
-    async fn look(&self) -> View {
+    async fn read_election(&self) -> ElectionState {
         let election_keys = Range { end: key_after(&self.renewal_key), ..Range::of(&self.holder_key) };
         let answer = self.read_newest(&election_keys, RENEWAL_INTERVAL).await;
         let find = |key: &[u8]| answer.entries.iter().find(|entry| entry.key == key);
         let holder = find(&self.holder_key).map(|entry| Holder(entry.value.clone())).unwrap_or_default();
         let renewal_revision = find(&self.renewal_key);
-        View {
+        ElectionState {
             holder,
             renewal_revision: renewal_revision.map_or(0, |entry| entry.mod_revision),
             renewal_time: renewal_revision.and_then(|entry| decode_renewal_time(&entry.value)),
@@ -213,7 +215,7 @@ impl Role {
         ]
     }
 
-    /// Validity comes from renewals alone: the claim that succeeded may have been an earlier attempt.
+    /// Validity comes from renewals alone: the term may have been acquired by an attempt that was sent long ago.
     fn become_leader(self: &Arc<Self>, holder: Holder, inherited_anchor: Moment) -> Leader {
         let state = watch::Sender::new(LeaderState::Elected(LeaderLease::default()));
         let committer = Committer { role: self.clone(), holder: holder.clone(), batches: 0 };
@@ -225,9 +227,9 @@ impl Role {
     }
 
     /// Without a moment, it only asks whether the term is current. Renewals may overtake each other on their way
-    /// through different members, and the renewal record must keep the latest stamp.
+    /// through different members, and the renewal record must keep the latest renewal time.
     fn renewal(&self, holder: &Holder, asked: Option<Moment>) -> Transaction {
-        let beat = |asked| {
+        let put_renewal = |asked| {
             let renewal_time = encode_renewal_time(RenewalTime { term: holder.term(), asked });
             Operation::only_if(
                 Condition::value_is_below(&self.renewal_key, &renewal_time),
@@ -236,7 +238,7 @@ impl Role {
         };
         Transaction {
             condition: Condition::value_is(&self.holder_key, &holder.0),
-            then: asked.map(beat).into_iter().collect(),
+            then: asked.map(put_renewal).into_iter().collect(),
             otherwise: Vec::new(),
         }
     }
@@ -262,6 +264,7 @@ impl Role {
     }
 }
 
+/// Commits one term's batches, each on condition that the previous one was the last to be applied.
 pub struct Committer {
     role: Arc<Role>,
     holder: Holder,
@@ -293,7 +296,7 @@ impl Committer {
         }
     }
 
-    pub async fn vacate(&self) {
+    pub async fn resign(&self) {
         let resignation = Transaction {
             condition: Condition::value_is(&self.role.holder_key, &self.holder.0),
             then: self.role.install(&Holder(self.holder.term().to_be_bytes().to_vec())),

@@ -30,7 +30,9 @@ pub fn start(
         catena_wire::raise_priority();
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime.block_on(renew(&client, &renewal, &state)),
-            Err(error) => tracing::error!("cannot lead, for want of a runtime to renew on: {error}"),
+            Err(error) => tracing::error!(
+                "giving up leadership, because the runtime for renewing it cannot be started: {error}"
+            ),
         }
         state.send_replace(LeaderState::Deposed);
     };

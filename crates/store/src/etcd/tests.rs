@@ -124,7 +124,7 @@ async fn a_standby_replaces_a_silent_leader_and_fences_it() {
 }
 
 #[tokio::test]
-async fn a_renewal_that_was_overtaken_leaves_the_later_stamp() {
+async fn a_renewal_that_was_overtaken_leaves_the_later_time() {
     let etcd = Etcd::start(1);
     let (role, holder) = (etcd.raw_role("manager"), Holder::new(1, CandidateId(1), ""));
     assert!(timed("claim", role.acquire_term(&holder, 0)).await);
@@ -132,7 +132,7 @@ async fn a_renewal_that_was_overtaken_leaves_the_later_stamp() {
     for asked in [at(1), at(300), at(2)] {
         assert!(role.transact(&role.renewal(&holder, Some(asked)), TIMEOUT).await.succeeded);
     }
-    assert_eq!(role.look().await.renewal_time, Some(RenewalTime { term: 1, asked: at(300) }));
+    assert_eq!(role.read_election().await.renewal_time, Some(RenewalTime { term: 1, asked: at(300) }));
 }
 
 #[tokio::test]
@@ -156,12 +156,12 @@ async fn a_leader_outlasts_each_member_freezing_and_the_loss_of_quorum() {
     let etcd = Etcd::start(3);
     let role = etcd.store().role("manager");
     let leader = timed("first election", role.campaign("leader")).await;
-    let rival = etcd.store().role("manager");
+    let current = etcd.store().role("manager");
     let standby = tokio::spawn({
-        let rival = rival.clone();
-        async move { rival.campaign("standby").await }
+        let current = current.clone();
+        async move { current.campaign("standby").await }
     });
-    until("standby sees the leader", async || rival.rival_address().as_deref() == Some("leader")).await;
+    until("standby sees the leader", async || current.leader_address().as_deref() == Some("leader")).await;
     timed("largest batch", leader.commit(full_batch(1).0)).await.unwrap();
 
     for member in 0..3 {
