@@ -31,6 +31,7 @@ pub struct Config {
     pub ranks: Ranks,
 }
 
+/// The jobs that the benchmark can run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
 pub enum Workload {
     /// The highest read rate that keeps lock-step accelerators 90% busy, amid checkpoints and appends
@@ -47,6 +48,7 @@ pub enum Workload {
     Metadata,
 }
 
+/// The system calls with which samples are read.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
 pub enum Access {
     /// Equal parts of direct, buffered with --reopen, calls, and mmap with --reopen; implies --cold
@@ -112,7 +114,7 @@ pub struct Options {
     /// Size of the data set, and the most that append writes [default: 2G, less on a small machine]
     #[arg(long, value_parser = bytes)]
     data: Option<u64>,
-    /// Files that the data set is cut into
+    /// Files that the data set is split into
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..))]
     pub shards: u32,
     /// Skew of the choice of what to read; 0 is uniform [default: 0; 0.99 for hot]
@@ -133,7 +135,7 @@ pub struct Options {
     /// Read each shard from start to end
     #[arg(long, conflicts_with = "zipf")]
     pub sequential: bool,
-    /// Ask for this many GiB/s in all, in place of the most (train, read)
+    /// Ask for this many GiB/s in all, in place of the maximum (train, read)
     #[arg(long, value_parser = positive)]
     pub gibps: Option<f64>,
 
@@ -232,8 +234,8 @@ impl Plan {
         let mounts = config.mounts.len();
         let data_bytes = options.data.unwrap_or_else(|| default_data_bytes(&config.mounts[0], cores));
         let checkpoint_share = if workload == Workload::Train { 4 } else { 2 };
-        let usual_access = if workload == Workload::Train { Access::Mixed } else { Access::Direct };
-        let access = options.access.unwrap_or(usual_access);
+        let default_access = if workload == Workload::Train { Access::Mixed } else { Access::Direct };
+        let access = options.access.unwrap_or(default_access);
         Self {
             workload,
             methods: Method::all_of(access, options.reopen),
@@ -244,12 +246,10 @@ impl Plan {
             writers: threads(options.writers, if hot { 4 } else { mounts.max(8) }),
             hosts: threads(options.hosts, (cores / 4).min(8).max(mounts)),
             sizes: options.size.unwrap_or(match workload {
-                Workload::Train | Workload::Read | Workload::Checkpoint => {
-                    Sizes { least: MIB, most: 8 * MIB }
-                }
-                Workload::Hot => Sizes { least: 64 * KIB, most: 64 * KIB },
+                Workload::Train | Workload::Read | Workload::Checkpoint => Sizes { min: MIB, max: 8 * MIB },
+                Workload::Hot => Sizes { min: 64 * KIB, max: 64 * KIB },
                 Workload::Append => Sizes::RECORDS,
-                Workload::Metadata => Sizes { least: 4 * KIB, most: 4 * KIB },
+                Workload::Metadata => Sizes { min: 4 * KIB, max: 4 * KIB },
             }),
             zipf: options.zipf.unwrap_or(if hot { 0.99 } else { 0.0 }),
             data_bytes,
@@ -271,28 +271,27 @@ fn default_data_bytes(mount: &Path, cores: usize) -> u64 {
 /// An inclusive range of sizes in bytes, never empty and never from zero.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sizes {
-    pub least: u64,
-    pub most: u64,
+    pub min: u64,
+    pub max: u64,
 }
 
 impl Sizes {
-    pub const RECORDS: Self = Self { least: 100, most: 4 * KIB };
+    pub const RECORDS: Self = Self { min: 100, max: 4 * KIB };
 
     /// Maps a random number to a size.
     pub fn pick(self, random: u64) -> usize {
-        (self.least + random % (self.most - self.least + 1)) as usize
+        (self.min + random % (self.max - self.min + 1)) as usize
     }
 
     pub fn mean(self) -> f64 {
-        (self.least + self.most) as f64 / 2.0
+        (self.min + self.max) as f64 / 2.0
     }
 }
 
 impl std::fmt::Display for Sizes {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [least, most] =
-            [self.least, self.most].map(|size| HumanBytes(size).to_string().replace(".00", ""));
-        if least == most { formatter.write_str(&least) } else { write!(formatter, "{least} to {most}") }
+        let [min, max] = [self.min, self.max].map(|size| HumanBytes(size).to_string().replace(".00", ""));
+        if min == max { formatter.write_str(&min) } else { write!(formatter, "{min} to {max}") }
     }
 }
 
@@ -300,12 +299,12 @@ impl FromStr for Sizes {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (least, most) = text.split_once('-').unwrap_or((text, text));
-        let (least, most) = (bytes(least)?, bytes(most)?);
-        if least == 0 || least > most || most > GIB {
+        let (min, max) = text.split_once('-').unwrap_or((text, text));
+        let (min, max) = (bytes(min)?, bytes(max)?);
+        if min == 0 || min > max || max > GIB {
             return Err("give a size from 1 byte to 1G, or a rising range such as 1M-8M".into());
         }
-        Ok(Self { least, most })
+        Ok(Self { min, max })
     }
 }
 
@@ -336,8 +335,8 @@ mod tests {
 
     #[test]
     fn sizes_parse_or_are_refused() {
-        assert_eq!("100-8MiB".parse(), Ok(Sizes { least: 100, most: 8 * MIB }));
-        assert_eq!("64k".parse(), Ok(Sizes { least: 64 * KIB, most: 64 * KIB }));
+        assert_eq!("100-8MiB".parse(), Ok(Sizes { min: 100, max: 8 * MIB }));
+        assert_eq!("64k".parse(), Ok(Sizes { min: 64 * KIB, max: 64 * KIB }));
         for wrong in ["", "0", "2M-1M", "1X", "-1", "99999999999999T"] {
             assert!(wrong.parse::<Sizes>().is_err(), "{wrong}");
         }

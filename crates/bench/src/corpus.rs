@@ -18,19 +18,20 @@ use crate::config::{Access, MIB};
 use crate::job::{Job, On};
 use crate::pattern::Pattern;
 
-/// Popularity belongs to stretches of this size, and a sample starts anywhere in its stretch.
-pub const STRETCH_BYTES: u64 = 4 * MIB;
+/// The Zipf distribution picks a region of this size, and a sample starts anywhere in that region.
+pub const REGION_BYTES: u64 = 4 * MIB;
 const WRITE_BYTES: usize = 4 << 20;
 const WRITERS: usize = 8;
 pub const PAGE_BYTES: u64 = 4096;
 
+/// The shards that this run has written, and how to open them.
 pub struct Corpus<'job> {
     pub job: &'job Job,
     pub shard_bytes: u64,
     direct: Direct,
     /// By mount and then by shard, for the method that does not reopen. Empty if there is no such method.
     pub opened: Vec<Vec<Shard>>,
-    pub stretches: Popularity,
+    pub regions: Popularity,
 }
 
 /// An open shard.
@@ -44,7 +45,7 @@ impl<'job> Corpus<'job> {
     pub fn write(job: &'job Job) -> Result<Self> {
         let plan = &job.plan;
         let shards = plan.options.shards as usize;
-        let shard_bytes = (plan.data_bytes / shards as u64).max(plan.sizes.most).next_multiple_of(PAGE_BYTES);
+        let shard_bytes = (plan.data_bytes / shards as u64).max(plan.sizes.max).next_multiple_of(PAGE_BYTES);
         job.progress.phase(format!("writing {shards} shards of {}", HumanBytes(shard_bytes)));
         job.spread(WRITERS, |worker| {
             let mut mine = (worker.number..shards).step_by(worker.of);
@@ -53,8 +54,8 @@ impl<'job> Corpus<'job> {
         job.group.barrier()?;
 
         let direct = Direct::probe(job, &shard_path(&job.directories[0], 0));
-        let stretches = Popularity::new(shards as u64 * shard_bytes.div_ceil(STRETCH_BYTES), plan.zipf)?;
-        let mut corpus = Self { job, shard_bytes, direct, opened: Vec::new(), stretches };
+        let regions = Popularity::new(shards as u64 * shard_bytes.div_ceil(REGION_BYTES), plan.zipf)?;
+        let mut corpus = Self { job, shard_bytes, direct, opened: Vec::new(), regions };
         if let Some(method) = plan.methods.iter().find(|method| !method.reopens) {
             let open_all =
                 |mount| (0..shards).map(|shard| corpus.open(mount, shard, method.access)).collect();
@@ -120,7 +121,7 @@ pub fn read_whole(file: &File, buffer: &mut [u8], offset: u64) -> Result<()> {
     Ok(())
 }
 
-/// How far the file system goes along with O_DIRECT.
+/// Whether the file system supports O_DIRECT, and whether it needs aligned requests.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Direct {
     Off,

@@ -1,4 +1,5 @@
-//! How ranks on separate machines meet: a star of TCP connections around rank 0, with one operation.
+//! How ranks on separate machines synchronise: each has a TCP connection to rank 0, and the only operation is an
+//! all-reduce ([`Group::combine`]).
 //!
 //! It stays off the file system under test, so that its cost and its faults are not measured. A rank that
 //! fails closes its connections, which fails all the others.
@@ -14,8 +15,8 @@ use serde::de::DeserializeOwned;
 
 use crate::config::Ranks;
 
-const MEETING_LIMIT: Duration = Duration::from_secs(300);
-const GREETING_LIMIT: Duration = Duration::from_secs(5);
+const RENDEZVOUS_TIMEOUT: Duration = Duration::from_secs(300);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(20);
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 
@@ -36,12 +37,12 @@ impl std::fmt::Display for Lost {
 }
 
 impl Group {
-    /// Forms `N` independent groups of the same ranks, for threads that meet at their own pace.
+    /// Forms `N` independent groups of the same ranks, for threads that synchronise independently.
     pub fn form<const N: usize>(ranks: &Ranks, check: impl Fn() -> Result<()>) -> Result<[Self; N]> {
         ensure!(ranks.rank < ranks.count, "--rank must be below --ranks, which is {}", ranks.count);
-        let deadline = Instant::now() + MEETING_LIMIT;
+        let deadline = Instant::now() + RENDEZVOUS_TIMEOUT;
         let pause = || {
-            ensure!(Instant::now() < deadline, "the ranks did not all arrive within {MEETING_LIMIT:?}");
+            ensure!(Instant::now() < deadline, "the ranks did not all arrive within {RENDEZVOUS_TIMEOUT:?}");
             std::thread::sleep(RETRY);
             check()
         };
@@ -104,7 +105,7 @@ fn admit<const N: usize>(
             pause()?;
             continue;
         };
-        link.set_read_timeout(Some(GREETING_LIMIT))?;
+        link.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
         let Ok((group, rank, their_count)) = receive::<(usize, u32, u32)>(&link) else { continue };
         ensure!(their_count == count, "rank {rank} was started with --ranks {their_count}, not {count}");
         if group >= N || !(1..count).contains(&rank) || links.insert((group, rank), tuned(link)?).is_some() {

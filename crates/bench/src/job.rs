@@ -16,10 +16,11 @@ use crate::progress::{Observer, Progress};
 use crate::stats::{Meter, Stats};
 
 /// How long other file systems may take to show one mount what another did, outside what is measured.
-pub const CACHE_LIMIT: Duration = Duration::from_secs(10);
-/// How often a sleeping thread looks whether the run has been stopped.
+pub const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a sleeping thread checks whether the run has been stopped.
 pub const POLL: Duration = Duration::from_millis(20);
 
+/// What all the threads of one rank share during a run.
 pub struct Job {
     pub plan: Plan,
     pub group: Group,
@@ -33,7 +34,7 @@ pub struct Job {
     stop: Arc<AtomicBool>,
 }
 
-/// One of several like threads, numbered across all ranks.
+/// One of several threads that do the same work, numbered across all ranks.
 #[derive(Clone, Copy)]
 pub struct Worker<'job> {
     pub number: usize,
@@ -59,8 +60,8 @@ impl Job {
         for mount in &config.mounts {
             ensure!(mount.is_dir(), "{} is not a directory; is it mounted?", mount.display());
         }
-        let most = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+        let max = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: max, maximum: max })?;
 
         let progress = Progress::new(observer);
         if config.ranks.count > 1 {
@@ -78,7 +79,7 @@ impl Job {
     }
 
     fn await_directories(&self) -> Result<()> {
-        let deadline = Instant::now() + CACHE_LIMIT;
+        let deadline = Instant::now() + VISIBILITY_TIMEOUT;
         for directory in &self.directories {
             while !directory.is_dir() {
                 ensure!(

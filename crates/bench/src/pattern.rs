@@ -25,12 +25,14 @@ pub fn hash(seed: u64, index: u64) -> u64 {
     word ^ (word >> 31)
 }
 
+/// The expected contents of one file, which can be generated or checked at any offset.
 #[derive(Clone, Copy)]
 pub struct Pattern {
     seed: u64,
     version_mask: u64,
 }
 
+/// The first byte of a read that differs from what was written.
 #[derive(Debug, PartialEq)]
 pub struct WrongByte {
     pub offset: u64,

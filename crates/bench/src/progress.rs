@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 
-/// Hears the name of each phase as it begins.
+/// Is called with the name of each phase as it begins.
 pub type Observer = Box<dyn Fn(&str) + Send + Sync>;
 
+/// Shows the current phase and its throughput.
 pub struct Progress {
     line: Option<ProgressBar>,
     observer: Option<Observer>,

@@ -11,6 +11,7 @@ use crate::config::GIB;
 use crate::job::Job;
 use crate::stats::{Stats, gibps};
 
+/// The throughput and latencies of one run, over all its ranks.
 pub struct Report {
     title: String,
     lines: Vec<(&'static str, String)>,

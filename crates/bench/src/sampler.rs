@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rustix::fs::{Advice, fadvise};
 
 use crate::config::{Access, MIB, Method};
-use crate::corpus::{Corpus, PAGE_BYTES, STRETCH_BYTES, Shard, read_whole, shard_path, shard_pattern};
+use crate::corpus::{Corpus, PAGE_BYTES, REGION_BYTES, Shard, read_whole, shard_path, shard_pattern};
 use crate::stats::Meter;
 
 /// With `--cold`, this much on each side of a sample is dropped with it. Otherwise pages that were read ahead and
@@ -45,7 +45,7 @@ impl Sample {
 impl<'corpus> Sampler<'corpus> {
     /// Reads through `mount`, with each of `methods` in turn.
     pub fn new(corpus: &'corpus Corpus<'corpus>, mount: usize, methods: &'corpus [Method]) -> Self {
-        let buffer = Buffer::new(corpus.job.plan.sizes.most.next_multiple_of(PAGE_BYTES) as usize);
+        let buffer = Buffer::new(corpus.job.plan.sizes.max.next_multiple_of(PAGE_BYTES) as usize);
         let mut random: SmallRng = rand::make_rng();
         let next_method = random.random_range(0..methods.len());
         Self { corpus, methods, next_method, mount, random, buffer, previous: None }
@@ -66,13 +66,13 @@ impl<'corpus> Sampler<'corpus> {
             if !method.reopens {
                 let shard = &corpus.opened[mount][sample.shard];
                 let checked = self.fetch(shard, sample, method.access)?;
-                return self.cool(&shard.file, sample, method.access).map(|()| checked);
+                return self.drop_from_page_cache(&shard.file, sample, method.access).map(|()| checked);
             }
             let shard = corpus.open(mount, sample.shard, method.access)?;
             let checked = self.fetch(&shard, sample, method.access)?;
             // Pages that are mapped cannot be dropped.
             drop(shard.mapping);
-            self.cool(&shard.file, sample, method.access).map(|()| checked)
+            self.drop_from_page_cache(&shard.file, sample, method.access).map(|()| checked)
         });
         let checked = checked.with_context(|| format!("cannot read {}", path()))?;
         checked.unwrap_or_else(|| self.check(sample, &self.buffer[..sample.length])).with_context(path)?;
@@ -99,7 +99,7 @@ impl<'corpus> Sampler<'corpus> {
     }
 
     /// Does the work that the kernel's reclaim would do if the corpus were far larger than the host's memory.
-    fn cool(&self, file: &File, sample: Sample, access: Access) -> Result<()> {
+    fn drop_from_page_cache(&self, file: &File, sample: Sample, access: Access) -> Result<()> {
         if self.corpus.job.plan.is_cold && access != Access::Direct {
             let start = sample.offset.saturating_sub(COLD_MARGIN_BYTES);
             fadvise(
@@ -113,16 +113,16 @@ impl<'corpus> Sampler<'corpus> {
     }
 
     fn choose(&mut self, alignment: u64) -> Sample {
-        let Corpus { job, shard_bytes, ref stretches, .. } = *self.corpus;
+        let Corpus { job, shard_bytes, ref regions, .. } = *self.corpus;
         let shards = u64::from(job.plan.options.shards);
         let length = (job.plan.sizes.pick(self.random.random()) as u64).next_multiple_of(alignment);
         let (shard, offset) = match self.previous.filter(|_| job.plan.options.sequential) {
             Some(previous) if previous.end() + length <= shard_bytes => (previous.shard, previous.end()),
             Some(previous) => ((previous.shard + 1) % shards as usize, 0),
             None => {
-                let stretch = stretches.pick(&mut self.random);
-                let offset = stretch / shards * STRETCH_BYTES + self.random.random_range(0..STRETCH_BYTES);
-                ((stretch % shards) as usize, offset % (shard_bytes - length + 1))
+                let region = regions.pick(&mut self.random);
+                let offset = region / shards * REGION_BYTES + self.random.random_range(0..REGION_BYTES);
+                ((region % shards) as usize, offset % (shard_bytes - length + 1))
             }
         };
         *self.previous.insert(Sample { shard, offset: offset - offset % alignment, length: length as usize })

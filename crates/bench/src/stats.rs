@@ -1,4 +1,4 @@
-//! Counts, waits and a timeline of one kind of operation, kept by each thread and added up afterwards.
+//! Counts, latencies and a timeline of one kind of operation, kept by each thread and added up afterwards.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::GIB;
 use crate::progress::Progress;
 
+/// The operations that finished in some span of time.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub operations: u64,
@@ -25,12 +26,13 @@ impl Totals {
     }
 }
 
+/// The throughput and the latency distribution of one kind of operation.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Stats {
     pub elapsed: Duration,
     /// What finished in each second.
     pub timeline: Vec<Totals>,
-    /// How many waits were just under each number of nanoseconds, to within 1%.
+    /// How many latencies were just under each number of nanoseconds, to within 1%.
     waits: BTreeMap<u64, u64>,
 }
 
@@ -81,7 +83,7 @@ impl Stats {
         self.totals().operations as f64 / self.elapsed.as_secs_f64().max(f64::MIN_POSITIVE)
     }
 
-    /// The wait that `percent` of operations did not exceed.
+    /// The latency that `percent` of operations did not exceed.
     pub fn percentile(&self, percent: f64) -> Duration {
         let totals = self.totals();
         let wanted = (totals.operations as f64 * percent / 100.0).ceil() as u64;
@@ -98,7 +100,7 @@ pub fn gibps(bytes: u64, elapsed: Duration) -> f64 {
     bytes as f64 / GIB as f64 / elapsed.as_secs_f64().max(f64::MIN_POSITIVE)
 }
 
-/// One thread's tally in the making.
+/// Records one thread's operations, and yields their [`Stats`] at the end.
 pub struct Meter<'job> {
     pub start: Instant,
     stats: Stats,
@@ -120,7 +122,7 @@ impl<'job> Meter<'job> {
         Ok(result)
     }
 
-    /// Notes an operation that ended `at` this time into the run.
+    /// Records an operation that ended `at` this time into the run.
     pub fn record(&mut self, at: Duration, wait: Duration, bytes: usize) -> Result<()> {
         let operation = Totals { operations: 1, bytes: bytes as u64, longest: wait };
         self.stats.second(at.as_secs() as usize).add(operation);

@@ -1,4 +1,4 @@
-//! Every workload passes on a sound file system, and fails when its files are changed behind its back.
+//! Every workload passes on a correct file system, and fails when its files are changed behind its back.
 
 use std::fs::{self, OpenOptions};
 use std::net::TcpListener;

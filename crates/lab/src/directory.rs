@@ -5,7 +5,7 @@
 //! credentials/    one file a role       log/NODE.log  its output, across restarts
 //! mnt/N           the mounts            data/NODE/    all that it stores
 //! prometheus.yml  how to scrape every node
-//! run/            the cuts in force, what servers keep in /run, and what tells each process from a stranger with its id
+//! run/            the cuts in force, what servers keep in /run, and each process's start time and boot
 //! ```
 
 use std::fs::{self, File};
@@ -23,6 +23,7 @@ use crate::{Cut, Node, Plan, launch};
 /// The file in a drive's directory from which its server reads the drive's bandwidth.
 const THROTTLE: &str = "throttle";
 
+/// The paths in a lab's directory.
 #[derive(Debug)]
 pub struct Directory {
     root: PathBuf,
@@ -69,7 +70,7 @@ impl Directory {
         self.root.join(format!("data/{node}"))
     }
 
-    /// What a server keeps until its machine restarts.
+    /// The server's stand-in for `/run`, where it saves its commit watermarks. Deleting it simulates a reboot.
     pub fn memory(&self, server: Node) -> PathBuf {
         self.root.join(format!("run/{server}.memory"))
     }

@@ -53,7 +53,7 @@ impl DriveFault {
 }
 
 impl Lab {
-    /// Gives one drive this fault in place of any other. None ends it.
+    /// Gives one drive this fault in place of any other. `None` ends the fault.
     pub fn drive_fault(&self, server: Node, drive: u16, fault: Option<&DriveFault>) -> Result<()> {
         self.check_has_drive(server, drive)?;
         let path = self.directory.drive(server, drive).join(FAULT_FILE);

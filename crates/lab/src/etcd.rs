@@ -9,7 +9,7 @@ use crate::launch::commas;
 use crate::{Kind, Node, Plan, poll};
 
 impl Plan {
-    /// As `--store` takes them.
+    /// The URLs of a volume's etcd members, as `--store` takes them.
     pub fn etcd_endpoints(&self, volume: u16) -> String {
         commas(self.nodes_of_volume(Kind::Etcd, volume), |member| client_url(self, member))
     }
@@ -30,15 +30,15 @@ pub(crate) fn is_healthy(plan: &Plan, member: Node) -> bool {
 
 /// The member that leads the first volume's cluster in the latest term.
 pub(crate) fn leader(plan: &Plan) -> Option<Node> {
-    let claims = plan.nodes_of_volume(Kind::Etcd, 0).into_iter().filter_map(|member| {
+    let leaders = plan.nodes_of_volume(Kind::Etcd, 0).into_iter().filter_map(|member| {
         let status = call(plan, member, "maintenance/status", json!({})).ok()?;
         let term: u64 = status["raftTerm"].as_str()?.parse().ok()?;
         (status["leader"] == status["header"]["member_id"]).then_some((term, member))
     });
-    claims.max().map(|(_, member)| member)
+    leaders.max().map(|(_, member)| member)
 }
 
-/// Makes room for a member that lost its disk. It has forgotten its votes, so it must return as a new one.
+/// Removes and adds again a member that lost its disk. It has forgotten its votes, so it must return as a new one.
 pub(crate) fn readmit(plan: &Plan, member: Node) -> Result<()> {
     let members = plan.nodes_of_volume(Kind::Etcd, plan.volume_of(member));
     let mut others = members.into_iter().filter(|other| *other != member).cycle();

@@ -1,4 +1,5 @@
-//! Things that go wrong. Each has taken effect when its call returns, and no other node has been told.
+//! Injecting faults into nodes and the network. Each has taken effect when its call returns, and no other node has been
+//! told.
 
 use std::time::Duration;
 
@@ -78,7 +79,7 @@ impl Lab {
         })
     }
 
-    /// Sets one drive's bandwidth. Zero stalls it, and none restores the lab's own.
+    /// Sets one drive's bandwidth. Zero stalls it, and `None` restores the lab's default.
     pub fn slow(&self, server: Node, drive: u16, mibps: Option<u32>) -> Result<()> {
         self.check_has_drive(server, drive)?;
         self.directory.throttle(server, drive, mibps.or(self.plan().drive_mibps))

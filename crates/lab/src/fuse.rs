@@ -1,4 +1,5 @@
-//! Mounts, seen from outside. This process makes no call into one: it could wait for ever, and not even exit.
+//! Mounts, seen from outside. This process never makes a system call on a mount: on a hung mount it could block for
+//! ever, and not even exit.
 
 use std::ffi::OsString;
 use std::fs;
@@ -61,12 +62,12 @@ impl Mounted {
         }
         let mut command = Command::new("fusermount3");
         command.args(["-u", "-z"]).arg(&self.path).stdin(Stdio::null());
-        let complaint = match without_descriptors(move || command.output()) {
+        let reason = match without_descriptors(move || command.output()) {
             Ok(output) => String::from_utf8_lossy(&output.stderr).into_owned(),
-            Err(error) => format!("it takes root or fusermount3: {error}"),
+            Err(error) => format!("it needs root or fusermount3: {error}"),
         };
         if mounted_under(&self.path)?.iter().any(|other| other.connection == self.connection) {
-            bail!("cannot unmount {}: {}", self.path.display(), complaint.trim());
+            bail!("cannot unmount {}: {}", self.path.display(), reason.trim());
         }
         Ok(())
     }

@@ -14,11 +14,13 @@ use crate::directory::{self, Directory};
 use crate::process::{Process, await_exit, find_program};
 use crate::{Goal, Kind, Node, Options, Plan, etcd, fuse, launch};
 
-/// How long a node that was asked to stop may take over it.
-const GRACE: Duration = Duration::from_secs(3);
+/// How long a node that was asked to stop may take before it is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A killed process still has to finish the disk writes that it is in.
-const DYING: Duration = Duration::from_secs(120);
+const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// A handle on a lab's directory, through which its nodes are started, stopped and given faults. Dropping it leaves the
+/// nodes running.
 pub struct Lab {
     pub(crate) directory: Directory,
     pub(crate) binary: PathBuf,
@@ -115,12 +117,13 @@ impl Lab {
     pub fn down(&self) -> Result<()> {
         let _lock = self.directory.lock()?;
         let nodes = self.reload_plan()?.all_nodes();
-        // Healed and woken, the mounts can still write back what they hold, and end their sessions.
+        // With the cuts healed and every node resumed, the mounts can still write back what they hold, and end their
+        // sessions.
         let healed = self.change_cuts(Vec::clear);
         let woken = self.signal(&nodes, Signal::CONT);
         let (mounts, servers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.kind == Kind::Mount);
         let unmounted = self.stop(&mounts);
-        // Every server must survive a crash, so none needs notice.
+        // Every server must survive a crash, so they are simply killed.
         let killed = self.kill_all(&servers);
         [healed, woken, unmounted, killed].into_iter().collect()
     }
@@ -141,8 +144,8 @@ impl Lab {
         self.start(node)
     }
 
-    /// Restarts every server, one at a time, each only once the cluster has recovered from the one before.
-    /// `begin` hears of each node, how many are done, and how many there are.
+    /// Restarts every server, one at a time, each only once the cluster has recovered from the one before. `begin` is
+    /// called with each node, how many are done, and how many there are.
     pub fn roll(&self, limit: Duration, mut begin: impl FnMut(Node, usize, usize)) -> Result<()> {
         let mut servers = self.plan().all_nodes();
         servers.retain(|node| node.kind != Kind::Mount);
@@ -177,7 +180,8 @@ impl Lab {
         Ok(self.plan())
     }
 
-    /// Members that have all lost their data found their cluster anew.
+    /// Starts these etcd members. One that has lost its data rejoins as a new member. If all of a cluster's members
+    /// have lost their data, they form a new cluster.
     pub fn start_etcd(&self, members: &[Node]) -> Result<()> {
         let plan = self.plan();
         let has_data = |member: &Node| self.directory.data(*member).join("member/wal").exists();
@@ -237,7 +241,7 @@ impl Lab {
 
     fn stop(&self, nodes: &[Node]) -> Result<()> {
         let asked = self.signal(nodes, Signal::TERM).and_then(|()| self.signal(nodes, Signal::CONT));
-        await_exit(&self.processes(nodes), GRACE);
+        await_exit(&self.processes(nodes), STOP_TIMEOUT);
         [asked, self.kill_all(nodes), self.unmount(nodes)].into_iter().collect()
     }
 
@@ -245,10 +249,13 @@ impl Lab {
     pub(crate) fn kill_all(&self, nodes: &[Node]) -> Result<()> {
         let processes = self.processes(nodes);
         self.signal(nodes, Signal::KILL)?;
-        if !await_exit(&processes, GRACE) {
+        if !await_exit(&processes, STOP_TIMEOUT) {
             // A daemon can be stuck in the kernel, behind a call that waits for that very daemon.
             self.unmount(nodes)?;
-            ensure!(await_exit(&processes, DYING), "one of {nodes:?} outlives SIGKILL; is a disk stuck?");
+            ensure!(
+                await_exit(&processes, KILL_TIMEOUT),
+                "one of {nodes:?} outlives SIGKILL; is a disk stuck?"
+            );
         }
         nodes.iter().for_each(|node| self.directory.forget_process(*node));
         Ok(())

@@ -137,7 +137,8 @@ fn etcd_member(lab: &Lab, plan: &Plan, node: Node) -> Command {
         command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
     let group = network::group(plan, node);
-    // SAFETY: one system call, which is safe between fork and exec. Where it is not allowed, nor are cuts.
+    // SAFETY: one system call, which is safe between fork and exec. It fails only without privileges, and then cuts are
+    // impossible anyway.
     unsafe { command.pre_exec(move || Ok(_ = libc::setgid(group))) };
     command
 }

@@ -31,7 +31,7 @@ pub use plan::{Flag, Options, Plan};
 pub use scratch::ScratchLab;
 pub use wait::Goal;
 
-/// Asks until the answer is yes, or an error, or the time is up. Returns the last answer.
+/// Calls `done` until it returns true or an error, or `limit` has passed. Returns its last result.
 pub fn poll(limit: Duration, mut done: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<bool> {
     let started = Instant::now();
     while !done()? {

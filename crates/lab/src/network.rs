@@ -20,13 +20,14 @@ use crate::plan::SUBNET_PREFIX;
 use crate::process::{find_program, without_descriptors};
 use crate::{Kind, Lab, Node, Plan};
 
-/// On the sockets by which a relay reaches the nodes.
+/// The `SO_MARK` of the sockets by which a relay reaches the nodes.
 pub const RELAY_MARK: u32 = 1;
 
+/// An injected network fault: packets between `node` and `from` are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     pub node: Node,
-    /// Everyone, if none: programs outside the lab too.
+    /// `None` means everyone, including programs outside the lab.
     pub from: Option<Node>,
     /// Only what `node` sends is lost.
     pub one_way: bool,
@@ -86,7 +87,7 @@ pub(crate) fn enforce(plan: &Plan, cuts: &[Cut]) -> Result<()> {
 pub fn isolate() -> Result<()> {
     // SAFETY: it takes no pointer, and descriptors that are open keep the network that they have.
     let has_left = unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0;
-    ensure!(has_left, "cannot make a network namespace, which takes root: {}", Error::last_os_error());
+    ensure!(has_left, "cannot make a network namespace, which needs root: {}", Error::last_os_error());
     let socket = UnixDatagram::unbound()?;
     let mut ifr_name = [0; libc::IFNAMSIZ];
     ifr_name[..2].copy_from_slice(&b"lo".map(|byte| byte as libc::c_char));
@@ -116,14 +117,14 @@ fn change_filter(script: String) -> Result<()> {
         let mut command = Command::new(nft);
         command.args(["-f", "-"]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.spawn()?;
-        // Should it have failed already, what it says is the better error.
+        // If nft has already exited, its own message is more useful than the broken pipe.
         let _ = child.stdin.take().map(|mut input| input.write_all(script.as_bytes()));
         child.wait_with_output()
     });
     let output = output.context("cannot run nft")?;
     ensure!(
         output.status.success(),
-        "cannot change the packet filter, which takes root (CAP_NET_ADMIN) and a kernel with nftables: {}",
+        "cannot change the packet filter, which needs root (CAP_NET_ADMIN) and a kernel with nftables: {}",
         String::from_utf8_lossy(&output.stderr).trim()
     );
     Ok(())

@@ -76,6 +76,7 @@ impl FromStr for Flag {
     }
 }
 
+/// A lab's size, settings and addresses. It is stored as `lab.json`, so its fields' names are fixed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     pub servers: u16,
@@ -84,7 +85,7 @@ pub struct Plan {
     pub rack: Option<u16>,
     pub mounts: u16,
     pub etcd: bool,
-    /// Besides the first.
+    /// How many volumes there are besides the first.
     #[serde(default)]
     pub further_volumes: u16,
     pub chains_only: bool,
@@ -132,7 +133,7 @@ impl Plan {
         plan.amended(options)
     }
 
-    /// Takes the changes that cannot strand any data, and refuses the others.
+    /// Takes the changes that cannot make stored data unreachable, and refuses the others.
     pub(crate) fn amended(&self, options: &Options) -> Result<Self> {
         let volumes = options.volumes.unwrap_or(self.volumes());
         ensure!(
@@ -158,13 +159,13 @@ impl Plan {
         ensure!(plan.drives > 0, "--drives must be at least 1");
         ensure!(plan.drive_mibps != Some(0), "--drive-mibps must be at least 1; leave it out for no limit");
         ensure!(plan.mounts == 0 || !plan.chains_only, "a lab that runs only the chains cannot be mounted");
-        let kept = plan.servers >= self.servers
+        let is_compatible = plan.servers >= self.servers
             && plan.drives == self.drives
             && options.rack.is_none_or(|rack| rack == self.rack.unwrap_or(1))
             && (self.etcd || !options.etcd)
             && (self.chains_only || !options.chains_only);
         ensure!(
-            kept,
+            is_compatible,
             "this directory holds a cluster of {} servers with {} drives each, {} etcd; \
              restart it with no options, or use another directory",
             self.servers,

@@ -1,7 +1,7 @@
 //! Processes that outlive the command that started them.
 //!
-//! A process id alone names nothing for long: after a crash or a reboot it may belong to a stranger. So a
-//! process is known by its id, the tick at which it started, and the boot.
+//! Process ids are reused, so after a crash or a reboot a saved id may belong to an unrelated process. So a process is
+//! known by its id, the tick at which it started, and the boot.
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -102,22 +102,22 @@ pub(crate) fn await_exit(processes: &[Process], limit: Duration) -> bool {
 
 /// Runs `work` on a thread that has no descriptors but the standard three, so that its children inherit none.
 ///
-/// Marking them close-on-exec would not be enough. Closing the copy of a file on a FUSE mount flushes it, so
-/// a caller with a file open on a paused mount could never start another process. Even leaving the table copies
-/// and closes its first 64, so that is done once, when the first process is started and no mount is up yet.
+/// Marking them close-on-exec would not be enough. Closing the copy of a file on a FUSE mount flushes it, so a caller
+/// with a file open on a paused mount could never start another process. Even unsharing the descriptor table copies and
+/// closes its first 64 entries, so that is done once, when the first process is started and no mount is up yet.
 pub(crate) fn without_descriptors<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static NURSERY: LazyLock<SyncSender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
-        let (nursery, jobs) = sync_channel(0);
+    static SPAWNER: LazyLock<SyncSender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
+        let (spawner, jobs) = sync_channel(0);
         std::thread::spawn(move || {
             // SAFETY: only this new thread's private copy of the table loses the descriptors, and the callers'
             // work uses none but those that it opens and closes itself. Before Linux 5.9 the call just fails.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
             jobs.into_iter().for_each(|job| drop(std::thread::spawn(job)));
         });
-        nursery
+        spawner
     });
     let (finish, outcome) = sync_channel(1);
-    NURSERY.send(Box::new(move || drop(finish.send(work())))).expect("the nursery never ends");
+    SPAWNER.send(Box::new(move || drop(finish.send(work())))).expect("the spawner thread never ends");
     outcome.recv().expect("starting a process does not panic")
 }
 
@@ -156,19 +156,19 @@ mod tests {
     }
 
     #[test]
-    fn a_stranger_with_the_same_id_is_left_alone() {
-        let stranger = sleeper();
-        let earlier = Process { start_tick: stranger.start_tick - 1, ..stranger.clone() };
-        let before_reboot = Process { boot: "another".into(), ..stranger.clone() };
+    fn an_unrelated_process_with_the_same_id_is_left_alone() {
+        let unrelated = sleeper();
+        let earlier = Process { start_tick: unrelated.start_tick - 1, ..unrelated.clone() };
+        let before_reboot = Process { boot: "another".into(), ..unrelated.clone() };
         for stale in [earlier, before_reboot] {
             assert!(!stale.is_alive());
             stale.signal(Signal::KILL).unwrap();
         }
-        stranger.signal(Signal::STOP).unwrap();
-        assert!(poll(TIMEOUT, || Ok(stranger.is_stopped())).unwrap());
-        assert!(stranger.is_alive() && !stranger.is_dying());
-        stranger.signal(Signal::KILL).unwrap();
-        assert!(stranger.is_dying());
-        assert!(await_exit(&[stranger], TIMEOUT));
+        unrelated.signal(Signal::STOP).unwrap();
+        assert!(poll(TIMEOUT, || Ok(unrelated.is_stopped())).unwrap());
+        assert!(unrelated.is_alive() && !unrelated.is_dying());
+        unrelated.signal(Signal::KILL).unwrap();
+        assert!(unrelated.is_dying());
+        assert!(await_exit(&[unrelated], TIMEOUT));
     }
 }

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::process::Process;
 use crate::{Lab, Options};
 
-/// Labs that starve each other miss heartbeats, and a test then meets faults that it never asked for.
+/// Labs that starve each other miss heartbeats, and a test then sees failures that it did not inject.
 const CORES_FOR_EACH_LAB: usize = 8;
 /// But a lab mostly waits, for leases to end, so even a small machine takes this many.
 const MIN_LABS: usize = 2;
@@ -19,8 +19,8 @@ const MIN_LABS: usize = 2;
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
-/// A lab in a temporary directory. Dropping it stops the lab and deletes it, but for the logs of a test that
-/// failed. Should this process be killed, a watchdog does the same.
+/// A lab in a temporary directory. Dropping it stops the lab and deletes it, except for the logs of a test that failed.
+/// Should this process be killed, a watchdog does the same.
 pub struct ScratchLab {
     lab: Lab,
     watchdog: Process,

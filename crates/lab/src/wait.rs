@@ -1,4 +1,4 @@
-//! Asking a lab how it is, and waiting for it.
+//! Reading a lab's status, and waiting for it to start or recover.
 
 use std::time::{Duration, Instant};
 
@@ -9,12 +9,13 @@ use catena_wire::{LeaderClient, Role};
 use crate::{Kind, Lab, Node, etcd, fuse, poll, sockets};
 
 /// Generous, since hundreds of nodes may be starting on two cores.
-const STARTING: Duration = Duration::from_secs(180);
+const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long `up` waits for repairs. A cluster that was stopped while it was damaged must still come up.
-const RECOVERING: Duration = Duration::from_secs(30);
-/// The time that the manager gets to act on a heartbeat before its verdict is believed.
-const REACTION: Duration = Duration::from_millis(200);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time that the manager gets to act on a heartbeat before its status is trusted.
+const REACTION_TIME: Duration = Duration::from_millis(200);
 
+/// A state of the cluster that [`Lab::wait`] can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
     /// Every chain has all its copies.
@@ -57,7 +58,7 @@ impl Lab {
             Kind::Storage | Kind::Mount => None,
         };
         let mut leader = None;
-        poll(RECOVERING, || {
+        poll(RECOVERY_TIMEOUT, || {
             leader = ask();
             Ok(leader.is_some())
         })?;
@@ -70,7 +71,7 @@ impl Lab {
 
     /// [`Self::wait`], showing each status on the way.
     pub fn watch(&self, goal: Goal, limit: Duration, mut show: impl FnMut(&Status)) -> Result<()> {
-        let (mut evidence, mut last) = (Evidence::default(), String::new());
+        let (mut tracker, mut last) = (GoalTracker::default(), String::new());
         let reached = poll(limit, || {
             self.check_managed()?;
             let status = self.status();
@@ -78,13 +79,13 @@ impl Lab {
                 Ok(status) => format!("{:?} {}", status.chains, status.warnings.join(" ")),
                 Err(error) => format!("{error:#}"),
             };
-            Ok(evidence.weigh(goal, status.inspect(&mut show).ok()))
+            Ok(tracker.is_reached(goal, status.inspect(&mut show).ok()))
         })?;
         ensure!(reached, "still waiting after {} s: {last}", limit.as_secs());
         Ok(())
     }
 
-    /// Until each listens, or is mounted.
+    /// Waits until each listens, or is mounted.
     pub(crate) fn await_started(&self, nodes: &[Node]) -> Result<()> {
         let plan = self.plan();
         self.await_each(nodes, "start", |late| {
@@ -97,7 +98,7 @@ impl Lab {
         })
     }
 
-    /// Until every member serves.
+    /// Waits until every etcd member serves.
     pub fn await_etcd(&self) -> Result<()> {
         let plan = self.plan();
         self.await_each(&plan.nodes(Kind::Etcd), "join a quorum", |late| {
@@ -106,7 +107,7 @@ impl Lab {
         })
     }
 
-    /// Until the manager hears from each of these storage servers and metas.
+    /// Waits until the manager hears from each of these storage servers and metas.
     pub(crate) fn await_registration(&self, nodes: &[Node]) -> Result<()> {
         let plan = self.plan();
         self.await_each(nodes, "reach a leading manager", |late| {
@@ -120,41 +121,42 @@ impl Lab {
         })
     }
 
-    /// Until the chains take writes, if they are going to.
+    /// Waits for the servers to register and, for a limited time, for full replication. It fails only if a server has
+    /// stopped or no chains have been formed.
     pub(crate) fn await_service(&self) -> Result<()> {
         let plan = self.plan();
         self.await_registration(&[plan.nodes(Kind::Storage), plan.nodes(Kind::Meta)].concat())?;
-        let outcome = self.wait(Goal::FullyReplicated, RECOVERING);
+        let outcome = self.wait(Goal::FullyReplicated, RECOVERY_TIMEOUT);
         plan.nodes(Kind::Storage).into_iter().try_for_each(|server| self.check_alive(server))?;
         if self.status().is_ok_and(|status| status.chains.total > 0) { Ok(()) } else { outcome }
     }
 
     pub(crate) fn await_mounts(&self) -> Result<()> {
         self.await_each(&self.plan().nodes(Kind::Mount), "answer", |late| {
-            late.retain(|node| !fuse::answers(&self.directory.mount(node.index), RECOVERING));
+            late.retain(|node| !fuse::answers(&self.directory.mount(node.index), RECOVERY_TIMEOUT));
             Ok(())
         })
     }
 
-    /// Calls `strike_off` until it has removed every node. A node that ends meanwhile is an error.
+    /// Calls `remove_ready` until it has removed every node. A node that ends meanwhile is an error.
     fn await_each(
         &self,
         nodes: &[Node],
         expected: &str,
-        mut strike_off: impl FnMut(&mut Vec<Node>) -> Result<()>,
+        mut remove_ready: impl FnMut(&mut Vec<Node>) -> Result<()>,
     ) -> Result<()> {
         let mut late = nodes.to_vec();
-        poll(STARTING, || {
-            strike_off(&mut late)?;
+        poll(START_TIMEOUT, || {
+            remove_ready(&mut late)?;
             nodes.iter().try_for_each(|node| self.check_alive(*node))?;
             Ok(late.is_empty())
         })?;
-        late.first().map_or(Ok(()), |node| self.blame(*node, &format!("did not {expected} in time")))
+        late.first().map_or(Ok(()), |node| self.fail_with_log(*node, &format!("did not {expected} in time")))
     }
 
     /// An error, with the end of its log, if the node is not running.
     pub fn check_alive(&self, node: Node) -> Result<()> {
-        self.process_id(node).map_or_else(|| self.blame(node, "has stopped"), |_| Ok(()))
+        self.process_id(node).map_or_else(|| self.fail_with_log(node, "has stopped"), |_| Ok(()))
     }
 
     /// An error if there is no point in waiting for a manager to answer.
@@ -168,7 +170,7 @@ impl Lab {
         Ok(())
     }
 
-    fn blame(&self, node: Node, what: &str) -> Result<()> {
+    fn fail_with_log(&self, node: Node, what: &str) -> Result<()> {
         bail!(
             "{node} {what}. {} ends:\n{}",
             self.directory.log(node).display(),
@@ -177,17 +179,17 @@ impl Lab {
     }
 }
 
-/// Just after a fault the manager has not noticed it, and still calls every chain whole. So a goal counts as
-/// reached only if it holds from before a fresh heartbeat of every server in a chain, until a while after.
+/// Just after a fault the manager has not noticed it, and still reports every chain as fully replicated. So a goal
+/// counts as reached only if it holds from before a fresh heartbeat of every server in a chain, until a while after.
 #[derive(Default)]
-struct Evidence {
+struct GoalTracker {
     /// The manager's term, and since when it has said that the goal holds.
     held: Option<(u64, Instant)>,
     all_heard: Option<Instant>,
 }
 
-impl Evidence {
-    fn weigh(&mut self, goal: Goal, status: Option<Status>) -> bool {
+impl GoalTracker {
+    fn is_reached(&mut self, goal: Goal, status: Option<Status>) -> bool {
         let holds = |status: &Status| {
             status.is_fully_replicated() && (goal == Goal::FullyReplicated || status.activities.is_empty())
         };
@@ -196,7 +198,7 @@ impl Evidence {
             (Some(status), Some((term, since))) if status.term == term => {
                 let idle = |server: &ServerStatus| server.targets.iter().all(|target| target.chains == 0);
                 let heard = |server: &ServerStatus| {
-                    Duration::from_millis(server.silent_ms) + REACTION < since.elapsed()
+                    Duration::from_millis(server.silent_ms) + REACTION_TIME < since.elapsed()
                 };
                 if status.servers.iter().all(|server| idle(server) || heard(server)) {
                     self.all_heard.get_or_insert_with(Instant::now);
@@ -204,6 +206,6 @@ impl Evidence {
             }
             _ => *self = Self { held: status.map(|status| (status.term, Instant::now())), all_heard: None },
         }
-        self.all_heard.is_some_and(|since| since.elapsed() >= REACTION)
+        self.all_heard.is_some_and(|since| since.elapsed() >= REACTION_TIME)
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::config::Sizes;
-use crate::job::{CACHE_LIMIT, Job, On, POLL};
+use crate::job::{Job, On, POLL, VISIBILITY_TIMEOUT};
 use crate::pattern::Pattern;
 use crate::report::Report;
 use crate::stats::Stats;
@@ -54,7 +54,7 @@ pub type Appended = Vec<(u32, Stats)>;
 
 impl<'job> Log<'job> {
     pub fn create(job: &'job Job, name: String, writers: usize, sizes: Sizes) -> Result<Self> {
-        ensure!(sizes.least >= HEADER_BYTES as u64, "a record needs --size {HEADER_BYTES} or more");
+        ensure!(sizes.min >= HEADER_BYTES as u64, "a record needs --size {HEADER_BYTES} or more");
         job.once(&job.group, |directory| {
             File::create_new(directory.join(&name)).map(drop).on("create in", directory)
         })?;
@@ -69,7 +69,7 @@ impl<'job> Log<'job> {
             let mut file = OpenOptions::new().append(true).open(&path).on("open", &path)?;
             let mut meter = self.job.meter(start);
             let (mut record, mut count, mut written) = (Vec::new(), 0, 0);
-            // Writers that wait between records take turns, and do not arrive in bursts.
+            // Writers that wait between records are staggered, so that their appends do not arrive in bursts.
             let mut due = start + interval.mul_f64(worker.number as f64 / worker.of as f64);
             while due.max(Instant::now()) < start + duration
                 && written < self.job.plan.data_bytes / worker.of as u64
@@ -85,7 +85,7 @@ impl<'job> Log<'job> {
         })
     }
 
-    /// Waits for the writers of every rank, and notes what the file must hold.
+    /// Waits for the writers of every rank, and records what the file must hold.
     pub fn seal(&self, appended: Appended) -> Result<Stats> {
         let (counts, all_stats): (Vec<_>, Vec<_>) = appended.into_iter().unzip();
         let totals = self.job.group.concatenate(counts)?;
@@ -114,7 +114,9 @@ impl<'job> Log<'job> {
             match totals {
                 _ if read > 0 => continue,
                 Some(totals) if *totals == seen && pending.is_empty() => return Ok(()),
-                Some(totals) if *deadline.get_or_insert(Instant::now() + CACHE_LIMIT) < Instant::now() => {
+                Some(totals)
+                    if *deadline.get_or_insert(Instant::now() + VISIBILITY_TIMEOUT) < Instant::now() =>
+                {
                     let [written, found] = [totals, &seen].map(|counts| counts.iter().sum::<u32>());
                     let extra = pending.len();
                     bail!("{} has {found} of {written} records, then {extra} more bytes", path.display());

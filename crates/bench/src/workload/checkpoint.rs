@@ -1,6 +1,7 @@
 //! Checkpoints as PyTorch makes them: every writer fills and fsyncs its part, and one renames the directory.
 //!
-//! Each is then restored, every part by another host than wrote it, and only then is the one before deleted.
+//! Each checkpoint is then restored, with every part read by a host other than its writer. Only then is the previous
+//! checkpoint deleted.
 
 use std::fs::{self, File, OpenOptions};
 use std::ops::Range;
@@ -156,7 +157,7 @@ impl<'job> Series<'job> {
         let file =
             OpenOptions::new().write(true).create(true).truncate(false).open(path).on("create", path)?;
         let sizes = self.job.plan.options.write_size;
-        let mut buffer = Buffer::new(sizes.most as usize);
+        let mut buffer = Buffer::new(sizes.max as usize);
         let mut offset = range.start;
         while offset < range.end {
             self.job.check()?;

@@ -33,7 +33,7 @@ pub fn run(job: &Job) -> Result<Report> {
     let writes_alone = write()?;
     job.progress.phase("measuring both");
     let (reads, writes) = job.both(read, write)?;
-    // A file system may be quicker with what was written a moment ago, so the readers get a second chance.
+    // A file system may be quicker with what was written a moment ago, so the readers alone are measured a second time.
     job.progress.phase("measuring the readers again");
     let reads_again = read()?;
     let torn = job.group.combine(hot.torn.load(SeqCst), u64::saturating_add)?;
@@ -76,12 +76,12 @@ impl<'job> Hot<'job> {
     fn create(job: &'job Job) -> Result<Self> {
         let sizes = job.plan.sizes;
         ensure!(
-            sizes.least == sizes.most && sizes.most.is_multiple_of(4096),
+            sizes.min == sizes.max && sizes.max.is_multiple_of(4096),
             "hot needs one --size, a multiple of 4K"
         );
         let pieces = (job.plan.options.pieces as usize).max(job.ranks * job.plan.writers);
         let newest = (0..pieces).map(|_| AtomicU32::new(0)).collect();
-        let piece_bytes = sizes.most as usize;
+        let piece_bytes = sizes.max as usize;
         let hot = Self { job, direct: Direct::Off, piece_bytes, newest, torn: 0.into(), stale: 0.into() };
         job.progress.phase("writing the pieces");
         job.once(&job.group, |directory| {
@@ -132,23 +132,23 @@ impl<'job> Hot<'job> {
         let (mut random, mut buffer) = (rand::make_rng(), Buffer::new(self.piece_bytes));
         while self.running(meter)? {
             let piece = popularity.pick(&mut random) as usize;
-            let least = self.newest[piece].load(SeqCst);
+            let min_version = self.newest[piece].load(SeqCst);
             meter.time(buffer.len(), || {
                 read_whole(&file, &mut buffer, self.offset(piece)).on("read", &path)
             })?;
-            self.judge(piece, least, &buffer).on("trust", &path)?;
+            self.check_read(piece, min_version, &buffer).on("verify", &path)?;
         }
         Ok(())
     }
 
-    /// Judges a read that began when version `least` was known.
-    fn judge(&self, piece: usize, least: u32, bytes: &[u8]) -> Result<()> {
+    /// Checks a read that began when version `min_version` was known, and counts it if it is torn or stale.
+    fn check_read(&self, piece: usize, min_version: u32, bytes: &[u8]) -> Result<()> {
         let (pattern, offset, strict) = (self.pattern(), self.offset(piece), self.job.plan.options.strict);
         let first = pattern.versions(offset, bytes).next().flatten();
         match first.filter(|&version| pattern.version(version).check(offset, bytes).is_ok()) {
-            Some(version) if version >= least => drop(self.newest[piece].fetch_max(version, SeqCst)),
+            Some(version) if version >= min_version => drop(self.newest[piece].fetch_max(version, SeqCst)),
             Some(version) => {
-                ensure!(!strict, "stale read at offset {offset}: version {version}, after {least}");
+                ensure!(!strict, "stale read at offset {offset}: version {version}, after {min_version}");
                 self.stale.fetch_add(1, SeqCst);
             }
             None => {

@@ -1,4 +1,4 @@
-//! The workloads. Each runs the same code on every rank, which keeps their meetings in step.
+//! The workloads. Each runs the same code on every rank, so all ranks reach their barriers in the same order.
 
 mod append;
 mod checkpoint;

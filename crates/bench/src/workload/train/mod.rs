@@ -5,7 +5,7 @@
 //! Short trials search for the highest demand with 90% use, and a run of the full length must confirm it.
 //! A trial is that run in miniature: its checkpoints are smaller and closer together by the same factor.
 
-mod feed;
+mod batch_queue;
 mod run;
 mod search;
 
@@ -13,7 +13,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use self::run::{Outcome, Training};
-use self::search::{MIN_USE, Next, Search, retreat};
+use self::search::{MIN_USE, Next, Search, lower_demand};
 use crate::corpus::Corpus;
 use crate::job::Job;
 use crate::report::Report;
@@ -75,7 +75,7 @@ impl Trainer<'_> {
             if outcome.accelerator_use() >= MIN_USE {
                 return Ok(outcome);
             }
-            demand = retreat(demand, outcome.accelerator_use());
+            demand = lower_demand(demand, outcome.accelerator_use());
         }
         self.measure(demand)
     }

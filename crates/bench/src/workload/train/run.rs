@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::feed::Feed;
+use super::batch_queue::BatchQueue;
 use crate::config::{GIB, Sizes};
 use crate::corpus::Corpus;
 use crate::job::Job;
@@ -72,11 +72,12 @@ impl<'job> Training<'job> {
         let compute = Duration::from_secs_f64(step_bytes / (demand_gibps * GIB as f64));
         self.runs += 1;
         let log = Log::create(job, format!("log-{}", self.runs), plan.hosts, Sizes::RECORDS)?;
-        let feeds: Vec<Feed> = (0..plan.hosts).map(|_| Feed::new(job)).collect();
+        let queues: Vec<BatchQueue> = (0..plan.hosts).map(|_| BatchQueue::new(job)).collect();
         let saving = AtomicBool::new(true);
 
-        let train =
-            || job.both(|| take_steps(job, &feeds, compute, duration, &saving), || load(job, corpus, &feeds));
+        let train = || {
+            job.both(|| take_steps(job, &queues, compute, duration, &saving), || load(job, corpus, &queues))
+        };
         let save = || checkpoint(job, &mut self.series, scale).inspect(|_| saving.store(false, SeqCst));
         let append = || log.append(duration, Duration::from_secs_f64(plan.options.append_every));
         let beside = || job.both(save, append);
@@ -97,12 +98,13 @@ impl<'job> Training<'job> {
     }
 }
 
-fn load(job: &Job, corpus: &Corpus, feeds: &[Feed]) -> Result<Vec<Stats>> {
+fn load(job: &Job, corpus: &Corpus, queues: &[BatchQueue]) -> Result<Vec<Stats>> {
     let (start, methods) = (Instant::now(), &job.plan.methods);
-    let all_stats = job.threads(feeds.len() * job.plan.options.loaders as usize, |loader| {
-        let host = loader % feeds.len();
+    let all_stats = job.threads(queues.len() * job.plan.options.loaders as usize, |loader| {
+        let host = loader % queues.len();
         let mut meters: Vec<Meter> = methods.iter().map(|_| job.meter(start)).collect();
-        feeds[host].load(Sampler::new(corpus, job.worker(host, feeds.len()).mount, methods), &mut meters)?;
+        queues[host]
+            .load(Sampler::new(corpus, job.worker(host, queues.len()).mount, methods), &mut meters)?;
         Ok(meters.into_iter().map(Meter::finish).collect())
     })?;
     Ok(all_stats.into_iter().reduce(merge_each).unwrap_or_default())
@@ -115,22 +117,22 @@ fn merge_each(one: Vec<Stats>, other: Vec<Stats>) -> Vec<Stats> {
 /// Steps until the time is up and no checkpoint is under way. The wait for the first batch does not count.
 fn take_steps(
     job: &Job,
-    feeds: &[Feed],
+    queues: &[BatchQueue],
     compute: Duration,
     duration: Duration,
     saving: &AtomicBool,
 ) -> Result<Vec<Step>> {
     let began = Instant::now();
-    let mut free = began + step(job, feeds, began, false)?.0.stall + compute;
+    let mut free = began + step(job, queues, began, false)?.0.stall + compute;
     let mut steps = Vec::new();
     loop {
         job.sleep_until(free)?;
         let more = free < began + duration || saving.load(SeqCst) || steps.len() < MIN_STEPS;
-        let (step, more) = step(job, feeds, free, more)?;
+        let (step, more) = step(job, queues, free, more)?;
         free = step.start + compute;
         steps.push(step);
         if !more {
-            feeds.iter().for_each(Feed::close);
+            queues.iter().for_each(BatchQueue::close);
             return Ok(steps);
         }
     }
@@ -138,8 +140,8 @@ fn take_steps(
 
 /// Takes a batch on every host of every rank, for accelerators that have been `free` since then. Also
 /// tells whether any rank wants `more` steps.
-fn step(job: &Job, feeds: &[Feed], free: Instant, more: bool) -> Result<(Step, bool)> {
-    let batches = feeds.iter().map(Feed::take).collect::<Result<Vec<_>>>()?;
+fn step(job: &Job, queues: &[BatchQueue], free: Instant, more: bool) -> Result<(Step, bool)> {
+    let batches = queues.iter().map(BatchQueue::take).collect::<Result<Vec<_>>>()?;
     let ready = batches.iter().filter_map(|batch| batch.ready).fold(free, Instant::max);
     let mine = (ready - free, batches.iter().map(|batch| batch.bytes).sum::<u64>(), more);
     let (stall, bytes, more) =
@@ -169,7 +171,7 @@ fn gibps_during(steps: &[Step], spans: &[Range<Instant>]) -> Option<f64> {
     (!spans.is_empty()).then(|| gibps(during.map(|step| step.bytes).sum(), elapsed))
 }
 
-/// The same on every rank, so that all take the same next turn in the search.
+/// The same on every rank, so that all choose the same next demand in the search.
 fn stats(job: &Job, steps: &[Step], compute: Duration) -> Result<Stats> {
     let mut meter = job.meter(Instant::now());
     let mut elapsed = Duration::ZERO;

@@ -28,18 +28,18 @@ impl Search {
         match (self.passed, self.failed) {
             (Some(passed), Some(failed)) if failed / passed <= PRECISION => Next::Confirm(passed),
             (passed, _) if self.trials == MAX_TRIALS => {
-                Next::Confirm(passed.unwrap_or(retreat(demand, accelerator_use)))
+                Next::Confirm(passed.unwrap_or(lower_demand(demand, accelerator_use)))
             }
             (Some(passed), Some(failed)) => Next::Try((passed + failed) / 2.0),
             // Faster each time: the first demand may have been taken from a cold cache.
             (Some(passed), None) => Next::Try(passed * GROWTH.powi(self.trials as i32)),
-            (None, _) => Next::Try(retreat(demand, accelerator_use)),
+            (None, _) => Next::Try(lower_demand(demand, accelerator_use)),
         }
     }
 }
 
 /// The demand to try after one that failed: what was delivered, which a steady file system can meet in full.
-pub fn retreat(demand: f64, accelerator_use: f64) -> f64 {
+pub fn lower_demand(demand: f64, accelerator_use: f64) -> f64 {
     demand * accelerator_use.max(0.25)
 }
 

@@ -10,7 +10,8 @@ use crate::job::{Job, POLL};
 use crate::sampler::Sampler;
 use crate::stats::Meter;
 
-pub struct Feed<'job> {
+/// A bounded queue of batches between one host's loader threads and its accelerator.
+pub struct BatchQueue<'job> {
     job: &'job Job,
     state: Mutex<State>,
     room: Condvar,
@@ -18,7 +19,7 @@ pub struct Feed<'job> {
 }
 
 struct State {
-    samples_claimed: u64,
+    samples_reserved: u64,
     batches_taken: u64,
     /// The batches after those taken, as far as the loaders may run ahead.
     window: VecDeque<Batch>,
@@ -33,16 +34,16 @@ pub struct Batch {
     pub ready: Option<Instant>,
 }
 
-impl<'job> Feed<'job> {
+impl<'job> BatchQueue<'job> {
     pub fn new(job: &'job Job) -> Self {
         let window = vec![Batch::default(); job.plan.options.prefetch as usize].into();
-        let state = Mutex::new(State { samples_claimed: 0, batches_taken: 0, window, closed: false });
+        let state = Mutex::new(State { samples_reserved: 0, batches_taken: 0, window, closed: false });
         Self { job, state, room: Condvar::new(), filled: Condvar::new() }
     }
 
-    /// The life of one loader thread. There is a meter for each of the sampler's methods.
+    /// Runs one loader thread until the queue is closed. There is a meter for each of the sampler's methods.
     pub fn load(&self, mut sampler: Sampler, meters: &mut [Meter]) -> Result<()> {
-        while let Some(batch) = self.claim()? {
+        while let Some(batch) = self.reserve_sample()? {
             let bytes = sampler.read(&mut meters[sampler.next_method()])?;
             self.deliver(batch, bytes);
         }
@@ -50,13 +51,13 @@ impl<'job> Feed<'job> {
     }
 
     /// Waits for room, and returns the batch that the next sample belongs to.
-    fn claim(&self) -> Result<Option<u64>> {
+    fn reserve_sample(&self) -> Result<Option<u64>> {
         let mut state = self.state.lock();
         while !state.closed {
             self.job.check()?;
-            let batch = state.samples_claimed / self.job.plan.options.batch;
+            let batch = state.samples_reserved / self.job.plan.options.batch;
             if batch < state.batches_taken + state.window.len() as u64 {
-                state.samples_claimed += 1;
+                state.samples_reserved += 1;
                 return Ok(Some(batch));
             }
             self.room.wait_for(&mut state, POLL);
