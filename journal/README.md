@@ -44,6 +44,7 @@ that earlier entries use. These recur everywhere:
 | Entry | Subject |
 |---|---|
 | [The chain protocol](chain-protocol.md) | Nine departures from the CRAQ paper, and why each is safe |
+| [Why a write takes three steps](write-steps.md) | What a storage server does before, under and after a replica's lock |
 | [Placement and repair](placement-and-repair.md) | How the manager places and repairs 30,000 chains on a fraction of a core |
 | [Resync](resync.md) | How a returning replica copies only what it missed, without slowing readers |
 | [Range digests](range-digests.md) | How a restarted replica finds what it missed without reading its whole index |

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use catena_chain::Event;
 use catena_chunks::{Loan, Part, Pinned, Reader};
 use catena_types::heartbeat::BayInfo;
 use catena_types::{BLOCK_BYTES, ChunkId, Member, Operation, Patch, Payload, Refusal, Write};
@@ -19,7 +18,6 @@ use crate::admission::Admitted;
 use crate::budget;
 use crate::congestion::Congestion;
 use crate::link_permits::needs_permit;
-use crate::replica::inline_work::InlineWork;
 use crate::replica::peer_data::Origin;
 use crate::replica::{Answer, ReplicaHandle};
 use crate::server::Server;
@@ -116,11 +114,7 @@ impl Server {
     ) -> io::Result<Option<Loan>> {
         let meter = &handle.target.meter;
         let (request, _timer) = (meter.request(), meter.reads.time());
-        let answers = handle.ask(&mut InlineWork::default(), |ticket| Event::Read {
-            ticket,
-            chain_version: read.route.version,
-            chunk: read.chunk,
-        });
+        let answers = handle.submit_read(read.route.version, read.chunk);
         let answer = answers.try_recv().or_else(|_| {
             meter.count(|counters| counters.dirty_reads += 1);
             wait(lane, &answers, &self.congestion, || ())
@@ -210,14 +204,7 @@ impl Server {
             return relay(lane, &handle, head, route, write, payload);
         }
         handle.target.meter.count_ordered(write.chunk.inode, length.into());
-        let mut inline_work = handle.prepare(write.chunk, patch, origin);
-        let answers = handle.ask(&mut inline_work, |ticket| Event::Write {
-            ticket,
-            chain_version: route.version,
-            write,
-            payload,
-        });
-        let mut in_flight = inline_work.run(&handle);
+        let (answers, mut in_flight) = handle.submit_write(route.version, write, patch, payload, origin);
         // A late answer may mean that the data message was lost, and it is not sent again while its transit is kept here.
         let mut end_in_flight =
             || in_flight.take().into_iter().for_each(|it| it.finish_within(Duration::ZERO));

@@ -5,7 +5,7 @@
 //! sending, which never waits, and then the staging.
 //!
 //! Invariants:
-//! - A job that is not kept here goes to a pool at once, and one that is kept is done by [`InlineWork::run`].
+//! - A job that is not kept here goes to a pool at once, and one that is kept is done by [`InlineWork::run_after_lock`].
 //! - A stalled drive holds only a few of the threads that all the server's drives share.
 
 use std::sync::Arc;
@@ -58,14 +58,14 @@ impl InlineWork {
     pub fn stage(&mut self, handle: &Arc<ReplicaHandle>, class: Class, work: impl DiskWork) {
         match self.stage {
             None if self.permit.is_some() => self.stage = Some(Box::new(work)),
-            _ => handle.on_disk(class, work),
+            _ => handle.queue_disk_work(class, work),
         }
     }
 
     /// Returns the data message that was sent, if its acknowledgement is still to be taken.
-    pub fn run(self, handle: &Arc<ReplicaHandle>) -> Option<InFlight> {
+    pub fn run_after_lock(self, handle: &Arc<ReplicaHandle>) -> Option<InFlight> {
         let in_flight = self.forward.and_then(Forward::start);
-        self.stage.into_iter().for_each(|work| handle.work(work));
+        self.stage.into_iter().for_each(|work| handle.run_disk_work(work));
         in_flight
     }
 }

@@ -7,6 +7,7 @@ mod forward;
 pub(crate) mod inline_work;
 pub(crate) mod peer_data;
 pub(crate) mod peers;
+mod write;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,7 +24,6 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::forward::Forward;
 use self::inline_work::InlineWork;
-use self::peer_data::Origin;
 use crate::budget::Budget;
 use crate::target::{Target, names};
 
@@ -112,11 +112,7 @@ impl ReplicaHandle {
     }
 
     pub fn step(self: &Arc<Self>, event: Event) {
-        self.step_with(&mut InlineWork::default(), event);
-    }
-
-    pub fn step_with(self: &Arc<Self>, inline_work: &mut InlineWork, event: Event) {
-        self.step_in(&mut self.enter(), inline_work, event);
+        self.step_locked(&mut self.lock(), &mut InlineWork::default(), event);
     }
 
     /// For the network's threads: takes a message in unless that could wait, and otherwise gives it back.
@@ -128,7 +124,7 @@ impl ReplicaHandle {
         if !state.replica.as_ref().is_some_and(is_quick) {
             return Some(envelope);
         }
-        self.step_in(
+        self.step_locked(
             &mut state,
             &mut InlineWork::default(),
             Event::Peer { envelope, payload: Payload::default() },
@@ -136,32 +132,28 @@ impl ReplicaHandle {
         None
     }
 
-    /// Sets room aside for a write before the lock is taken. Growing a file can wait for the disk's journal,
-    /// and under the lock that would hold up the chain's reads and the target's mail.
-    pub fn prepare(&self, chunk: ChunkId, patch: Patch, origin: Origin) -> InlineWork {
-        let Target { meter, drive, .. } = &*self.target;
-        // A stalled drive may hold every write up here, and must show as stalled all the same.
-        let reservation = meter.time_busy(drive, || drive.reserve(self.id, chunk, patch)).ok();
-        InlineWork::for_write(&self.target, patch, origin, reservation)
+    /// Starts a client's read, and returns the channel on which the answer will arrive.
+    pub fn submit_read(self: &Arc<Self>, chain_version: ChainVersion, chunk: ChunkId) -> Receiver<Answer> {
+        self.submit(&mut InlineWork::default(), |ticket| Event::Read { ticket, chain_version, chunk })
     }
 
     /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
-    pub fn ask(
+    fn submit(
         self: &Arc<Self>,
         inline_work: &mut InlineWork,
         request: impl FnOnce(Ticket) -> Event,
     ) -> Receiver<Answer> {
         let (answer, answered) = sync_channel(1);
-        let mut state = self.enter();
+        let mut state = self.lock();
         state.last_ticket += 1;
         let ticket = Ticket(state.last_ticket);
         state.waiting.insert(ticket, answer);
-        self.step_in(&mut state, inline_work, request(ticket));
+        self.step_locked(&mut state, inline_work, request(ticket));
         answered
     }
 
     pub fn may_serve(self: &Arc<Self>, version: ChainVersion) -> Result<(), Refusal> {
-        let state = self.enter();
+        let state = self.lock();
         let replica = state.replica.as_ref().filter(|_| !self.target.has_failed());
         replica.ok_or(Refusal::Unavailable)?.may_serve(Moment::now(), version)
     }
@@ -180,7 +172,7 @@ impl ReplicaHandle {
     fn discard(self: &Arc<Self>) {
         let is_unwanted =
             |replica: &mut Replica| replica.is_idle() && !names(replica.chain(), self.target.id);
-        if self.enter().replica.take_if(is_unwanted).is_some() {
+        if self.lock().replica.take_if(is_unwanted).is_some() {
             self.target.check(self.target.drive.discard(self.id));
             self.state.lock().replica = Some(recover(&self.target, self.id));
             self.step(Event::Tick);
@@ -188,7 +180,7 @@ impl ReplicaHandle {
     }
 
     /// Takes the lock, and brings in what was left at the door.
-    fn enter(self: &Arc<Self>) -> MutexGuard<'_, ReplicaState> {
+    fn lock(self: &Arc<Self>) -> MutexGuard<'_, ReplicaState> {
         let mut state = self.state.lock();
         let (chain, until) = {
             let mailbox = self.mailbox.lock();
@@ -196,13 +188,13 @@ impl ReplicaHandle {
         };
         // The lease and the chain were read together, so the lease is for this version of the chain.
         if state.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
-            self.step_in(&mut state, &mut InlineWork::default(), Event::Chain(Chain::clone(&chain)));
+            self.step_locked(&mut state, &mut InlineWork::default(), Event::Chain(Chain::clone(&chain)));
         }
-        self.step_in(&mut state, &mut InlineWork::default(), Event::Lease { until });
+        self.step_locked(&mut state, &mut InlineWork::default(), Event::Lease { until });
         state
     }
 
-    fn step_in(self: &Arc<Self>, state: &mut ReplicaState, inline_work: &mut InlineWork, event: Event) {
+    fn step_locked(self: &Arc<Self>, state: &mut ReplicaState, inline_work: &mut InlineWork, event: Event) {
         let Some(replica) = state.replica.as_mut().filter(|_| !self.target.has_failed()) else {
             return state.waiting.clear();
         };
@@ -272,11 +264,15 @@ impl ReplicaHandle {
                 let stage = move |handle: &Self| handle.stage(reservation, chunk, state, patch, &payload);
                 inline_work.stage(self, class, stage);
             }
-            Action::Abort { chunk, version } => self.on_disk(Class::SmallWrite, move |handle: &Self| {
-                handle.target.drive.abort(handle.id, chunk, version).map(|()| Event::Aborted { chunk })
-            }),
+            Action::Abort { chunk, version } => {
+                self.queue_disk_work(Class::SmallWrite, move |handle: &Self| {
+                    handle.target.drive.abort(handle.id, chunk, version).map(|()| Event::Aborted { chunk })
+                })
+            }
             Action::Install { chunk, state, scope, payload } => self
-                .on_disk(Class::Repair, move |handle: &Self| handle.install(chunk, state, &scope, &payload)),
+                .queue_disk_work(Class::Repair, move |handle: &Self| {
+                    handle.install(chunk, state, &scope, &payload)
+                }),
         }
         None
     }
@@ -285,12 +281,12 @@ impl ReplicaHandle {
         self.target.check(self.target.drive.pin(self.id, chunk, version))?
     }
 
-    pub fn on_disk(self: &Arc<Self>, class: Class, work: impl DiskWork) {
+    fn queue_disk_work(self: &Arc<Self>, class: Class, work: impl DiskWork) {
         let handle = self.clone();
-        self.target.disk_workers[class as usize].run(move || handle.work(work));
+        self.target.disk_workers[class as usize].run(move || handle.run_disk_work(work));
     }
 
-    pub fn work(self: &Arc<Self>, work: impl DiskWork) {
+    fn run_disk_work(self: &Arc<Self>, work: impl DiskWork) {
         // After a failure, any step sends the waiting clients away.
         self.step(self.target.check(work(self)).unwrap_or(Event::Tick));
     }

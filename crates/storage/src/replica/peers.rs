@@ -19,7 +19,6 @@ use serde::de::DeserializeOwned;
 
 use super::ReplicaHandle;
 use super::forward::{Forward, SendGuard, SendKey};
-use super::inline_work::InlineWork;
 use super::peer_data::{PeerAck, PeerData};
 use crate::budget::{self, COPY_HOP};
 use crate::congestion::Congestion;
@@ -271,15 +270,16 @@ impl Server {
             || (),
         )?
         .map_err(io::Error::other)?;
-        let permit = is_background.then(|| handle.target.yield_to_clients());
-        let mut inline_work = match &envelope.message {
-            Message::Stage(stage) => handle.prepare(stage.chunk, stage.patch, origin),
-            _ => InlineWork::default(),
-        };
-        handle.step_with(&mut inline_work, Event::Peer { envelope, payload });
-        drop(permit);
-        // The acknowledgement frees the lane for the next data message, so it waits until this thread is free too.
-        inline_work.run(&handle).into_iter().for_each(|in_flight| in_flight.finish_within(ACK_WAIT));
+        if let Message::Stage(stage) = &envelope.message {
+            // The acknowledgement frees the lane for the next data message, so it waits until this thread is free too.
+            if let Some(in_flight) = handle.submit_stage(stage.chunk, stage.patch, envelope, payload, origin)
+            {
+                in_flight.finish_within(ACK_WAIT);
+            }
+        } else {
+            let _permit = is_background.then(|| handle.target.yield_to_clients());
+            handle.step(Event::Peer { envelope, payload });
+        }
         lane.set_deadline(Instant::now() + MAX_STANDSTILL);
         lane.send(&PeerAck::Received)
     }
