@@ -1,5 +1,5 @@
-//! The head orders writes. It settles each one's version, fence and duplicate check before staging it,
-//! and the outcome travels in the [`ChunkState`], so that any successor can take over as head.
+//! The head orders writes. Before it stages a write, it checks for a retry and for a fence, and assigns the version.
+//! The result travels in the [`ChunkState`], so that any successor can take over as head.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ use catena_types::{
 use crate::replica::Step;
 use crate::{Action, Replica, Stage, Ticket};
 
-const QUEUED_WRITES: usize = 1024;
+const MAX_QUEUED_WRITES: usize = 1024;
 /// A copy that has missed more writes to a chunk than this must fetch it whole.
 const REMEMBERED_OVERWRITES: usize = 32;
 
@@ -23,8 +23,9 @@ pub(crate) struct QueuedWrite {
     pub payload: Payload,
 }
 
-enum Verdict {
-    Fresh(Stage),
+/// What the head does with a write that it does not refuse.
+enum Decision {
+    New(Stage),
     AlreadyWritten(Version),
 }
 
@@ -34,7 +35,7 @@ impl Replica {
             step.refuse(queued.ticket, refusal);
         } else if !is_well_formed(&queued.write, &queued.payload) {
             step.refuse(queued.ticket, Refusal::Invalid);
-        } else if self.queue.len() >= QUEUED_WRITES {
+        } else if self.queue.len() >= MAX_QUEUED_WRITES {
             step.refuse(queued.ticket, Refusal::Unavailable);
         } else {
             self.queue.push_back(queued);
@@ -58,8 +59,8 @@ impl Replica {
         }
     }
 
-    /// Sends the writers of a former head to the new one.
-    pub(crate) fn dismiss_writers(&mut self, step: &mut Step) {
+    /// Refuses the writes of a former head with the new chain, so that their clients retry at the new head.
+    pub(crate) fn redirect_writers(&mut self, step: &mut Step) {
         let queued = self.queue.drain(..).map(|queued| queued.ticket);
         let started = self.pending.values_mut().filter_map(|pending| pending.writer.take());
         for ticket in queued.chain(started) {
@@ -78,7 +79,7 @@ impl Replica {
             return Err(Refusal::TooFewCopies);
         }
         if self.is_frozen() {
-            self.round.blocked_by_heirs = true;
+            self.per_version.blocked_by_heirs = true;
             return Err(Refusal::Unavailable);
         }
         Ok(())
@@ -99,28 +100,28 @@ impl Replica {
     }
 
     fn start(&mut self, step: &mut Step, QueuedWrite { ticket, write, payload }: QueuedWrite) {
-        match self.judge(step, &write) {
+        match self.decide(step, &write) {
             Err(refusal) => step.refuse(ticket, refusal),
-            Ok(Verdict::AlreadyWritten(version)) => step.actions.push(Action::Written { ticket, version }),
-            Ok(Verdict::Fresh(stage)) if !step.index.reserve(stage.chunk, stage.patch) => {
+            Ok(Decision::AlreadyWritten(version)) => step.actions.push(Action::Written { ticket, version }),
+            Ok(Decision::New(stage)) if !step.index.reserve(stage.chunk, stage.patch) => {
                 step.refuse(ticket, Refusal::NoSpace);
             }
-            Ok(Verdict::Fresh(stage)) => {
-                self.round.last_sequence = stage.state.version.sequence;
-                self.round.settled_below = stage.settled_below;
+            Ok(Decision::New(stage)) => {
+                self.per_version.last_sequence = stage.state.version.sequence;
+                self.per_version.settled_below = stage.settled_below;
                 self.begin(step, stage, payload, Some(ticket));
             }
         }
     }
 
-    fn judge(&self, step: &mut Step, write: &Write) -> Result<Verdict, Refusal> {
+    fn decide(&self, step: &mut Step, write: &Write) -> Result<Decision, Refusal> {
         let before = step.index.state(write.chunk);
         let base = before.as_ref().filter(|state| !state.deleted).map(|state| state.version);
         let before = before.unwrap_or_default();
         let earlier = before.writers.iter().find(|writer| writer.request.client == write.request.client);
         match earlier.filter(|_| !Bug::NoDuplicateCheck.is_on()) {
             Some(earlier) if earlier.request.sequence >= write.request.sequence => {
-                return Ok(Verdict::AlreadyWritten(earlier.version));
+                return Ok(Decision::AlreadyWritten(earlier.version));
             }
             None if before.forgotten > write.floor => {
                 return Err(Refusal::Forgotten { floor: before.version });
@@ -136,11 +137,11 @@ impl Replica {
             Operation::Delete => Patch::EMPTY,
         };
         let chain = if Bug::ReusedVersion.is_on() { ChainVersion(1) } else { self.chain.version };
-        let version = Version { chain, sequence: self.round.last_sequence + 1 };
+        let version = Version { chain, sequence: self.per_version.last_sequence + 1 };
         let settled_below =
             self.pending.values().map(|pending| pending.state.version).fold(version, Ord::min);
         let state = next_state(before, write, patch, version, self.limits.remembered_writers);
-        Ok(Verdict::Fresh(Stage { chunk: write.chunk, state, base, patch, settled_below }))
+        Ok(Decision::New(Stage { chunk: write.chunk, state, base, patch, settled_below }))
     }
 }
 
@@ -166,7 +167,7 @@ fn next_state(
     version: Version,
     remembered: usize,
 ) -> ChunkState {
-    note_overwrite(&mut state, patch);
+    record_overwrite(&mut state, patch);
     state.version = version;
     state.length = patch.length_after(state.length);
     state.deleted = write.operation == Operation::Delete;
@@ -181,8 +182,9 @@ fn next_state(
     state
 }
 
-/// Lets a copy that misses this write catch up on its bytes alone. `before` is the version that it patches.
-fn note_overwrite(before: &mut ChunkState, patch: Patch) {
+/// Records the range that the patch changes, so that a replica which misses the write need copy only that range.
+/// `before` is the version that the patch applies to.
+fn record_overwrite(before: &mut ChunkState, patch: Patch) {
     let range = patch.offset..patch.offset + patch.length;
     let leaves_nothing = before.length == 0 || range.start == 0 && range.end >= before.length;
     if leaves_nothing || range.is_empty() || patch.keep < before.length {

@@ -10,8 +10,8 @@
 //! range would have shown no difference, so the cursor skips it. A pass after a short outage thus reads little more
 //! than the pages that changed.
 //!
-//! Of a chunk that was only overwritten in places, just those places are sent. In the background the joiner
-//! fetches from whichever member owes it least, so a repair draws on all the drives that survive.
+//! If a chunk was only partly overwritten, just the changed ranges are sent. In the background pass, the joiner fetches
+//! from the member with the fewest of its fetches outstanding, so a repair uses all the surviving drives.
 //!
 //! A copy cannot overtake a live write, because the two exclude each other chunk by chunk: no fetch
 //! starts while a live write of the chunk is pending here, and a live write that meets a fetch, or lacks
@@ -32,9 +32,10 @@ const COPY_WINDOW: usize = 4;
 const LIST_RETRY: Duration = Duration::from_millis(100);
 const FETCH_RETRY: Duration = Duration::from_millis(500);
 /// A member that answers a fetch this many times and sends no copy may have a stalled drive.
-const ASKS_OF_ONE_SOURCE: u32 = 60;
+const MAX_TRIES_PER_SOURCE: u32 = 60;
 const GIVE_UP_AFTER_TICKS: u32 = 100;
 
+/// A joiner's progress through one pass.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Join {
     /// Everything up to here has been compared.
@@ -43,10 +44,10 @@ pub(crate) struct Join {
     /// Most of the last page differed, so digests would be wasted on the next.
     is_far_behind: bool,
     caught_up: bool,
-    /// It has kept a version that is newer than its source's.
+    /// The joiner has kept a version that is newer than its source's.
     is_ahead: bool,
     last_nonce: u64,
-    listing: Option<Asked>,
+    listing: Option<OutstandingRequest>,
     /// Chunks that may differ, and are yet to be fetched.
     wanted: BTreeSet<ChunkId>,
     fetching: BTreeMap<ChunkId, Fetching>,
@@ -55,17 +56,18 @@ pub(crate) struct Join {
     unanswered_ticks: u32,
 }
 
+/// A `List` or `Fetch` that has no reply yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Asked {
+struct OutstandingRequest {
     nonce: u64,
     retry_at: Moment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Fetching {
-    asked: Asked,
+    request: OutstandingRequest,
     source: Member,
-    asks: u32,
+    tries: u32,
     /// The source has said nothing since it was last asked.
     is_unanswered: bool,
 }
@@ -73,12 +75,12 @@ struct Fetching {
 impl Fetching {
     /// Moves on to the next of `sources` if this one is silent or stuck.
     fn next_source(&mut self, sources: &[Member]) -> Member {
-        if self.is_unanswered || self.asks >= ASKS_OF_ONE_SOURCE {
+        if self.is_unanswered || self.tries >= MAX_TRIES_PER_SOURCE {
             let next = sources.iter().skip_while(|member| **member != self.source).nth(1);
             self.source = *next.or(sources.first()).unwrap_or(&self.source);
-            self.asks = 0;
+            self.tries = 0;
         }
-        self.asks += 1;
+        self.tries += 1;
         self.is_unanswered = true;
         self.source
     }
@@ -95,7 +97,7 @@ impl Join {
         self.caught_up.then_some(if self.is_ahead { Note::Ahead } else { Note::CaughtUp })
     }
 
-    pub fn heard_from(&mut self, member: Member, is_tail: bool) {
+    pub fn record_message_from(&mut self, member: Member, is_tail: bool) {
         if is_tail || self.listing.is_none() {
             self.unanswered_ticks = 0;
         }
@@ -104,20 +106,22 @@ impl Join {
         }
     }
 
-    /// Among equals the last, so that the tail serves a chain with just one chunk to copy.
+    /// The source with the fewest fetches outstanding. A tie goes to the last, so a single chunk is fetched from the
+    /// tail.
     fn least_busy(&self, sources: &[Member]) -> Option<Member> {
-        let owed = |member: &&Member| self.fetching.values().filter(|it| it.source == **member).count();
-        sources.iter().rev().min_by_key(owed).copied()
+        let outstanding =
+            |member: &&Member| self.fetching.values().filter(|it| it.source == **member).count();
+        sources.iter().rev().min_by_key(outstanding).copied()
     }
 
-    fn new_question(&mut self) -> Asked {
+    fn new_request(&mut self) -> OutstandingRequest {
         self.last_nonce += 1;
-        Asked { nonce: self.last_nonce, retry_at: Moment::ZERO }
+        OutstandingRequest { nonce: self.last_nonce, retry_at: Moment::ZERO }
     }
 
     /// Ends a fetch, if this is the answer to it.
     fn end_fetch(&mut self, nonce: u64, chunk: ChunkId) -> bool {
-        self.fetching.get(&chunk).is_some_and(|fetching| fetching.asked.nonce == nonce)
+        self.fetching.get(&chunk).is_some_and(|fetching| fetching.request.nonce == nonce)
             && self.fetching.remove(&chunk).is_some()
     }
 }
@@ -125,29 +129,29 @@ impl Join {
 impl Replica {
     /// Runs after every step: starts whatever can start, and repeats whatever is overdue.
     pub(crate) fn continue_join(&mut self, step: &mut Step) {
-        let Some(mut join) = self.round.join.take() else { return };
+        let Some(mut join) = self.per_version.join.take() else { return };
         self.start_fetches(&mut join);
         if join.wanted.len() < self.limits.page_chunks && join.listing.is_none() && !join.compared_all {
-            join.listing = Some(join.new_question());
+            join.listing = Some(join.new_request());
         }
         self.ask_source(step, &mut join);
         join.caught_up |= join.compared_all
             && join.wanted.is_empty()
             && join.fetching.is_empty()
             && self.installing.is_empty();
-        self.round.join = Some(join);
+        self.per_version.join = Some(join);
     }
 
     pub(crate) fn count_source_silence(&mut self) {
-        if let Some(join) = &mut self.round.join
+        if let Some(join) = &mut self.per_version.join
             && (join.listing.is_some() || !join.fetching.is_empty())
         {
             join.unanswered_ticks = join.unanswered_ticks.saturating_add(1);
-            self.round.broken |= join.unanswered_ticks >= GIVE_UP_AFTER_TICKS;
+            self.per_version.broken |= join.unanswered_ticks >= GIVE_UP_AFTER_TICKS;
         }
     }
 
-    pub(crate) fn take_page(
+    pub(crate) fn on_page(
         &mut self,
         step: &mut Step,
         nonce: u64,
@@ -155,12 +159,12 @@ impl Replica {
         is_last: bool,
         their_digests: &[RangeDigest],
     ) {
-        let Some(join) = &mut self.round.join else { return };
-        if join.listing.take_if(|asked| asked.nonce == nonce).is_none() {
+        let Some(join) = &mut self.per_version.join else { return };
+        if join.listing.take_if(|request| request.nonce == nonce).is_none() {
             return;
         }
         let ours = step.index.list(join.cursor, self.limits.page_chunks);
-        // Each page vouches for its own span only, so the comparison stops at the nearer end.
+        // Each page covers only its own range of chunks, so the comparison stops where the first of the two ends.
         let their_end = theirs.last().filter(|_| !is_last);
         let our_end = ours.last().filter(|_| ours.len() == self.limits.page_chunks);
         let end = their_end.into_iter().chain(our_end).map(|(chunk, _)| *chunk).min();
@@ -173,22 +177,22 @@ impl Replica {
         join.compared_all = end.is_none();
     }
 
-    pub(crate) fn take_keep(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
-        if self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
+    pub(crate) fn on_keep(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
+        if self.per_version.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
             self.resume_held(step, chunk);
         }
     }
 
-    pub(crate) fn take_behind(&mut self, nonce: u64, chunk: ChunkId) {
-        if let Some(join) = &mut self.round.join {
+    pub(crate) fn on_behind(&mut self, nonce: u64, chunk: ChunkId) {
+        if let Some(join) = &mut self.per_version.join {
             join.is_ahead |= join.end_fetch(nonce, chunk);
         }
     }
 
-    /// Commit marks are lazy, so after a crash most orphans are writes that did commit. An orphan stays as it
-    /// is for as long as its fetch lasts.
-    pub(crate) fn take_confirm(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
-        if let Some(join) = &mut self.round.join
+    /// Commits are recorded lazily, so after a crash most orphans are writes that the chain did commit. An orphan does
+    /// not change while its fetch is outstanding, so it is still the version that was confirmed.
+    pub(crate) fn on_confirm(&mut self, step: &mut Step, nonce: u64, chunk: ChunkId) {
+        if let Some(join) = &mut self.per_version.join
             && join.end_fetch(nonce, chunk)
         {
             join.wanted.insert(chunk);
@@ -198,7 +202,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn take_copy(
+    pub(crate) fn on_copy(
         &mut self,
         step: &mut Step,
         nonce: u64,
@@ -217,7 +221,7 @@ impl Replica {
             _ => None,
         };
         let is_complete = payload.offset() == 0 && Some(payload.bytes().len()) == length;
-        if is_complete && self.round.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
+        if is_complete && self.per_version.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
             self.installing.insert(chunk);
             step.actions.push(Action::Install { chunk, state, scope, payload });
         }
@@ -228,8 +232,8 @@ impl Replica {
         if fitted {
             self.pending.remove(&chunk);
         }
-        if self.round.join.is_some() {
-            self.round.broken |= !fitted;
+        if self.per_version.join.is_some() {
+            self.per_version.broken |= !fitted;
         } else {
             // An heir may have become the only member meanwhile.
             self.advance(step, chunk);
@@ -237,9 +241,9 @@ impl Replica {
         self.resume_held(step, chunk);
     }
 
-    /// Whether what this joiner holds of the chunk is in doubt, or about to be replaced.
+    /// Whether what this joiner holds of the chunk is uncertain, or about to be replaced.
     pub(crate) fn is_being_copied(&self, chunk: ChunkId) -> bool {
-        self.round.join.as_ref().is_some_and(|join| {
+        self.per_version.join.as_ref().is_some_and(|join| {
             (join.fetching.contains_key(&chunk) && !Bug::CopyOvertakesWrite.is_on())
                 || self.installing.contains(&chunk)
                 || self.pending.contains_key(&chunk)
@@ -247,26 +251,28 @@ impl Replica {
     }
 
     pub(crate) fn hold_for_copy(&mut self, stage: Stage, payload: Payload) {
-        let (Some(join), chunk) = (&mut self.round.join, stage.chunk) else { return };
+        let (Some(join), chunk) = (&mut self.per_version.join, stage.chunk) else { return };
         if join.held.get(&chunk).is_some_and(|(held, _)| held.state.version >= stage.state.version) {
             return;
         }
         match join.fetching.get_mut(&chunk) {
             // Ask again at once: the copy has become urgent.
-            Some(fetching) => fetching.asked.retry_at = Moment::ZERO,
+            Some(fetching) => fetching.request.retry_at = Moment::ZERO,
             None => drop(join.wanted.insert(chunk)),
         }
         join.held.insert(chunk, (stage, payload));
     }
 
     pub(crate) fn is_holding(&self, chunk: ChunkId, version: Version) -> bool {
-        let held = self.round.join.as_ref().and_then(|join| join.held.get(&chunk));
+        let held = self.per_version.join.as_ref().and_then(|join| join.held.get(&chunk));
         held.is_some_and(|(stage, _)| stage.state.version == version)
     }
 
     fn resume_held(&mut self, step: &mut Step, chunk: ChunkId) {
-        if let Some((stage, payload)) = self.round.join.as_mut().and_then(|join| join.held.remove(&chunk)) {
-            self.take_stage(step, stage, payload);
+        if let Some((stage, payload)) =
+            self.per_version.join.as_mut().and_then(|join| join.held.remove(&chunk))
+        {
+            self.on_stage(step, stage, payload);
         }
     }
 
@@ -280,32 +286,32 @@ impl Replica {
                 // A live write that replaces the chunk whole needs no base, so what lies under it may be
                 // stale. The chunk stays wanted until the write has committed.
                 join.held.remove(&chunk);
-            } else if pending.is_none_or(|orphan| orphan.is_resting_orphan())
+            } else if pending.is_none_or(|orphan| orphan.is_idle_orphan())
                 && !self.installing.contains(&chunk)
                 && !join.fetching.contains_key(&chunk)
                 && let Some(source) = join.least_busy(self.sources())
             {
                 join.wanted.remove(&chunk);
-                let asked = join.new_question();
-                join.fetching.insert(chunk, Fetching { asked, source, asks: 0, is_unanswered: false });
+                let request = join.new_request();
+                join.fetching.insert(chunk, Fetching { request, source, tries: 0, is_unanswered: false });
             }
         }
     }
 
     fn ask_source(&self, step: &mut Step, join: &mut Join) {
         let (tail, now) = (self.chain.tail(), step.now);
-        if let Some(asked) = join.listing.as_mut().filter(|asked| now >= asked.retry_at) {
-            asked.retry_at = now + LIST_RETRY;
+        if let Some(request) = join.listing.as_mut().filter(|request| now >= request.retry_at) {
+            request.retry_at = now + LIST_RETRY;
             self.send(
                 step,
                 tail,
-                Message::List { nonce: asked.nonce, after: join.cursor, with_digests: !join.is_far_behind },
+                Message::List { nonce: request.nonce, after: join.cursor, with_digests: !join.is_far_behind },
             );
         }
-        for (&chunk, fetching) in join.fetching.iter_mut().filter(|(_, it)| now >= it.asked.retry_at) {
-            fetching.asked.retry_at = now + FETCH_RETRY;
+        for (&chunk, fetching) in join.fetching.iter_mut().filter(|(_, it)| now >= it.request.retry_at) {
+            fetching.request.retry_at = now + FETCH_RETRY;
             let fetch = Message::Fetch {
-                nonce: fetching.asked.nonce,
+                nonce: fetching.request.nonce,
                 chunk,
                 have: step.index.state(chunk).map(|state| state.version),
                 orphan: self.pending.get(&chunk).map(|orphan| orphan.state.version),

@@ -21,7 +21,7 @@
 //!    it has not passed knows that the write is committed nowhere: the chunk is still *clean* there.
 //! 4. **Leases.** A replica answers only under a lease, and the manager removes no member whose lease
 //!    may still run. So no commit can bypass a replica that is answering.
-//! 5. **One version at a time.** Replicas hear each other only at equal chain versions.
+//! 5. **One version at a time.** A replica handles a message only at the sender's chain version.
 //!
 //! `head` orders writes, `relay` carries them down the chain, `read` answers reads, and `join` and
 //! `source` are the two ends of a resync.

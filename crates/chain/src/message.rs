@@ -7,6 +7,7 @@ use catena_types::{
 };
 use serde::{Deserialize, Serialize};
 
+/// A message with its sender, its receiver, and the chain version at which it was sent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Envelope {
     pub chain: ChainId,
@@ -34,7 +35,7 @@ pub struct Stage {
     /// The version that the patch applies to; none if the chunk was absent or deleted.
     pub base: Option<Version>,
     pub patch: Patch,
-    /// The head has nothing pending below this, so any such message is a straggler.
+    /// Every version below this is committed or aborted at the head, so a message about such a version is out of date.
     pub settled_below: Version,
 }
 
@@ -59,7 +60,7 @@ impl CopyScope {
         }
     }
 
-    /// Cuts a copy's payload up again, and puts each part at its place in the chunk.
+    /// Splits a copy's payload into its ranges, each with its offset in the chunk.
     pub fn unpack(&self, state: &ChunkState, payload: &Payload) -> Vec<Payload> {
         let mut rest = payload.bytes().clone();
         let part = |range: Range<u32>| Payload::checksummed(range.start, rest.split_to(range.len()));
@@ -67,94 +68,53 @@ impl CopyScope {
     }
 }
 
+/// One replica's message to another. A `nonce` matches a reply to its request.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     // Down the write path.
+    /// Store this version, and forward it.
     Stage(Stage),
     /// The version is durable here and everywhere before here.
-    Commit {
-        chunk: ChunkId,
-        version: Version,
-    },
+    Commit { chunk: ChunkId, version: Version },
     /// Asks what became of a version, and repeats its commit if there was one.
-    Probe {
-        chunk: ChunkId,
-        version: Version,
-        commit: bool,
-    },
+    Probe { chunk: ChunkId, version: Version, commit: bool },
 
     // Up the write path.
     /// The version is committed here and everywhere after here.
-    Ack {
-        chunk: ChunkId,
-        version: Version,
-    },
+    Ack { chunk: ChunkId, version: Version },
     /// The version is not here nor anywhere after here, and will not be taken at this chain version.
-    NoSpace {
-        chunk: ChunkId,
-        version: Version,
-    },
+    NoSpace { chunk: ChunkId, version: Version },
     /// The stage has not arrived.
-    Missing {
-        chunk: ChunkId,
-        version: Version,
-    },
+    Missing { chunk: ChunkId, version: Version },
     /// Nothing to report, but the sender is alive.
     Working,
 
     // Between a member with dirty reads and the tail.
-    Query {
-        nonce: u64,
-        chunks: Vec<ChunkId>,
-    },
+    /// Asks the tail which version of each chunk is committed.
+    Query { nonce: u64, chunks: Vec<ChunkId> },
     /// The committed version of each chunk that the tail is sure of.
-    Answer {
-        nonce: u64,
-        committed: Vec<(ChunkId, Option<Version>)>,
-    },
+    Answer { nonce: u64, committed: Vec<(ChunkId, Option<Version>)> },
 
     // Between the joiner and the tail. A joiner that is not yet live may fetch from any member.
-    List {
-        nonce: u64,
-        after: Option<ChunkId>,
-        with_digests: bool,
-    },
+    /// Asks the tail for the next page of its index.
+    List { nonce: u64, after: Option<ChunkId>, with_digests: bool },
+    /// The reply to `List`: chunks and their committed versions, in order.
     Page {
         nonce: u64,
         chunks: Vec<(ChunkId, Version)>,
         is_last: bool,
-        /// Of the ranges that follow the page.
+        /// Digests of the ranges of chunks that follow the page.
         digests: Vec<RangeDigest>,
     },
-    /// `have` is the joiner's committed version, and `orphan` a staged one whose fate it does not know.
-    /// `urgent` if a live write is waiting for the copy.
-    Fetch {
-        nonce: u64,
-        chunk: ChunkId,
-        have: Option<Version>,
-        orphan: Option<Version>,
-        urgent: bool,
-    },
+    /// Asks for a chunk. `have` is the joiner's committed version, and `orphan` is a version that it has staged without
+    /// knowing whether the chain committed it. `urgent` is set if a live write is waiting for the copy.
+    Fetch { nonce: u64, chunk: ChunkId, have: Option<Version>, orphan: Option<Version>, urgent: bool },
     /// The joiner should keep what it has.
-    Keep {
-        nonce: u64,
-        chunk: ChunkId,
-    },
+    Keep { nonce: u64, chunk: ChunkId },
     /// The joiner is an unreconciled replica, and what it has is newer. It should keep that, and tell the manager.
-    Behind {
-        nonce: u64,
-        chunk: ChunkId,
-    },
+    Behind { nonce: u64, chunk: ChunkId },
     /// The joiner's orphan has been committed. It should commit it too, and ask again.
-    Confirm {
-        nonce: u64,
-        chunk: ChunkId,
-    },
-    /// The chunk, or word that there is none.
-    Copy {
-        nonce: u64,
-        chunk: ChunkId,
-        state: Option<ChunkState>,
-        scope: CopyScope,
-    },
+    Confirm { nonce: u64, chunk: ChunkId },
+    /// The reply to `Fetch` that carries the chunk. `state` is `None` if the source does not have the chunk.
+    Copy { nonce: u64, chunk: ChunkId, state: Option<ChunkState>, scope: CopyScope },
 }

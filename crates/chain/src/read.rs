@@ -1,5 +1,5 @@
 //! Reads. A clean chunk is answered at once. A dirty one waits for whichever comes first: the write's
-//! acknowledgement, or the tail's word on which version is committed.
+//! acknowledgement, or the tail's answer to a query for the committed version.
 //!
 //! One query is in flight at a time and covers every waiting read, so the tail's work does not grow with
 //! the number of readers. A read may use only the answer to a query that was sent after it arrived.
@@ -13,7 +13,7 @@ use crate::replica::Step;
 use crate::{Action, Message, Replica, Ticket};
 
 const QUERY_RETRY: Duration = Duration::from_millis(100);
-/// After this long a read is sent away to try another replica.
+/// After this long a read is refused, so that the client tries another replica.
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const CHUNKS_IN_A_QUERY: usize = 512;
 
@@ -21,7 +21,7 @@ const CHUNKS_IN_A_QUERY: usize = 512;
 pub(crate) struct WaitingRead {
     ticket: Ticket,
     arrived: Moment,
-    /// The last query sent before it arrived, which is therefore too old for it.
+    /// The last query sent before the read arrived. Only the answer to a later query may be used for the read.
     after: (ChainVersion, u64),
 }
 
@@ -42,22 +42,22 @@ impl Replica {
         if let Err(refusal) = self.may_serve(step.now, chain_version) {
             return step.refuse(ticket, refusal);
         }
-        let after = (self.chain.version, self.round.queries.last_nonce);
+        let after = (self.chain.version, self.per_version.queries.last_nonce);
         let dirty = self.pending.get_mut(&chunk).filter(|pending| pending.is_dirty());
         let Some(pending) = dirty.filter(|_| !Bug::DirtyReadWithoutQuery.is_on()) else {
             let committed = step.index.state(chunk);
             return serve(step, ticket, chunk, committed.as_ref());
         };
         pending.readers.push(WaitingRead { ticket, arrived: step.now, after });
-        self.round.blocked_by_heirs |= self.is_frozen();
-        if self.round.queries.unanswered_since.is_none() {
+        self.per_version.blocked_by_heirs |= self.is_frozen();
+        if self.per_version.queries.unanswered_since.is_none() {
             self.query(step);
         }
     }
 
     /// The tail leaves out chunks that are dirty even there: a live joiner may have committed them, and
     /// may already be serving them as the tail of the next chain version.
-    pub(crate) fn take_query(&mut self, step: &mut Step, asker: Member, nonce: u64, chunks: Vec<ChunkId>) {
+    pub(crate) fn on_query(&mut self, step: &mut Step, asker: Member, nonce: u64, chunks: Vec<ChunkId>) {
         if self.may_serve(step.now, self.chain.version).is_err() {
             return;
         }
@@ -69,7 +69,7 @@ impl Replica {
         self.send(step, asker, Message::Answer { nonce, committed });
     }
 
-    pub(crate) fn take_answer(
+    pub(crate) fn on_answer(
         &mut self,
         step: &mut Step,
         nonce: u64,
@@ -84,8 +84,8 @@ impl Replica {
             let state = staged.or_else(|| step.index.state(chunk));
             self.answer(step, chunk, readers, state.as_ref());
         }
-        if nonce == self.round.queries.last_nonce {
-            self.round.queries.unanswered_since = None;
+        if nonce == self.per_version.queries.last_nonce {
+            self.per_version.queries.unanswered_since = None;
             if self.pending.values().flat_map(|pending| &pending.readers).any(|read| read.after >= query) {
                 self.query(step);
             }
@@ -100,32 +100,32 @@ impl Replica {
         }
     }
 
-    pub(crate) fn dismiss_readers(&mut self, step: &mut Step) {
+    pub(crate) fn redirect_readers(&mut self, step: &mut Step) {
         for read in self.pending.values_mut().flat_map(|pending| pending.readers.drain(..)) {
             step.refuse(read.ticket, Refusal::NewerChain(Box::new(self.chain.clone())));
         }
     }
 
-    pub(crate) fn tend_readers(&mut self, step: &mut Step) {
+    pub(crate) fn tick_readers(&mut self, step: &mut Step) {
         let now = step.now;
         for pending in self.pending.values_mut() {
             for read in pending.readers.extract_if(.., |read| now - read.arrived >= MAX_WAIT) {
                 step.refuse(read.ticket, Refusal::Unavailable);
             }
         }
-        if self.round.queries.unanswered_since.is_none_or(|sent| now - sent >= QUERY_RETRY) {
+        if self.per_version.queries.unanswered_since.is_none_or(|sent| now - sent >= QUERY_RETRY) {
             self.query(step);
         }
     }
 
     fn query(&mut self, step: &mut Step) {
-        self.round.queries.unanswered_since = None;
+        self.per_version.queries.unanswered_since = None;
         let Some(tail) = self.chain.tail().filter(|tail| tail.target != self.me) else { return };
         let wanted = self.pending.iter().filter(|(_, pending)| !pending.readers.is_empty());
         let chunks: Vec<_> = wanted.map(|(&chunk, _)| chunk).take(CHUNKS_IN_A_QUERY).collect();
         if !chunks.is_empty() {
-            let nonce = self.round.queries.last_nonce + 1;
-            self.round.queries = Queries { last_nonce: nonce, unanswered_since: Some(step.now) };
+            let nonce = self.per_version.queries.last_nonce + 1;
+            self.per_version.queries = Queries { last_nonce: nonce, unanswered_since: Some(step.now) };
             self.send(step, tail, Message::Query { nonce, chunks });
         }
     }

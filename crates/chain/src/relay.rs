@@ -15,8 +15,8 @@ use crate::replica::Step;
 use crate::{Action, Envelope, Message, Replica, Stage, TICK, Ticket};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// A checkpoint's writes queue for longer than that with nothing amiss, and their probes would outnumber their
-/// other messages. They are probed this seldom for as long as the successor answers.
+/// A checkpoint's large writes normally queue for longer than `PROBE_INTERVAL`, and their probes would outnumber all
+/// other messages. While the successor answers, large writes are probed at this interval instead.
 const BULK_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 const MIN_BULK_BYTES: u32 = 1 << 20;
 /// Probes overtake bytes that are merely queued, so `Missing` is believed only after this long.
@@ -26,14 +26,14 @@ const RESEND_AFTER: Duration = Duration::from_millis(400);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Pending {
     pub state: ChunkState,
-    /// What it takes to send the write on. Without it this is an *orphan*: a write left over from before
-    /// a restart or an eviction, whose fate is unknown. The only member commits its orphans; a joiner
-    /// replaces them.
+    /// What is needed to forward the write. A write without it is an *orphan*: it is left over from before a restart or
+    /// an eviction, and may or may not have been committed. A chain's only member commits its orphans. A joiner asks a
+    /// member about each of its own, and commits or replaces it.
     body: Option<Body>,
     durable: bool,
     /// Everyone before this replica holds it durably.
     commit_arrived: bool,
-    /// It may be committed somewhere.
+    /// This replica has passed the commit on, or may have, so the version may be committed further down the chain.
     commit_passed: bool,
     aborting: bool,
     pub writer: Option<Ticket>,
@@ -63,7 +63,7 @@ impl Pending {
         }
     }
 
-    pub fn orphan(&mut self) {
+    pub fn make_orphan(&mut self) {
         self.body = None;
         self.commit_passed = true;
     }
@@ -73,7 +73,7 @@ impl Pending {
     }
 
     /// An orphan that the disk is not working on.
-    pub fn is_resting_orphan(&self) -> bool {
+    pub fn is_idle_orphan(&self) -> bool {
         self.is_orphan() && self.durable && !self.aborting
     }
 
@@ -87,12 +87,12 @@ fn probe_interval(patch: Patch, silence: Duration) -> Duration {
     if waits_longer { BULK_PROBE_INTERVAL } else { PROBE_INTERVAL }
 }
 
-/// What this replica knows of a version that its predecessor speaks of.
+/// What this replica knows of a version that a message from its predecessor names.
 enum VersionState {
     Pending,
     Committed,
     Refused,
-    /// Settled, and forgotten by everyone upstream.
+    /// Committed or aborted long enough ago that no earlier member still has it pending.
     Superseded,
     Unknown,
 }
@@ -101,7 +101,7 @@ impl Replica {
     /// Writes a version to the disk and sends it on, both at once. Room has been reserved.
     pub(crate) fn begin(&mut self, step: &mut Step, stage: Stage, payload: Payload, writer: Option<Ticket>) {
         let Stage { chunk, state, base, patch, .. } = stage;
-        let commit_arrived = self.is_head() || self.round.early_commits.remove(&state.version);
+        let commit_arrived = self.is_head() || self.per_version.early_commits.remove(&state.version);
         let body = Body {
             base,
             patch,
@@ -130,25 +130,27 @@ impl Replica {
         let is_plain = |pending: &Pending| {
             pending.state.version == version && !pending.is_orphan() && pending.readers.is_empty()
         };
-        self.queue.is_empty() && self.round.join.is_none() && self.pending.get(&chunk).is_some_and(is_plain)
+        self.queue.is_empty()
+            && self.per_version.join.is_none()
+            && self.pending.get(&chunk).is_some_and(is_plain)
     }
 
-    pub(crate) fn take_stage(&mut self, step: &mut Step, stage: Stage, payload: Payload) {
+    pub(crate) fn on_stage(&mut self, step: &mut Step, stage: Stage, payload: Payload) {
         let (chunk, version) = (stage.chunk, stage.state.version);
         self.forget_below(stage.settled_below);
-        if !carries(stage.patch, &payload) || !self.is_news(step, chunk, version) {
+        if !carries(stage.patch, &payload) || !self.check_is_new(step, chunk, version) {
             return;
         }
         let local = step.index.state(chunk).filter(|state| !state.deleted);
         let has_base = local.as_ref().map(|state| state.version) == stage.base;
-        if self.round.join.is_some() {
+        if self.per_version.join.is_some() {
             if self.is_being_copied(chunk)
                 || !(has_base || stage.patch.keep == 0 || Bug::PatchWithoutBase.is_on())
             {
                 return self.hold_for_copy(stage, payload);
             }
         } else if !has_base || self.pending.contains_key(&chunk) || self.installing.contains(&chunk) {
-            self.round.broken = true;
+            self.per_version.broken = true;
             return;
         }
         if step.index.reserve(chunk, stage.patch) {
@@ -157,20 +159,20 @@ impl Replica {
             self.report_no_space(step, chunk, version);
         } else {
             // The write may have been committed before this joiner went live, so it cannot be undone.
-            self.round.broken = true;
+            self.per_version.broken = true;
         }
     }
 
-    pub(crate) fn take_commit(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
-        if self.is_news(step, chunk, version) {
-            self.round.early_commits.insert(version);
+    pub(crate) fn on_commit(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+        if self.check_is_new(step, chunk, version) {
+            self.per_version.early_commits.insert(version);
         } else if let Some(pending) = self.pending_at(chunk, version) {
             pending.commit_arrived = true;
             self.advance(step, chunk);
         }
     }
 
-    pub(crate) fn take_probe(&mut self, step: &mut Step, chunk: ChunkId, version: Version, commit: bool) {
+    pub(crate) fn on_probe(&mut self, step: &mut Step, chunk: ChunkId, version: Version, commit: bool) {
         let reply = match self.version_state(step, chunk, version) {
             VersionState::Committed => Message::Ack { chunk, version },
             VersionState::Refused => Message::NoSpace { chunk, version },
@@ -179,17 +181,17 @@ impl Replica {
         };
         self.send(step, self.predecessor(), reply);
         if commit {
-            self.take_commit(step, chunk, version);
+            self.on_commit(step, chunk, version);
         }
     }
 
-    pub(crate) fn take_ack(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+    pub(crate) fn on_ack(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
         if self.pending_at(chunk, version).is_some_and(|pending| pending.durable && !pending.aborting) {
             self.commit(step, chunk);
         }
     }
 
-    pub(crate) fn take_no_space(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+    pub(crate) fn on_no_space(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
         if let Some(pending) = self.pending_at(chunk, version).filter(|pending| !pending.aborting) {
             pending.aborting = true;
             if pending.durable {
@@ -198,7 +200,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn take_missing(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
+    pub(crate) fn on_missing(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
         let pending = self.pending_at(chunk, version).filter(|pending| !pending.aborting);
         if pending.and_then(|pending| pending.body.as_ref()).is_some_and(|body| step.now >= body.resend_at) {
             self.send_stage(step, chunk);
@@ -245,10 +247,10 @@ impl Replica {
     pub(crate) fn probe_overdue(&mut self, step: &mut Step) {
         let Some(successor) = self.successor().filter(|_| !self.is_frozen()) else { return };
         let mut probes = Vec::new();
-        let (mut is_owed, silence) = (false, TICK * self.round.unanswered_ticks);
+        let (mut is_waiting, silence) = (false, TICK * self.per_version.unanswered_ticks);
         for (&chunk, pending) in self.pending.iter_mut().filter(|(_, pending)| !pending.aborting) {
             let Some(body) = &mut pending.body else { continue };
-            is_owed = true;
+            is_waiting = true;
             if step.now >= body.probe_at {
                 body.probe_at = step.now + probe_interval(body.patch, silence);
                 probes.push(Message::Probe {
@@ -258,7 +260,8 @@ impl Replica {
                 });
             }
         }
-        self.round.unanswered_ticks = if is_owed { self.round.unanswered_ticks.saturating_add(1) } else { 0 };
+        self.per_version.unanswered_ticks =
+            if is_waiting { self.per_version.unanswered_ticks.saturating_add(1) } else { 0 };
         for probe in probes {
             self.send(step, successor, probe);
         }
@@ -313,7 +316,7 @@ impl Replica {
         let Some(to) = self.successor() else { return };
         let Some(Pending { state, body: Some(body), .. }) = self.pending.get_mut(&chunk) else { return };
         body.resend_at = step.now + RESEND_AFTER;
-        let settled_below = self.round.settled_below;
+        let settled_below = self.per_version.settled_below;
         let stage = Stage { chunk, state: state.clone(), base: body.base, patch: body.patch, settled_below };
         let payload = body.payload.clone();
         step.actions.push(Action::Send { to, envelope: self.envelope(to, Message::Stage(stage)), payload });
@@ -321,13 +324,13 @@ impl Replica {
 
     fn report_no_space(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
         if let Some(predecessor) = self.predecessor() {
-            self.round.refused.insert(version);
+            self.per_version.refused.insert(version);
             self.send(step, predecessor, Message::NoSpace { chunk, version });
         }
     }
 
-    /// Whether the version is new here. If it has settled here, tells the predecessor how.
-    fn is_news(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> bool {
+    /// Whether the version is new here. If it is already committed or refused here, tells the predecessor so again.
+    fn check_is_new(&mut self, step: &mut Step, chunk: ChunkId, version: Version) -> bool {
         match self.version_state(step, chunk, version) {
             VersionState::Unknown => return true,
             VersionState::Committed => self.send(step, self.predecessor(), Message::Ack { chunk, version }),
@@ -341,10 +344,10 @@ impl Replica {
         if self.pending_at(chunk, version).is_some() {
             return VersionState::Pending;
         }
-        if self.round.refused.contains(&version) {
+        if self.per_version.refused.contains(&version) {
             return VersionState::Refused;
         }
-        if version < self.round.settled_below {
+        if version < self.per_version.settled_below {
             return VersionState::Superseded;
         }
         if self.is_being_copied(chunk) {
@@ -364,11 +367,11 @@ impl Replica {
     }
 
     fn forget_below(&mut self, settled_below: Version) {
-        let round = &mut self.round;
-        if settled_below > round.settled_below {
-            round.settled_below = settled_below;
-            round.early_commits = round.early_commits.split_off(&settled_below);
-            round.refused = round.refused.split_off(&settled_below);
+        let per_version = &mut self.per_version;
+        if settled_below > per_version.settled_below {
+            per_version.settled_below = settled_below;
+            per_version.early_commits = per_version.early_commits.split_off(&settled_below);
+            per_version.refused = per_version.refused.split_off(&settled_below);
         }
     }
 }

@@ -16,13 +16,15 @@ use crate::relay::Pending;
 use crate::source::Fetch;
 use crate::{Action, Envelope, Event, Index, Message, Ticket};
 
+/// How often the driver must pass [`Event::Tick`] to a replica that is not idle.
 pub const TICK: Duration = Duration::from_millis(50);
 
 /// Messages from a chain version that has not arrived here yet wait for it, within these bounds.
-const EARLY_MESSAGES: usize = 256;
+const MAX_EARLY_MESSAGES: usize = 256;
 const EARLY_WAIT: Duration = Duration::from_millis(500);
 
-/// Ticks, not time, so that a replica that was paused itself does not blame its neighbour.
+/// A successor is reported as silent after this many ticks. Counting ticks rather than time keeps a replica that was
+/// itself paused from reporting its successor.
 const SILENT_AFTER_TICKS: u32 = 26;
 
 /// Sizes that the simulator shrinks, so that a handful of chunks and clients reach them. Every replica of
@@ -41,6 +43,7 @@ impl Default for Limits {
     }
 }
 
+/// The protocol state of one target in one chain. It changes only in [`Self::step`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
     pub(crate) me: TargetId,
@@ -49,15 +52,15 @@ pub struct Replica {
     lease_until: Moment,
     pub(crate) pending: BTreeMap<ChunkId, Pending>,
     pub(crate) queue: VecDeque<QueuedWrite>,
-    /// Copies on their way to the disk. They outlast the join that asked for them.
+    /// Copies that are being written to the disk. They may finish after the join that fetched them has ended.
     pub(crate) installing: BTreeSet<ChunkId>,
-    pub(crate) round: Round,
+    pub(crate) per_version: PerVersion,
     early: Vec<(Moment, Envelope, Payload)>,
 }
 
 /// Everything that starts afresh with each chain version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Round {
+pub(crate) struct PerVersion {
     pub last_sequence: u64,
     pub settled_below: Version,
     /// Commits that overtook their stages.
@@ -66,13 +69,15 @@ pub(crate) struct Round {
     pub refused: BTreeSet<Version>,
     pub queries: Queries,
     pub join: Option<Join>,
-    /// Ticks for which the successor has owed an answer and said nothing.
+    /// Ticks since the successor's last message, counted while writes are waiting for it.
     pub unanswered_ticks: u32,
+    /// A request is waiting until the manager drops the chain's heirs.
     pub blocked_by_heirs: bool,
+    /// The replica cannot continue at this chain version. It serves nothing, and reports that to the manager.
     pub broken: bool,
 }
 
-/// The surroundings of one step.
+/// The inputs of one step, and the actions that it has produced so far.
 pub(crate) struct Step<'a> {
     pub now: Moment,
     pub index: &'a mut dyn Index,
@@ -97,21 +102,24 @@ impl Replica {
             pending: staged.into_iter().map(|(chunk, state)| (chunk, Pending::recovered(state))).collect(),
             queue: VecDeque::new(),
             installing: BTreeSet::new(),
-            round: Round::default(),
+            per_version: PerVersion::default(),
             early: Vec::new(),
         }
     }
 
+    /// Replaces the default limits.
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
     }
 
-    /// `now` must be read after the driver has won exclusive use of the replica: the lease is checked at
-    /// that moment, and the version that a read gets must still be current then.
+    /// Handles one event, and returns the actions that the driver must perform.
+    ///
+    /// `now` must be read after the driver has locked the replica: the lease is checked at that moment, and the version
+    /// that a read gets must still be current then.
     pub fn step(&mut self, now: Moment, index: &mut dyn Index, event: Event) -> Vec<Action> {
         let step = &mut Step { now, index, actions: Vec::new() };
         match event {
-            Event::Chain(chain) => self.adopt(step, chain),
+            Event::Chain(chain) => self.apply_chain(step, chain),
             Event::Lease { until } => self.lease_until = until,
             Event::Read { ticket, chain_version, chunk } => self.read(step, ticket, chain_version, chunk),
             Event::Write { ticket, chain_version, write, payload } => {
@@ -127,15 +135,16 @@ impl Replica {
         std::mem::take(&mut step.actions)
     }
 
+    /// The newest version of the chain that the replica has applied.
     pub fn chain(&self) -> &Chain {
         &self.chain
     }
 
     /// Whether a tick would do nothing and no disk action is outstanding.
     pub fn is_idle(&self) -> bool {
-        self.pending.values().all(|pending| pending.is_resting_orphan() && pending.readers.is_empty())
+        self.pending.values().all(|pending| pending.is_idle_orphan() && pending.readers.is_empty())
             && self.installing.is_empty()
-            && self.round.join.is_none()
+            && self.per_version.join.is_none()
             && self.early.is_empty()
     }
 
@@ -146,18 +155,18 @@ impl Replica {
         }
         let leased = now < self.lease_until || Bug::NoLeaseCheck.is_on();
         let current = chain_version == self.chain.version && leased;
-        let is_fit = self.installing.is_empty() && !self.round.broken && !self.chain.withholds_reads;
+        let is_fit = self.installing.is_empty() && !self.per_version.broken && !self.chain.withholds_reads;
         if current && self.is_member() && is_fit { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 
     /// What the next heartbeat should tell the manager.
     pub fn notes(&self) -> Vec<ReplicaNote> {
-        let round = &self.round;
-        let silent = self.successor().filter(|_| round.unanswered_ticks >= SILENT_AFTER_TICKS);
+        let per_version = &self.per_version;
+        let silent = self.successor().filter(|_| per_version.unanswered_ticks >= SILENT_AFTER_TICKS);
         [
-            round.join.as_ref().filter(|_| !round.broken).and_then(Join::outcome),
-            round.blocked_by_heirs.then_some(Note::BlockedByHeirs),
-            round.broken.then_some(Note::Broken),
+            per_version.join.as_ref().filter(|_| !per_version.broken).and_then(Join::outcome),
+            per_version.blocked_by_heirs.then_some(Note::BlockedByHeirs),
+            per_version.broken.then_some(Note::Broken),
             (self.chain.is_paused()
                 && self.is_member()
                 && self.pending.is_empty()
@@ -171,23 +180,23 @@ impl Replica {
         .collect()
     }
 
-    fn adopt(&mut self, step: &mut Step, chain: Chain) {
+    fn apply_chain(&mut self, step: &mut Step, chain: Chain) {
         if chain.version <= self.chain.version {
             return;
         }
         self.chain = chain;
-        self.round = Round::default();
+        self.per_version = PerVersion::default();
         if !self.is_head() {
-            self.dismiss_writers(step);
+            self.redirect_writers(step);
         }
         if !self.is_member() {
             // A joiner too: it may have missed versions in which it was not in the write path.
-            self.dismiss_readers(step);
-            self.pending.values_mut().for_each(Pending::orphan);
+            self.redirect_readers(step);
+            self.pending.values_mut().for_each(Pending::make_orphan);
         }
         if self.chain.joiner.is_some_and(|joiner| joiner.member.target == self.me) {
             let uncertain = self.pending.keys().filter(|_| !Bug::UncertainVersionKept.is_on());
-            self.round.join = Some(Join::new(uncertain.chain(&self.installing).copied()));
+            self.per_version.join = Some(Join::new(uncertain.chain(&self.installing).copied()));
         }
         self.roll_forward(step);
         self.admit(step);
@@ -197,7 +206,7 @@ impl Replica {
     }
 
     fn receive(&mut self, step: &mut Step, envelope: Envelope, payload: Payload) {
-        if envelope.version > self.chain.version && self.early.len() < EARLY_MESSAGES {
+        if envelope.version > self.chain.version && self.early.len() < MAX_EARLY_MESSAGES {
             return self.early.push((step.now, envelope, payload));
         }
         if envelope.version != self.chain.version {
@@ -211,43 +220,43 @@ impl Replica {
         let member = self.chain.members.iter().copied().find(|member| member.target == envelope.from);
         let joiner = sender(self.chain.joiner.map(|joiner| joiner.member));
         if from_successor {
-            self.round.unanswered_ticks = 0;
+            self.per_version.unanswered_ticks = 0;
         }
-        if let (Some(member), Some(join)) = (member, &mut self.round.join) {
-            join.heard_from(member, from_tail);
+        if let (Some(member), Some(join)) = (member, &mut self.per_version.join) {
+            join.record_message_from(member, from_tail);
         }
         match envelope.message {
-            Message::Stage(stage) if predecessor.is_some() => self.take_stage(step, stage, payload),
+            Message::Stage(stage) if predecessor.is_some() => self.on_stage(step, stage, payload),
             Message::Commit { chunk, version } if predecessor.is_some() => {
-                self.take_commit(step, chunk, version)
+                self.on_commit(step, chunk, version)
             }
             Message::Probe { chunk, version, commit } if predecessor.is_some() => {
-                self.take_probe(step, chunk, version, commit);
+                self.on_probe(step, chunk, version, commit);
             }
-            Message::Ack { chunk, version } if from_successor => self.take_ack(step, chunk, version),
-            Message::NoSpace { chunk, version } if from_successor => self.take_no_space(step, chunk, version),
-            Message::Missing { chunk, version } if from_successor => self.take_missing(step, chunk, version),
+            Message::Ack { chunk, version } if from_successor => self.on_ack(step, chunk, version),
+            Message::NoSpace { chunk, version } if from_successor => self.on_no_space(step, chunk, version),
+            Message::Missing { chunk, version } if from_successor => self.on_missing(step, chunk, version),
             Message::Query { nonce, chunks } if is_tail && let Some(asker) = member => {
-                self.take_query(step, asker, nonce, chunks);
+                self.on_query(step, asker, nonce, chunks);
             }
-            Message::Answer { nonce, committed } if from_tail => self.take_answer(step, nonce, committed),
+            Message::Answer { nonce, committed } if from_tail => self.on_answer(step, nonce, committed),
             Message::List { nonce, after, with_digests } if is_tail && let Some(joiner) = joiner => {
-                self.take_list(step, joiner, nonce, after, with_digests);
+                self.on_list(step, joiner, nonce, after, with_digests);
             }
             Message::Fetch { nonce, chunk, have, orphan, urgent }
                 if let Some(joiner) =
                     joiner.filter(|_| self.sources().iter().any(|it| it.target == self.me)) =>
             {
-                self.take_fetch(step, joiner, Fetch { nonce, chunk, have, orphan, urgent });
+                self.on_fetch(step, joiner, Fetch { nonce, chunk, have, orphan, urgent });
             }
             Message::Page { nonce, chunks, is_last, digests } if from_tail => {
-                self.take_page(step, nonce, chunks, is_last, &digests)
+                self.on_page(step, nonce, chunks, is_last, &digests)
             }
-            Message::Confirm { nonce, chunk } if member.is_some() => self.take_confirm(step, nonce, chunk),
-            Message::Behind { nonce, chunk } if member.is_some() => self.take_behind(nonce, chunk),
-            Message::Keep { nonce, chunk } if member.is_some() => self.take_keep(step, nonce, chunk),
+            Message::Confirm { nonce, chunk } if member.is_some() => self.on_confirm(step, nonce, chunk),
+            Message::Behind { nonce, chunk } if member.is_some() => self.on_behind(nonce, chunk),
+            Message::Keep { nonce, chunk } if member.is_some() => self.on_keep(step, nonce, chunk),
             Message::Copy { nonce, chunk, state, scope } if member.is_some() => {
-                self.take_copy(step, nonce, chunk, state, scope, payload)
+                self.on_copy(step, nonce, chunk, state, scope, payload)
             }
             _ => {}
         }
@@ -256,7 +265,7 @@ impl Replica {
     fn tick(&mut self, step: &mut Step) {
         self.early.retain(|(arrived, ..)| step.now - *arrived < EARLY_WAIT);
         self.probe_overdue(step);
-        self.tend_readers(step);
+        self.tick_readers(step);
         self.count_source_silence();
     }
 

@@ -1,5 +1,4 @@
-//! The members' side of a resync: the tail lists its chunks, and they hand out copies. They keep no state
-//! for this.
+//! The members' side of a resync: the tail lists its chunks, and members send copies. They keep no state for this.
 
 use catena_types::{ChunkId, Member, Version};
 
@@ -23,7 +22,7 @@ impl Replica {
         if self.chain.live_joiner().is_some() { &members[members.len().saturating_sub(1)..] } else { members }
     }
 
-    pub(crate) fn take_list(
+    pub(crate) fn on_list(
         &mut self,
         step: &mut Step,
         joiner: Member,
@@ -35,7 +34,7 @@ impl Replica {
         // The joiner must not finish its last pass until it has those.
         let uncertain = self.pending.values().any(|pending| pending.state.version.chain < self.chain.version);
         let is_live = self.chain.live_joiner().is_some();
-        self.round.blocked_by_heirs |= is_live && uncertain && self.is_frozen();
+        self.per_version.blocked_by_heirs |= is_live && uncertain && self.is_frozen();
         if (is_live && uncertain) || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }
@@ -46,19 +45,19 @@ impl Replica {
         self.send(step, joiner, Message::Page { nonce, chunks, is_last, digests });
     }
 
-    pub(crate) fn take_fetch(&mut self, step: &mut Step, joiner: Member, fetch: Fetch) {
+    pub(crate) fn on_fetch(&mut self, step: &mut Step, joiner: Member, fetch: Fetch) {
         let Fetch { nonce, chunk, have, orphan, urgent } = fetch;
         let pending = self.pending.get(&chunk).map(|pending| pending.state.version);
         let is_live = self.chain.live_joiner().is_some();
         // An heir may hold the pending version as its only copy, and must not trade it for an older one.
         let is_blocked = is_live && pending.is_some() && self.is_frozen();
-        self.round.blocked_by_heirs |= is_blocked;
+        self.per_version.blocked_by_heirs |= is_blocked;
         if is_blocked || !self.is_fit_source() {
             return self.send(step, joiner, Message::Working);
         }
         let state = step.index.state(chunk);
         let committed = state.as_ref().map(|state| state.version);
-        // Commit marks are lazy, so even an orphan may be a write that was acknowledged and that this drive lost.
+        // Commits are recorded lazily, so even an orphan may be an acknowledged write that this drive has lost.
         if self.chain.unreconciled.contains(&joiner.target) && have.max(orphan) > committed.max(pending) {
             return self.send(step, joiner, Message::Behind { nonce, chunk });
         }
@@ -86,6 +85,6 @@ impl Replica {
     }
 
     fn is_fit_source(&self) -> bool {
-        self.installing.is_empty() && !self.round.broken
+        self.installing.is_empty() && !self.per_version.broken
     }
 }
