@@ -44,7 +44,7 @@ pub struct Share {
 #[derive(Default)]
 pub struct Shares {
     pub reads: Share,
-    /// Small and large. A write waits for the next hop of its chain, so hops must not be able to crowd each other out.
+    /// Small and large. A write waits for the next hop of its chain, so hops must not be able to starve each other.
     writes: [[Share; 2]; HOPS],
 }
 
@@ -57,7 +57,7 @@ pub struct Admitted<'a> {
 }
 
 impl Admission {
-    /// Never waits.
+    /// Counts the calling thread towards `share`, or returns `None` if the share is full. It never waits.
     pub fn admit<'a>(&'a self, share: &'a Share, sender: &Peer) -> Option<Admitted<'a>> {
         self.admit_as(share, sender.scope.is_limited().then_some(sender.id))
     }

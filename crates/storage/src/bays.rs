@@ -1,7 +1,7 @@
 //! The server's drives: opening, numbering, adding and removing them, and bringing back those that fail.
 //!
 //! A *bay* is a directory that should hold a drive. No drive can stop the server: a bay whose drive is missing, dead or
-//! hung stays empty and is tried again. A drive that is opened again is a new [`Target`] with a higher opening number,
+//! hung stays empty and is tried again. A drive that is opened again is a new [`Target`] with a higher open sequence,
 //! and the manager treats that exactly like a restart of that one drive.
 //!
 //! Each drive carries a label with its number, so its place in the server's list does not matter. A drive without a label
@@ -21,16 +21,16 @@ use parking_lot::RwLock;
 
 use crate::Config;
 use crate::replica::peers::Peers;
-use crate::target::{Target, names};
+use crate::target::{Target, involves};
 
 /// A server starts without the drives that take longer than this to open. They join when they are ready.
-const MAX_START: Duration = Duration::from_secs(5);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A drive that keeps failing waits twice as long each time, up to this, so that it does not keep disturbing its chains.
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 /// Long enough for the manager to have taken a damaged target out of its chains.
 const REFORMAT_AFTER: Duration = Duration::from_secs(5);
-const MAX_CLOSE: Duration = Duration::from_secs(10);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The manager refuses a server that reports more than 256 targets, open and closed together.
 const MAX_BAYS: usize = 255;
 
@@ -47,7 +47,7 @@ pub struct Bays {
 #[derive(Default)]
 struct State {
     bays: Vec<Bay>,
-    /// The last report of each target that has stopped, until its number is taken. A new manager must hear it too.
+    /// The last report of each target that has stopped, until its drive number is reused. A new manager needs it too.
     closed: Vec<TargetReport>,
     open_sequence: u32,
 }
@@ -65,7 +65,7 @@ enum Content {
         target: Arc<Target>,
         since: Instant,
     },
-    /// A thread is opening the drive. With why the last attempt failed.
+    /// A thread is opening the drive. `problem` says why the last attempt failed.
     Opening {
         problem: String,
     },
@@ -76,12 +76,12 @@ enum Content {
     },
 }
 
-/// Why a drive must start over. The directory may hold another drive by the time that it may.
+/// Why a drive must be reformatted. By the time that this is allowed, the directory may hold a different drive.
 #[derive(Clone, Copy)]
 enum Damage {
-    /// It could not be opened. It starts over only if it still cannot.
+    /// The drive could not be opened. It is reformatted only if opening it fails again.
     AtOpening,
-    /// This target met damage while it ran, and might open cleanly all the same.
+    /// This target found damage while it ran. It is reformatted even if it opens without error.
     Of(TargetId),
 }
 
@@ -160,7 +160,7 @@ impl State {
         self.bays[position].number = wanted;
     }
 
-    /// Closing a drive waits for the disk, so the last reference goes on a thread of its own.
+    /// Closing a drive waits for the disk, so the reference is dropped on another thread.
     fn close(&mut self, target: Arc<Target>, number: u16) {
         self.closed.push(TargetReport { notes: Vec::new(), ..target.report(number, false, false) });
         spawn_at_default_priority("close-drive", move || drop(target));
@@ -205,12 +205,12 @@ impl Bays {
             spawn_at_default_priority("open-drive", move || {
                 let opened = bays.open(&directory, None);
                 if let Err(mpsc::SendError((directory, late))) = sender.send((directory, opened)) {
-                    bays.settle(&directory, late.and_then(|opened| bays.check_ours(opened)));
+                    bays.finish_opening(&directory, late.and_then(|opened| bays.check_ours(opened)));
                 }
             });
         }
         drop(sender);
-        let deadline = Instant::now() + MAX_START;
+        let deadline = Instant::now() + OPEN_TIMEOUT;
         let next = || results.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
         let mut opened = Vec::from_iter(std::iter::from_fn(next));
         drop(results);
@@ -218,7 +218,7 @@ impl Bays {
         opened.sort_by_key(
             |(_, opened)| !matches!(opened, Ok((_, Some(label))) if label.server == self.server),
         );
-        opened.into_iter().for_each(|(directory, opened)| self.settle(&directory, opened));
+        opened.into_iter().for_each(|(directory, opened)| self.finish_opening(&directory, opened));
     }
 
     fn open(&self, directory: &Path, damage: Option<Damage>) -> Opened {
@@ -235,7 +235,8 @@ impl Bays {
         Ok((drive, label))
     }
 
-    /// The manager takes the lease from a running server that claims another server's drive.
+    /// Refuses a drive that is labelled for another server: the manager would revoke this server's lease for reporting
+    /// it.
     fn check_ours(&self, (drive, label): (Drive, Option<Label>)) -> Opened {
         match label {
             Some(Label { server, .. }) if server != self.server => Err(Error::Refused(format!(
@@ -246,11 +247,14 @@ impl Bays {
     }
 
     fn open_while_serving(&self, directory: &Path, damage: Option<Damage>) {
-        self.settle(directory, self.open(directory, damage).and_then(|opened| self.check_ours(opened)));
+        self.finish_opening(
+            directory,
+            self.open(directory, damage).and_then(|opened| self.check_ours(opened)),
+        );
     }
 
-    /// Ends an attempt to open a bay's drive.
-    fn settle(&self, directory: &Path, opened: Opened) {
+    /// Ends an attempt to open a bay's drive: starts its target, or records why it cannot be used.
+    fn finish_opening(&self, directory: &Path, opened: Opened) {
         let mut state = self.state.write();
         let Some(position) = state.position(directory) else { return drop((state, opened)) };
         let is_duplicate =
@@ -284,7 +288,7 @@ impl Bays {
         }
     }
 
-    /// With each one's number.
+    /// The open targets, each with its drive number.
     pub fn targets(&self) -> Vec<(u16, Arc<Target>)> {
         self.state.read().targets()
     }
@@ -304,9 +308,9 @@ impl Bays {
         self.state.read().bays.iter().filter(|bay| bay.target().is_none()).map(Bay::info).collect()
     }
 
-    /// Closes the targets that have failed, and starts to open the drives that are due. A damaged drive starts over as
-    /// an empty one. That destroys its data, and so happens only if `may_reformat` agrees.
-    pub fn tend(self: &Arc<Self>, may_reformat: impl FnOnce() -> bool) {
+    /// Closes the targets that have failed, and starts to reopen the drives whose retry is due. A damaged drive is
+    /// reformatted, which destroys its data, and so is reopened only if `may_reformat` returns true.
+    pub fn reopen_failed(self: &Arc<Self>, may_reformat: impl FnOnce() -> bool) {
         let mut state = self.state.write();
         let failed =
             Vec::from_iter(state.bays.iter_mut().filter_map(|bay| Some((bay.take_failed()?, bay.number))));
@@ -349,7 +353,7 @@ impl Bays {
         info.problem.clone().map_or(Ok(info), Err)
     }
 
-    /// Returns false if there is one already.
+    /// Returns false if the directory already has a bay.
     fn make_bay(&self, directory: &Path) -> Result<bool, String> {
         let mut state = self.state.write();
         if state.position(directory).is_some() {
@@ -361,12 +365,13 @@ impl Bays {
         Ok(true)
     }
 
-    /// Closes a drive that has failed or is in no chain, and forgets its bay. Nothing, if no bay has that number.
+    /// Closes a drive that has failed or is in no chain, and forgets its bay. Returns `None` if no bay has that number.
     pub fn remove(&self, number: u16) -> Result<Option<BayInfo>, String> {
         let mut state = self.state.write();
         let Some(position) = state.bays.iter().position(|bay| bay.number == number) else { return Ok(None) };
         let is_needed = |target: &Arc<Target>| {
-            !target.has_failed() && target.replicas().iter().any(|handle| names(&handle.chain(), target.id))
+            !target.has_failed()
+                && target.replicas().iter().any(|handle| involves(&handle.chain(), target.id))
         };
         if state.bays[position].target().is_some_and(is_needed) {
             return Err("the drive is still in a chain; drain it first".into());
@@ -379,7 +384,7 @@ impl Bays {
             state.close(target, number);
         }
         drop(state);
-        let deadline = Instant::now() + MAX_CLOSE;
+        let deadline = Instant::now() + CLOSE_TIMEOUT;
         while Instant::now() < deadline && (closing.strong_count() > 0 || Drive::is_locked(&bay.directory)) {
             std::thread::sleep(Duration::from_millis(20));
         }

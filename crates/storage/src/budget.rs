@@ -1,8 +1,8 @@
 //! Bounds the memory of writes in progress, by making their senders wait.
 //!
-//! A write holds its memory at each member until it is acknowledged. With one budget for all, two servers
-//! could fill theirs as heads and then each wait for room at the other. So each hop down a chain has a
-//! budget of its own, and a write only ever waits for a later one.
+//! A write holds its memory at each member until it is acknowledged. With one budget for all writes, two servers could
+//! fill theirs as heads, and then deadlock, each waiting for memory at the other. So each hop down a chain has its own
+//! budget, and a write only ever waits for the budget of a later hop.
 //!
 //! Small writes and meta's batches of appends each have a little memory of their own beside the common part, because
 //! on a full link a checkpoint's chunks can hold the common part for a minute.
@@ -32,15 +32,15 @@ const SHARES: [usize; HOPS] = [5, 5, 5, 3, 1, 1, 1, 3];
 /// A joiner's copies come after every hop.
 pub const COPY_HOP: u8 = HOPS as u8 - 1;
 
-/// Writes on their way to the head wait for every hop, so nothing may wait for them.
+/// A write that is relayed to the head waits for the budget of every hop, so no other write may wait for its budget.
 pub const RELAY_HOP: u8 = COPY_HOP - 1;
 
-/// Charged for even the smallest write, which bounds their number too.
+/// BudgetedBuffer for even the smallest write, which bounds their number too.
 const MIN_CHARGE_BYTES: u32 = 128 << 10;
-const EXPRESS_WRITES: usize = 8;
-const EXPRESS_BYTES: usize = EXPRESS_WRITES * MIN_CHARGE_BYTES as usize;
+const SMALL_WRITES: usize = 8;
+const SMALL_WRITES_BYTES: usize = SMALL_WRITES * MIN_CHARGE_BYTES as usize;
 /// A chunk each for two sets of limited credentials and for everyone else, beside their small writes.
-const MIN_CLIENT_BUDGET_BYTES: usize = 3 * CHUNK_BYTES as usize + 2 * EXPRESS_BYTES;
+const MIN_CLIENT_BUDGET_BYTES: usize = 3 * CHUNK_BYTES as usize + 2 * SMALL_WRITES_BYTES;
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A sender that freezes halfway must not keep others out of the budget.
 const SILENCE_WHILE_OTHERS_WAIT: Duration = Duration::from_secs(1);
@@ -53,18 +53,18 @@ const WAITERS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 struct Pool {
     common: Arc<Semaphore>,
     /// For small writes that find the common part taken, so that an append does not queue behind a checkpoint.
-    express: Arc<Semaphore>,
+    small_writes: Arc<Semaphore>,
     waiters: Arc<AtomicUsize>,
 }
 
 impl Pool {
-    fn new(bytes: usize, express_writes: usize) -> Self {
-        let express = Semaphore::new(express_writes * MIN_CHARGE_BYTES as usize).into();
-        Self { common: Semaphore::new(bytes).into(), express, waiters: Arc::default() }
+    fn new(bytes: usize, small_write_count: usize) -> Self {
+        let small_writes = Semaphore::new(small_write_count * MIN_CHARGE_BYTES as usize).into();
+        Self { common: Semaphore::new(bytes).into(), small_writes, waiters: Arc::default() }
     }
 
-    fn take(&self, bytes: u32, congestion: &Congestion) -> Option<Charge> {
-        self.take_common_or((bytes <= MIN_CHARGE_BYTES).then_some(&self.express), bytes, congestion)
+    fn take(&self, bytes: u32, congestion: &Congestion) -> Option<MemoryPermit> {
+        self.take_common_or((bytes <= MIN_CHARGE_BYTES).then_some(&self.small_writes), bytes, congestion)
     }
 
     /// Takes from the common part or from `other`, whichever has room first.
@@ -73,7 +73,7 @@ impl Pool {
         other: Option<&Arc<Semaphore>>,
         bytes: u32,
         congestion: &Congestion,
-    ) -> Option<Charge> {
+    ) -> Option<MemoryPermit> {
         let bytes = bytes.next_power_of_two().max(MIN_CHARGE_BYTES);
         let permit = self.common.clone().try_acquire_many_owned(bytes).ok().or_else(|| {
             self.waiters.fetch_add(1, Relaxed);
@@ -82,18 +82,18 @@ impl Pool {
                     biased;
                     Some(permit) = async { other?.clone().acquire_many_owned(bytes).await.ok() } => Some(permit),
                     permit = self.common.clone().acquire_many_owned(bytes) => permit.ok(),
-                    () = tokio::time::sleep(congestion.stretch(MAX_WAIT)) => None,
+                    () = tokio::time::sleep(congestion.scale_timeout(MAX_WAIT)) => None,
                 }
             });
             self.waiters.fetch_sub(1, Relaxed);
             permit
         });
-        Some(Charge { _permit: permit? })
+        Some(MemoryPermit { _permit: permit? })
     }
 
-    /// Every charge and every waiter holds a reference to one of the parts.
+    /// Every permit and every waiter holds a reference to one of the parts.
     fn is_in_use(&self) -> bool {
-        Arc::strong_count(&self.common) > 1 || Arc::strong_count(&self.express) > 1
+        Arc::strong_count(&self.common) > 1 || Arc::strong_count(&self.small_writes) > 1
     }
 }
 
@@ -101,24 +101,24 @@ impl Pool {
 pub struct Budget {
     bytes: usize,
     memory: Pool,
-    /// For appends that find the common part taken. It has room for the largest.
+    /// For meta's batches of appends, when the common part is full. It has room for the largest batch.
     appends: Arc<Semaphore>,
     /// Bounds the unreceived writes of all limited credentials together.
     all_limited: Pool,
-    /// Bounds the unreceived writes of each.
+    /// Bounds the unreceived writes of each set of limited credentials.
     each_limited: Mutex<BTreeMap<CredentialsId, Pool>>,
 }
 
 impl Budget {
     fn new(bytes: usize) -> Self {
         let bytes = bytes.max(CHUNK_BYTES as usize);
-        // Small writes that pass by the express part may land in the common part, so they count here.
-        let left_over = (bytes / 4).max(CHUNK_BYTES as usize + EXPRESS_BYTES);
+        // A small write may take from the common part when the small writes' part is full, so leave room for it.
+        let left_over = (bytes / 4).max(CHUNK_BYTES as usize + SMALL_WRITES_BYTES);
         Self {
             bytes,
-            memory: Pool::new(bytes, EXPRESS_WRITES),
+            memory: Pool::new(bytes, SMALL_WRITES),
             appends: Semaphore::new(CHUNK_BYTES as usize).into(),
-            all_limited: Pool::new(bytes.saturating_sub(left_over), EXPRESS_WRITES * 3 / 4),
+            all_limited: Pool::new(bytes.saturating_sub(left_over), SMALL_WRITES * 3 / 4),
             each_limited: Mutex::default(),
         }
     }
@@ -128,7 +128,7 @@ impl Budget {
         Self::new(bytes.max(MIN_CLIENT_BUDGET_BYTES))
     }
 
-    /// Shares a drive's memory out.
+    /// Divides a drive's write memory among the hops.
     pub fn for_each_hop(bytes: usize) -> [Self; HOPS] {
         std::array::from_fn(|hop| {
             let bytes = bytes / SHARES.iter().sum::<usize>() * SHARES[hop];
@@ -136,26 +136,31 @@ impl Budget {
         })
     }
 
-    /// Waits its turn. Nothing, if that takes so long that the sender has surely moved on.
-    pub fn take(&self, bytes: u32, origin: Origin, congestion: &Congestion) -> Option<Charge> {
+    /// Waits for memory, in order of arrival. Returns `None` after a wait so long that the sender has surely given up.
+    pub fn take(&self, bytes: u32, origin: Origin, congestion: &Congestion) -> Option<MemoryPermit> {
         match origin {
             Origin::Client => self.memory.take(bytes, congestion),
             Origin::Meta => {
-                congestion.inbound.note_batch();
-                congestion.outbound.note_batch();
+                congestion.inbound.record_batch();
+                congestion.outbound.record_batch();
                 self.memory.take_common_or(Some(&self.appends), bytes, congestion)
             }
         }
     }
 
-    /// Like [`Self::take`], for a client's write. Drop the [`Arrival`] once all its bytes have been received.
-    pub fn take_for(&self, sender: &Peer, bytes: u32, congestion: &Congestion) -> Option<(Charge, Arrival)> {
+    /// Like [`Self::take`], for a client's write. Drop the [`ReceivePermit`] once all its bytes have been received.
+    pub fn take_for(
+        &self,
+        sender: &Peer,
+        bytes: u32,
+        congestion: &Congestion,
+    ) -> Option<(MemoryPermit, ReceivePermit)> {
         let mut shares = Vec::new();
         if sender.scope.is_limited() {
             shares.push(self.share_of(sender.id).take(bytes, congestion)?);
             shares.push(self.all_limited.take(bytes, congestion)?);
         }
-        Some((self.take(bytes, Origin::of(sender), congestion)?, Arrival { _shares: shares }))
+        Some((self.take(bytes, Origin::of(sender), congestion)?, ReceivePermit { _shares: shares }))
     }
 
     fn has_waiters(&self) -> bool {
@@ -166,55 +171,55 @@ impl Budget {
     fn share_of(&self, sender: CredentialsId) -> Pool {
         let mut shares = self.each_limited.lock();
         shares.retain(|&id, share| id == sender || share.is_in_use());
-        let new = || Pool::new((self.bytes / 3).max(CHUNK_BYTES as usize), EXPRESS_WRITES / 4);
+        let new = || Pool::new((self.bytes / 3).max(CHUNK_BYTES as usize), SMALL_WRITES / 4);
         shares.entry(sender).or_insert_with(new).clone()
     }
 }
 
 /// Memory that has been taken from a budget. Dropping it gives the memory back.
-pub struct Charge {
+pub struct MemoryPermit {
     _permit: OwnedSemaphorePermit,
 }
 
 /// Counts a write against its sender's share of a budget, while the write is being received.
-pub struct Arrival {
-    _shares: Vec<Charge>,
+pub struct ReceivePermit {
+    _shares: Vec<MemoryPermit>,
 }
 
-struct Charged<C> {
+struct BudgetedBuffer<C> {
     buffer: Buffer,
-    _charges: C,
+    _permits: C,
 }
 
-impl<C> AsRef<[u8]> for Charged<C> {
+impl<C> AsRef<[u8]> for BudgetedBuffer<C> {
     fn as_ref(&self) -> &[u8] {
         &self.buffer
     }
 }
 
-impl<C> AsMut<[u8]> for Charged<C> {
+impl<C> AsMut<[u8]> for BudgetedBuffer<C> {
     fn as_mut(&mut self) -> &mut [u8] {
         &mut self.buffer
     }
 }
 
-/// Receives a payload that holds its `charges` until the last reference to it is dropped. A silent sender is soon
-/// given up if another write is waiting for one of the `budgets` that the charges came from.
+/// Receives a payload that holds its `permits` until the last reference to it is dropped. A silent sender is soon
+/// abandoned if another write is waiting for one of the `budgets` that the permits came from.
 pub fn receive(
     lane: &mut Lane,
     (offset, length): (u32, u32),
     checksums: &[u32],
-    (charges, budgets): (impl Send + 'static, &[&Budget]),
+    (permits, budgets): (impl Send + 'static, &[&Budget]),
     congestion: &Congestion,
     mut before_each_read: impl FnMut(),
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
-    let buffer = Charged { buffer: Buffer::new(length as usize), _charges: charges };
+    let buffer = BudgetedBuffer { buffer: Buffer::new(length as usize), _permits: permits };
     Payload::receive(offset, buffer, checksums, |into| {
         before_each_read();
         let began = Instant::now();
         let may_wait = || began.elapsed() < MAX_SILENCE && !budgets.iter().any(|it| it.has_waiters());
-        lane.set_deadline(began + congestion.stretch(SILENCE_WHILE_OTHERS_WAIT));
+        lane.set_deadline(began + congestion.scale_timeout(SILENCE_WHILE_OTHERS_WAIT));
         loop {
             match lane.receive_some(into) {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut && may_wait() => {

@@ -1,8 +1,8 @@
-//! How much longer to wait for everything, while this server's link is full.
+//! Lengthens timeouts while this server's network link is saturated.
 //!
-//! A transfer that is given up for being late is sent again from its start, over the same link. If that makes the
-//! next one late too, the link stays full and nothing arrives. So the limits that guard against a frozen peer grow
-//! with the delay of this server's own heartbeats.
+//! A transfer that times out is sent again from its start, over the same link. If that makes the next transfer time out
+//! too, the link stays full and nothing arrives. So the timeouts that guard against a frozen peer grow with the latency
+//! of this server's own heartbeats.
 
 use std::time::Duration;
 
@@ -11,15 +11,15 @@ use parking_lot::Mutex;
 
 use crate::link_permits::LinkPermits;
 
-/// The delay closes one part in this many of its gap to the latest. It falls slowly, because a link that drops
-/// packets makes only a few heartbeats late.
+/// The delay is a moving average: each heartbeat has a weight of 1/`RISE` if it is slower, and 1/`FALL` if it is
+/// quicker. It falls slowly, because a link that drops packets makes only a few heartbeats late.
 const RISE: u32 = 4;
 const FALL: u32 = 24;
-/// Each such excess of delay adds a limit to itself.
+/// For each step by which the delay exceeds `QUICK_HEARTBEAT`, a timeout grows by its base length.
 const STEP: Duration = Duration::from_millis(10);
-const MAX_STRETCH: f64 = 10.0;
+const MAX_TIMEOUT_FACTOR: f64 = 10.0;
 
-/// How full this server's link is, and the large writes' turns at it.
+/// How full this server's link is, and the permits that large writes need while it is full.
 pub struct Congestion {
     delay: Mutex<Duration>,
     pub inbound: LinkPermits,
@@ -32,7 +32,7 @@ impl Congestion {
         Self { delay: Mutex::default(), inbound, outbound }
     }
 
-    pub fn note_heartbeat(&self, took: Duration) {
+    pub fn record_heartbeat(&self, took: Duration) {
         let mut delay = self.delay.lock();
         *delay =
             if took > *delay { *delay + (took - *delay) / RISE } else { *delay - (*delay - took) / FALL };
@@ -46,9 +46,9 @@ impl Congestion {
         self.delay() > QUICK_HEARTBEAT
     }
 
-    pub fn stretch(&self, limit: Duration) -> Duration {
+    pub fn scale_timeout(&self, timeout: Duration) -> Duration {
         let steps = self.delay().saturating_sub(QUICK_HEARTBEAT).div_duration_f64(STEP);
-        limit.mul_f64((1.0 + steps).min(MAX_STRETCH))
+        timeout.mul_f64((1.0 + steps).min(MAX_TIMEOUT_FACTOR))
     }
 }
 
@@ -58,11 +58,11 @@ mod tests {
 
     #[test]
     fn a_link_that_drops_one_heartbeat_in_ten_earns_a_longer_timeout_until_it_stops() {
-        let (congestion, limit) = (Congestion::new(4), Duration::from_secs(1));
-        let note = |ms| congestion.note_heartbeat(Duration::from_millis(ms));
+        let (congestion, timeout) = (Congestion::new(4), Duration::from_secs(1));
+        let note = |ms| congestion.record_heartbeat(Duration::from_millis(ms));
         (0..50).for_each(|beat| note(if beat % 10 == 0 { 250 } else { 2 }));
-        assert!(congestion.stretch(limit) > 4 * limit);
+        assert!(congestion.scale_timeout(timeout) > 4 * timeout);
         (0..50).for_each(|_| note(2));
-        assert_eq!(congestion.stretch(limit), limit);
+        assert_eq!(congestion.scale_timeout(timeout), timeout);
     }
 }

@@ -16,13 +16,13 @@ use crate::target::Target;
 use crate::target::probe::Probes;
 
 /// After this long a heartbeat is sent on every other connection too.
-const HEAD_START: Duration = Duration::from_millis(300);
-/// An answer this late still brings a quarter of a lease, and asking again would only join the same queue.
+const HEDGE_AFTER: Duration = Duration::from_millis(300);
+/// An answer this late still leaves a quarter of the lease, and a second request would only join the same queue.
 const TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_INTERVAL: Duration = Duration::from_millis(15);
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
-const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+const FIRST_WARNING_AFTER: Duration = Duration::from_secs(2);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Brings the next heartbeat forward.
 #[derive(Default)]
@@ -48,13 +48,13 @@ pub fn run(server: &Server) -> anyhow::Result<()> {
     let mut manager = HedgedCaller::<Manager>::new(&server.endpoint, &server.config.managers);
     start_check_ins(server);
     let mut state = HeartbeatState::new(server);
-    let mut complaint_due = Moment::now() + FIRST_COMPLAINT;
+    let mut warning_due = Moment::now() + FIRST_WARNING_AFTER;
     loop {
         let asked = Moment::now();
-        let complaint = state.beat(&mut manager, asked)?;
-        if let Some(reason) = complaint.filter(|_| asked >= complaint_due) {
+        let problem = state.beat(&mut manager, asked)?;
+        if let Some(reason) = problem.filter(|_| asked >= warning_due) {
             tracing::warn!(%reason, "the manager has not renewed this server's lease");
-            complaint_due = asked + COMPLAINT_INTERVAL;
+            warning_due = asked + WARNING_INTERVAL;
         }
         std::thread::sleep(MIN_INTERVAL);
         server.heartbeat_trigger.wait(asked + HEARTBEAT_INTERVAL - Moment::now());
@@ -70,7 +70,7 @@ fn start_check_ins(server: &Server) {
     });
 }
 
-/// What one heartbeat leaves for the next.
+/// The state that is carried from one heartbeat to the next.
 struct HeartbeatState<'a> {
     server: &'a Server,
     heartbeat: Heartbeat,
@@ -104,7 +104,7 @@ impl<'a> HeartbeatState<'a> {
         }
     }
 
-    /// Returns why there was no lease, if that is worth telling. An error ends the server.
+    /// Sends one heartbeat and applies the answer. Returns a reason to log if no lease came. An error ends the server.
     fn beat(&mut self, manager: &mut HedgedCaller<Manager>, asked: Moment) -> anyhow::Result<Option<String>> {
         let Self { server, heartbeat, inventory_due, is_rebuilding_table, probes } = self;
         let has_served = heartbeat.applied.is_some();
@@ -122,7 +122,7 @@ impl<'a> HeartbeatState<'a> {
         };
         heartbeat.probes = probes.report();
         let request = Request::Heartbeat(heartbeat.clone());
-        let answer = runtime().block_on(manager.call(&request, HEAD_START, TIMEOUT));
+        let answer = runtime().block_on(manager.call(&request, HEDGE_AFTER, TIMEOUT));
         let sent = answer.as_ref().map_or(asked, |&(_, sent)| sent);
         match answer.map(|(response, _)| response) {
             Ok(Response::Grant(grant)) => {
@@ -130,7 +130,7 @@ impl<'a> HeartbeatState<'a> {
                 probes.follow(server, &grant.probes);
                 // The wait for a new leader says nothing about this server.
                 if heartbeat.applied.is_some_and(|applied| applied.term == grant.id.term) {
-                    server.congestion.note_heartbeat(Moment::now() - asked);
+                    server.congestion.record_heartbeat(Moment::now() - asked);
                     heartbeat.delay = server.congestion.delay();
                 }
                 heartbeat.applied = Some(grant.id);
@@ -138,7 +138,8 @@ impl<'a> HeartbeatState<'a> {
                     *inventory_due = asked + INVENTORY_INTERVAL;
                 }
             }
-            // Only a process that has never served may claim the name: two must not take turns.
+            // Only a process that has never served may take the name over. Otherwise two could keep replacing each
+            // other.
             Ok(Response::NameInUse(incarnation)) if !has_served => {
                 heartbeat.replaces = Some(incarnation);
                 server.heartbeat_trigger.send();
@@ -163,8 +164,8 @@ impl<'a> HeartbeatState<'a> {
     }
 }
 
-/// Only to the targets that the heartbeat named. One that was opened since must not serve until the
-/// manager has admitted it.
+/// Applies a grant, but only to the targets that the heartbeat reported. A target that was opened since then must not
+/// serve until the manager has admitted it.
 fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: Moment) {
     for (_, target) in targets {
         target.apply(grant, asked + grant.lease);

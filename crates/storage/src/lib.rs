@@ -4,13 +4,13 @@
 //!
 //! ```text
 //!  clients ─────▶ requests ──┐                        ┌─▶ the drive
-//!  servers ─────▶ peers ─────┼─▶ slot: one replica ───┼─▶ forward ──▶ the next member
-//!  manager ◀────▶ heartbeat ─┘   under one lock       └─▶ the thread that waits for the answer
+//!  servers ─────▶ peers ─────┼─▶ one replica, in a ───┼─▶ forward ──▶ the next member
+//!  manager ◀────▶ heartbeat ─┘   ReplicaHandle        └─▶ the thread that waits for the answer
 //! ```
 //!
-//! A read stays on its lane's thread from the request to the last byte, and so does a small write (`inline_work`). A large
-//! one goes to the target's pools. Nothing that one drive can block is shared with the heartbeat, and it can hold only its
-//! share of the lanes' threads (`admission`), so a hung drive takes out only its own target.
+//! A read stays on its lane's thread from the request to the last byte, and so does a small write. A large write is
+//! forwarded and staged by thread pools (`replica/write.rs`). A hung drive takes out only its own target: the heartbeat
+//! takes no lock that a drive can block, and each drive may hold only a share of the lanes' threads (`admission`).
 
 mod admission;
 mod bays;
@@ -37,9 +37,10 @@ use catena_wire::{Credentials, Endpoint, Listener, spawn_at_default_priority};
 
 use crate::server::Server;
 
-/// Those beyond the drives' answer pings and refuse requests.
+/// The threads beyond those that drives may hold are left to answer pings and to refuse requests.
 const LANE_THREADS: usize = admission::THREADS + 256;
 
+/// A storage server's settings, as given on the command line.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
     /// The server's name in the cluster; keep it across restarts
@@ -73,7 +74,8 @@ pub struct Config {
     /// Do not set aside 24 MiB or more for each drive's log and index; a full file system then fails the drive
     #[arg(long)]
     pub no_preallocate: bool,
-    /// Where it notes how far each drive has come; not on a drive, and kept until the machine restarts
+    /// Where each drive's commit watermark is saved; it must not be on a drive, and must last until the machine
+    /// restarts
     #[arg(long, value_name = "DIR", default_value = "/run/catena-storage")]
     pub run_dir: PathBuf,
     /// Memory for writes in progress, for each drive
@@ -150,9 +152,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .serve::<replica::peers::ChainService>(server.clone())
         .context("cannot start serving")?;
     tracing::info!(%listen, "serving");
-    spawn_at_default_priority("caretaker", {
+    spawn_at_default_priority("drive-recovery", {
         let server = server.clone();
-        move || server.tend_drives()
+        move || server.recover_drives()
     });
     catena_wire::raise_priority();
     heartbeat::run(&server)

@@ -4,9 +4,9 @@
 //! of three hops. So while its heartbeats are slow, a server limits the large writes in each direction. The limit is
 //! lifted when the heartbeats become quick again, and on a link that carries a chunk quickly.
 //!
-//! Forwarded writes take turns at their sender. A lane that has been used has a receive window of several chunks, so
-//! a receiver could not hold them back. Clients cannot agree among themselves, so their writes take turns at the
-//! receiver, which does not read those that wait.
+//! A forwarded write waits for its permit at the sender, because a lane that has been used has a receive window of
+//! several chunks, so the receiver could not hold it back. Clients cannot coordinate with each other, so a client's
+//! write waits at the receiver, which does not read from its lane meanwhile.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -27,14 +27,14 @@ const MAX_PERMIT_TIME: Duration = Duration::from_secs(2);
 const MAX_WAIT: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The turns at one direction of a server's link, which are handed out in order of arrival.
+/// The permits for one direction of a server's link, which are handed out in order of arrival.
 pub struct LinkPermits {
     max_at_once: usize,
-    /// When each turn began, for as long as it lasts. The next write holds the lock while it waits.
+    /// When each permit that is still held was taken. The next write holds the lock while it waits.
     current: FairMutex<Vec<Weak<Instant>>>,
     last_batch: Mutex<Option<Instant>>,
-    /// A moving average of the turns' lengths.
-    usual: Mutex<Duration>,
+    /// A moving average of how long permits are held.
+    average_hold: Mutex<Duration>,
 }
 
 /// A large write's use of the link. Dropping it lets the next write go.
@@ -43,18 +43,18 @@ pub struct LinkPermit<'a> {
     began: Arc<Instant>,
 }
 
-/// Whether such a write has to take a turn now.
+/// Whether such a write needs a permit now.
 pub fn needs_permit(bytes: usize, origin: Origin, congestion: &Congestion) -> bool {
     bytes >= MIN_LARGE_BYTES && origin == Origin::Client && congestion.is_link_full()
 }
 
 impl LinkPermits {
     pub fn new(max_at_once: usize) -> Self {
-        let usual = Mutex::new(2 * QUICK_TRANSFER);
-        Self { max_at_once, current: FairMutex::default(), last_batch: Mutex::default(), usual }
+        let average_hold = Mutex::new(2 * QUICK_TRANSFER);
+        Self { max_at_once, current: FairMutex::default(), last_batch: Mutex::default(), average_hold }
     }
 
-    /// Waits for a turn, but only while it `is_needed`.
+    /// Waits for a permit, but only while it `is_needed`.
     pub fn take(&self, is_needed: impl Fn() -> bool) -> Option<LinkPermit<'_>> {
         let arrived = is_needed().then(Instant::now)?;
         let mut current = self.current.lock();
@@ -69,23 +69,23 @@ impl LinkPermits {
         Some(LinkPermit { permits: self, began })
     }
 
-    /// Notes that a batch of appends is passing through this server.
-    pub fn note_batch(&self) {
+    /// Records that a batch of appends is passing through this server.
+    pub fn record_batch(&self) {
         *self.last_batch.lock() = Some(Instant::now());
     }
 
     fn has_room(&self, current: &mut Vec<Weak<Instant>>) -> bool {
         current.retain(|began| began.upgrade().is_some_and(|began| began.elapsed() < MAX_PERMIT_TIME));
         let carries_appends = self.last_batch.lock().is_some_and(|at| at.elapsed() < BATCH_REMEMBERED_FOR);
-        let max_readers = if carries_appends { 1 } else { self.max_at_once };
-        current.len() < max_readers || *self.usual.lock() < QUICK_TRANSFER
+        let max_writes = if carries_appends { 1 } else { self.max_at_once };
+        current.len() < max_writes || *self.average_hold.lock() < QUICK_TRANSFER
     }
 }
 
 impl Drop for LinkPermit<'_> {
     fn drop(&mut self) {
-        let mut usual = self.permits.usual.lock();
-        *usual = (*usual * 3 + self.began.elapsed().min(MAX_PERMIT_TIME)) / 4;
+        let mut average_hold = self.permits.average_hold.lock();
+        *average_hold = (*average_hold * 3 + self.began.elapsed().min(MAX_PERMIT_TIME)) / 4;
     }
 }
 
@@ -99,7 +99,7 @@ mod tests {
     fn only_a_large_client_write_on_a_full_link_needs_a_permit() {
         let congestion = Congestion::new(4);
         assert!(!needs_permit(4 << 20, Origin::Client, &congestion));
-        congestion.note_heartbeat(Duration::from_millis(400));
+        congestion.record_heartbeat(Duration::from_millis(400));
         let writes = [(4 << 20, Origin::Client), (4 << 20, Origin::Meta), (4096, Origin::Client)];
         assert_eq!(
             writes.map(|(bytes, origin)| needs_permit(bytes, origin, &congestion)),
@@ -110,17 +110,17 @@ mod tests {
     #[test]
     fn a_write_waits_for_another_unless_that_has_stalled_or_transfers_are_quick() {
         let permits = LinkPermits::new(4);
-        // Needed only at first, so it gives nothing if it has to wait.
+        // The permit is needed only at the first check, so `take` returns `None` if it would have to wait.
         let try_take = || {
             let is_needed = Cell::new(true);
             permits.take(|| is_needed.replace(false))
         };
-        permits.note_batch();
+        permits.record_batch();
         let stalled = try_take().unwrap();
         assert!(try_take().is_none());
         let _next = permits.take(|| true).unwrap();
         assert!(stalled.began.elapsed() >= MAX_PERMIT_TIME);
-        *permits.usual.lock() = QUICK_TRANSFER / 2;
+        *permits.average_hold.lock() = QUICK_TRANSFER / 2;
         assert!(try_take().is_some());
     }
 }

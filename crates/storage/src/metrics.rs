@@ -41,7 +41,7 @@ impl Metrics {
 pub fn measure(server: &Server, encoder: &mut Encoder) {
     let Metrics { writes, heartbeats, refusals } = &server.metrics;
     encoder.gauge("catena_storage_info", &[("server", &server.config.name)], true, "The server's name in the cluster.");
-    encoder.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "At zero it serves nothing.");
+    encoder.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "Time left on the server's lease. At zero the server serves nothing.");
     encoder.gauge("catena_storage_readers", &[], server.readers.load(Relaxed), "Readers that bytes are being sent to.");
     encoder.histogram("catena_storage_write_seconds", &[], writes, "Clients' writes, until the whole chain has them.");
     encoder.histogram("catena_storage_heartbeat_seconds", &[], heartbeats, "From asking for the lease to getting it.");
@@ -58,25 +58,25 @@ pub fn measure(server: &Server, encoder: &mut Encoder) {
     targets.iter().for_each(|(drive, target)| measure_drive(target, &[("drive", drive)], encoder));
     let open = targets.iter().map(|(drive, target)| (*drive, !target.has_failed()));
     for (drive, works) in BTreeMap::from_iter(open.chain(server.bays.unusable().iter().map(|bay| (bay.number, false)))) {
-        encoder.gauge("catena_drive_works", &[("drive", &drive)], works, "It is open, and has not failed.");
+        encoder.gauge("catena_drive_works", &[("drive", &drive)], works, "The drive is open, and has not failed.");
     }
 }
 
 #[rustfmt::skip]
 fn measure_drive(target: &Target, labels: Labels, encoder: &mut Encoder) {
     let Target { drive, meter, .. } = target;
-    encoder.gauge("catena_drive_has_read_errors", labels, target.has_recent_read_errors(), "It has media errors, and damage was last found within an hour.");
+    encoder.gauge("catena_drive_has_read_errors", labels, target.has_recent_read_errors(), "The drive has media errors, and damage was last found within an hour.");
     let (counters, (capacity, free)) = (meter.counters(drive), drive.space());
-    encoder.gauge("catena_drive_capacity_bytes", labels, capacity, "Its size.");
-    encoder.gauge("catena_drive_free_bytes", labels, free, "Room for more chunks.");
-    encoder.gauge("catena_drive_file_system_full", labels, drive.is_file_system_full(), "Something else has filled its file system.");
+    encoder.gauge("catena_drive_capacity_bytes", labels, capacity, "The drive's capacity.");
+    encoder.gauge("catena_drive_free_bytes", labels, free, "Space that is free for chunks.");
+    encoder.gauge("catena_drive_file_system_full", labels, drive.is_file_system_full(), "Something else has filled the drive's file system.");
     encoder.gauge("catena_drive_requests", labels, meter.requests(), "Reads and writes in progress.");
     encoder.gauge("catena_drive_queue_depth", labels, drive.queue_depth(), "Transfers to and from the device.");
-    encoder.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of its oldest unfinished transfer.");
+    encoder.gauge("catena_drive_oldest_wait_seconds", labels, drive.queue().oldest_wait(), "The age of the drive's oldest unfinished transfer.");
     for class in Class::ALL {
         let name = class.name();
         let labels = [labels, &[("class", &name)]].concat();
-        encoder.gauge("catena_drive_waiting", &labels, drive.queue().waiting(class), "Transfers that wait for their turn at the device.");
+        encoder.gauge("catena_drive_waiting", &labels, drive.queue().waiting(class), "Transfers that are queued for the device.");
     }
     encoder.histogram("catena_drive_read_seconds", labels, &meter.reads, "Reads, until the last byte is sent.");
     encoder.histogram("catena_drive_write_seconds", labels, &meter.writes, "Writes, until this copy is durable.");
@@ -84,8 +84,8 @@ fn measure_drive(target: &Target, labels: Labels, encoder: &mut Encoder) {
     for (name, count, help) in [
         ("catena_drive_read_bytes_total", counters.read_bytes, "Sent to readers."),
         ("catena_drive_written_bytes_total", counters.written_bytes, "Written as a member of a chain."),
-        ("catena_drive_dirty_reads_total", counters.dirty_reads, "Reads that met a write."),
-        ("catena_drive_version_queries_total", counters.version_queries, "Questions to tails."),
+        ("catena_drive_dirty_reads_total", counters.dirty_reads, "Reads that had to wait because a write to the chunk was committing."),
+        ("catena_drive_version_queries_total", counters.version_queries, "Queries to a chain's tail for a chunk's committed version."),
         ("catena_drive_copied_bytes_total", counters.copied_bytes, "Received in repairs and moves."),
         ("catena_drive_scrubbed_bytes_total", counters.scrubbed_bytes, "Verified by the scrubber."),
         ("catena_drive_read_errors_total", drive.read_errors(), "Reads that the device failed."),

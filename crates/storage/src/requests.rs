@@ -23,8 +23,8 @@ use crate::replica::{Answer, ReplicaHandle};
 use crate::server::Server;
 use crate::target::Target;
 
-/// How often a waiting request looks whether its client has hung up.
-const TIMEOUT: Duration = Duration::from_millis(100);
+/// How often a waiting request checks whether its client has closed the connection.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Reads of a stalled drive can still be served from memory, but any of them may block until it recovers.
 const READERS_OF_A_STALLED_DRIVE: usize = 32;
@@ -166,7 +166,7 @@ impl Server {
             Operation::Patch { .. } => return self.refuse_and_close(lane, Refusal::Invalid),
             Operation::Delete | Operation::Fence => Patch::EMPTY,
         };
-        // Here and not at the head, to which a write may be relayed under this server's own credentials.
+        // Checked here, because a write that is relayed reaches the head under this server's own credentials.
         if !lane.peer().scope.may_write(VolumeId::of(write.chunk.inode)) {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Forbidden));
         }
@@ -179,14 +179,20 @@ impl Server {
             let thread = self.admission.admit(share, &lane.peer()).ok_or(Refusal::Busy)?;
             handle.may_serve(route.version)?;
             let take = |budget: &budget::Budget| budget.take_for(&lane.peer(), length, &self.congestion);
-            let charges = take(&handle.budget).and_then(|own| Some((own, take(handle.target.budget(hop))?)));
-            Ok((handle.clone(), thread, hop, head, charges.ok_or(Refusal::Unavailable)?))
+            let memory_permits =
+                take(&handle.budget).and_then(|own| Some((own, take(handle.target.budget(hop))?)));
+            Ok((handle.clone(), thread, hop, head, memory_permits.ok_or(Refusal::Unavailable)?))
         });
-        let (handle, _thread, hop, other_head, ((of_chain, chain_arrival), (of_hop, hop_arrival))) =
-            match admitted {
-                Ok(admitted) => admitted,
-                Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
-            };
+        let (
+            handle,
+            _thread,
+            hop,
+            other_head,
+            ((of_chain, chain_receive_permit), (of_hop, hop_receive_permit)),
+        ) = match admitted {
+            Ok(admitted) => admitted,
+            Err(refusal) => return skip(lane, length).and_then(|()| self.refuse(lane, refusal)),
+        };
         let memory = ((of_chain, of_hop), &[&handle.budget, handle.target.budget(hop)][..]);
         let received = budget::receive(
             lane,
@@ -196,7 +202,7 @@ impl Server {
             &self.congestion,
             self.pacer(length, origin),
         )?;
-        drop((chain_arrival, hop_arrival));
+        drop((chain_receive_permit, hop_receive_permit));
         // The credentials may have been revoked while the write waited for memory.
         lane.check_credentials()?;
         let Ok(payload) = received else { return self.refuse(lane, Refusal::Corrupt) };
@@ -205,7 +211,8 @@ impl Server {
         }
         handle.target.meter.count_ordered(write.chunk.inode, length.into());
         let (answers, mut in_flight) = handle.submit_write(route.version, write, patch, payload, origin);
-        // A late answer may mean that the data message was lost, and it is not sent again while its transit is kept here.
+        // A late answer may mean that the forwarded write was lost. It cannot be resent while this thread holds the
+        // send.
         let mut end_in_flight =
             || in_flight.take().into_iter().for_each(|it| it.finish_within(Duration::ZERO));
         let outcome =
@@ -254,7 +261,7 @@ impl Server {
         lane.send(&Response::Refused(refusal))
     }
 
-    /// For a request whose end cannot be found.
+    /// For a request whose length is unknown, so that the next request on the lane cannot be found.
     fn refuse_and_close(&self, lane: &mut Lane, refusal: Refusal) -> io::Result<()> {
         self.refuse(lane, refusal.clone())?;
         Err(io::Error::other(refusal))
@@ -308,8 +315,8 @@ fn send_unverified(
     sent.map(|()| Some(reader.finish()))
 }
 
-/// No drive holds back the readers of a hot chunk, so hundreds would be runnable at once, and each step of a write would
-/// wait for a processor behind them. They wait for their `permit` instead, and do not hold it while the socket is full.
+/// A hot chunk is served from memory, so hundreds of its readers could be runnable at once, and each step of a write
+/// would wait for a processor behind them. They wait for `permit` instead, and release it while the socket is full.
 fn send_part(lane: &mut Lane, part: Part<'_>, lends: bool, permit: Option<&FairMutex<()>>) -> io::Result<()> {
     let Part { mut lendable, copied } = part;
     let mut to_copy = if lends { Vec::new() } else { std::mem::take(&mut lendable) };
@@ -330,7 +337,7 @@ fn answer_operator(lane: &mut Lane, outcome: Result<Option<BayInfo>, String>) ->
     lane.send(&Response::Bay(outcome))
 }
 
-/// For a client that reaches this member but not the head.
+/// Passes a write on to the head, for a client that can reach this member but not the head.
 fn relay(
     lane: &mut Lane,
     handle: &ReplicaHandle,
@@ -360,12 +367,14 @@ fn wait(
 ) -> io::Result<Answer> {
     let began = Instant::now();
     let answer = loop {
-        match answers.recv_timeout(TIMEOUT) {
+        match answers.recv_timeout(CHECK_INTERVAL) {
             Ok(answer) => break answer,
             Err(_) if lane.readable_within(Duration::ZERO) => {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.stretch(MAX_WAIT) => when_late(),
+            Err(RecvTimeoutError::Timeout) if began.elapsed() < congestion.scale_timeout(MAX_WAIT) => {
+                when_late()
+            }
             Err(_) => break Answer::Refused(Refusal::Unavailable),
         }
     };

@@ -1,7 +1,7 @@
 //! Counts the TCP segments that this server has lately sent to each other server, and how many were retransmissions.
 //!
 //! The manager compares these counts across servers to find a link that loses packets. The window has a hard edge: a
-//! lossy path carries so little that, in a fading average, the traffic from before the fault would hide it.
+//! lossy path carries so little that, in a moving average, the traffic from before the fault would hide it.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -19,6 +19,7 @@ const RESOLUTION: Duration = Duration::from_millis(100);
 /// Keeps heartbeats small. A transfer that is held up is counted again and again, so it is among the most recent.
 const MAX_REPORTED: usize = 16;
 
+/// The recent segment counts for each neighbouring server.
 #[derive(Default)]
 pub struct Retransmissions {
     /// Oldest first.

@@ -19,19 +19,20 @@ use crate::replica::ReplicaHandle;
 use crate::replica::peers::Peers;
 use crate::target::Target;
 
-const TEND_INTERVAL: Duration = Duration::from_millis(500);
-/// How often the manager is asked whether a damaged drive may start over.
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the manager is asked whether a damaged drive may be reformatted.
 const ASK_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The state that the request threads, the heartbeat and the drives' recovery share.
 pub struct Server {
     pub config: Config,
     pub endpoint: Endpoint,
     pub heartbeat_trigger: HeartbeatTrigger,
     pub admission: Admission,
-    /// Those that bytes are being sent to. They share one link, whichever drives they read.
+    /// How many readers are being sent bytes now. They share one link, whichever drives they read.
     pub readers: AtomicU32,
     pub metrics: Metrics,
-    /// Each replica has a copy of its own, and goes by that.
+    /// For metrics only. Each replica checks its own copy of the lease.
     pub lease_until: Mutex<Moment>,
     pub congestion: Arc<Congestion>,
     pub peers: Arc<Peers>,
@@ -56,7 +57,7 @@ impl Server {
         })
     }
 
-    /// With each one's number.
+    /// The open targets, each with its drive number.
     pub fn targets(&self) -> impl Iterator<Item = (u16, Arc<Target>)> {
         self.bays.targets().into_iter()
     }
@@ -69,7 +70,7 @@ impl Server {
         self.bays.target(id)
     }
 
-    /// A sender that knows a newer chain version than the replica does brings the next heartbeat forward.
+    /// Finds a replica. If the sender knows a newer chain version than the replica does, triggers an early heartbeat.
     pub fn find(
         &self,
         target: TargetId,
@@ -83,9 +84,9 @@ impl Server {
         handle
     }
 
-    /// Brings back drives that have failed. One whose index is damaged cannot say what it holds, so it starts over as a
-    /// new, empty target and is filled again. That destroys its data, and so waits until no chain is short of a holder.
-    pub fn tend_drives(&self) -> ! {
+    /// Reopens drives that have failed. A drive whose index is damaged is reformatted as a new, empty target. That
+    /// destroys its data, so it happens only while no chain is unavailable or unproven.
+    pub fn recover_drives(&self) -> ! {
         let manager = LeaderClient::<Manager>::new(&self.endpoint, &self.config.managers);
         let mut ask_at = Instant::now();
         loop {
@@ -94,8 +95,8 @@ impl Server {
                 ask_at = Instant::now() + ASK_INTERVAL;
                 self.reformat_damaged_drives(&manager);
             }
-            self.bays.tend(|| may_ask && every_chain_is_served(&manager));
-            std::thread::sleep(TEND_INTERVAL);
+            self.bays.reopen_failed(|| may_ask && every_chain_is_served(&manager));
+            std::thread::sleep(RECOVERY_INTERVAL);
         }
     }
 

@@ -1,8 +1,9 @@
-//! One data message's way to another member, from the decision to send it until its acknowledgement.
+//! Sends one data message to another member, and waits for its acknowledgement.
 //!
 //! Invariants:
-//! - The same bytes are on their way to the same member at most once.
-//! - So whoever holds a [`InFlight`] must soon finish it or hand it over: until then a lost data message is not sent again.
+//! - At most one send of the same bytes to the same member is in progress.
+//! - The holder of an [`InFlight`] must therefore soon finish it or pass it to a sender thread. Until then, a lost
+//!   message cannot be sent again.
 
 use std::io;
 use std::net::SocketAddr;
@@ -19,20 +20,20 @@ use super::peer_data::{Origin, PeerAck, PeerData};
 use super::peers::Peers;
 use crate::link_permits::needs_permit;
 
-/// The protocol sends no quicker one again in any case.
+/// The protocol never resends sooner than this, so a quicker send needs no resend delay.
 const SLOW_SEND: Duration = Duration::from_millis(400);
-const MAX_LINGER: Duration = Duration::from_secs(2);
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(2);
 
 /// A data message that is to be sent.
 pub struct Forward {
-    under_way: SendGuard,
+    send_guard: SendGuard,
     to: SocketAddr,
     peer_data: PeerData,
     payload: Payload,
 }
 
 impl Forward {
-    /// For a staged write that goes on to the successor. Nothing, if it is on its way already.
+    /// Prepares to forward a write to the successor. Returns `None` if the same send is already in progress.
     pub fn new(
         handle: &Arc<ReplicaHandle>,
         to: SocketAddr,
@@ -42,9 +43,9 @@ impl Forward {
         payload: Payload,
     ) -> Option<Self> {
         let Message::Stage(stage) = &envelope.message else { return None };
-        let under_way = SendGuard::new(handle, &envelope, stage.state.version, false)?;
+        let send_guard = SendGuard::new(handle, &envelope, stage.state.version, false)?;
         Some(Self {
-            under_way,
+            send_guard,
             to,
             peer_data: PeerData { origin, ..PeerData::new(envelope, hop, false, &payload) },
             payload,
@@ -52,36 +53,37 @@ impl Forward {
     }
 
     /// Sends a joiner's copy from this thread.
-    pub fn send_copy(under_way: SendGuard, to: SocketAddr, peer_data: PeerData, payload: Payload) {
-        Self { under_way, to, peer_data, payload }.send_blocking();
+    pub fn send_copy(send_guard: SendGuard, to: SocketAddr, peer_data: PeerData, payload: Payload) {
+        Self { send_guard, to, peer_data, payload }.send_blocking();
     }
 
-    pub fn hand_over(self) {
-        self.peers().clone().senders.run(move || SendGuard::linger(|| self.send_blocking()));
+    pub fn send_in_background(self) {
+        self.peers().clone().senders.run(move || SendGuard::with_resend_delay(|| self.send_blocking()));
     }
 
-    /// Sends it from this thread if that takes no waiting. Otherwise it is handed over.
+    /// Sends from this thread if that needs no waiting. Otherwise passes the send to a sender thread, and returns
+    /// `None`.
     pub fn start(self) -> Option<InFlight> {
         let idle = if self.needs_permit() { None } else { self.peers().lanes.take_idle(self.to) };
         let Some(mut lane) = idle else {
-            self.hand_over();
+            self.send_in_background();
             return None;
         };
         let mut unsent = &self.payload.bytes()[..];
         let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_lend(&mut unsent));
-        let is_sent = outcome.inspect_err(|error| self.note_loss(error)).ok()?;
+        let is_sent = outcome.inspect_err(|error| self.handle_loss(error)).ok()?;
         let in_flight = InFlight { lane, unsent_bytes: unsent.len(), forward: self };
         if !is_sent {
-            in_flight.hand_over();
+            in_flight.send_in_background();
             return None;
         }
         Some(in_flight)
     }
 
-    /// Gives back its mark if the data message was received.
+    /// Returns the send's guard if the receiver acknowledged the message.
     fn send_blocking(self) -> Option<SendGuard> {
         let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
-        let (handle, version) = (&self.under_way.handle, self.peer_data.envelope.version);
+        let (handle, version) = (&self.send_guard.handle, self.peer_data.envelope.version);
         let headers = |lane: &mut Lane| self.queue_headers(lane);
         let permit = self
             .peers()
@@ -97,20 +99,20 @@ impl Forward {
     }
 
     fn end(self, ack: io::Result<PeerAck>) -> Option<SendGuard> {
-        ack.inspect_err(|error| self.note_loss(error)).ok().map(|_| self.under_way)
+        ack.inspect_err(|error| self.handle_loss(error)).ok().map(|_| self.send_guard)
     }
 
     fn queue_headers(&self, lane: &mut Lane) -> io::Result<()> {
         lane.queue(&Request::Peer).and_then(|()| lane.queue(&self.peer_data))
     }
 
-    fn note_loss(&self, error: &io::Error) {
-        tracing::debug!(to = %self.to, %error, chain = %self.under_way.handle.id, "data sent to a peer was lost");
+    fn handle_loss(&self, error: &io::Error) {
+        tracing::debug!(to = %self.to, %error, chain = %self.send_guard.handle.id, "data sent to a peer was lost");
         self.peers().lanes.close_idle(self.to);
     }
 
     fn peers(&self) -> &Arc<Peers> {
-        &self.under_way.handle.target.peers
+        &self.send_guard.handle.target.peers
     }
 }
 
@@ -125,11 +127,11 @@ pub struct InFlight {
 impl InFlight {
     /// Takes the acknowledgement if it comes in time. Otherwise another thread waits for it.
     pub fn finish_within(mut self, limit: Duration) {
-        if self.lane.readable_within(limit) { drop(self.finish()) } else { self.hand_over() }
+        if self.lane.readable_within(limit) { drop(self.finish()) } else { self.send_in_background() }
     }
 
-    fn hand_over(self) {
-        self.forward.peers().clone().senders.run(move || SendGuard::linger(|| self.finish()));
+    fn send_in_background(self) {
+        self.forward.peers().clone().senders.run(move || SendGuard::with_resend_delay(|| self.finish()));
     }
 
     fn finish(self) -> Option<SendGuard> {
@@ -137,12 +139,12 @@ impl InFlight {
         let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
         let (bytes, version) = (forward.payload.bytes(), forward.peer_data.envelope.version);
         let unsent = &bytes[bytes.len() - unsent_bytes..];
-        let ack = forward.under_way.handle.conclude(lane, unsent, version, None);
+        let ack = forward.send_guard.handle.finish_exchange(lane, unsent, version, None);
         forward.end(ack)
     }
 }
 
-/// The protocol repeats itself when an answer is slow. Bytes that are still on their way are not sent again.
+/// Identifies a send, so that the protocol's retries do not duplicate bytes that are still in transit.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct SendKey {
     to: TargetId,
@@ -151,7 +153,7 @@ pub struct SendKey {
     is_background: bool,
 }
 
-/// Keeps a shipment from being sent again.
+/// While this exists, no other send with the same key can start.
 pub struct SendGuard {
     pub handle: Arc<ReplicaHandle>,
     send_key: SendKey,
@@ -166,22 +168,23 @@ impl SendGuard {
     ) -> Option<Self> {
         let chain = (envelope.chain, envelope.version);
         let send_key = SendKey { to: envelope.to, chain, version, is_background };
-        let is_new = handle.target.peers.under_way.lock().insert(send_key.clone());
+        let is_new = handle.target.peers.sends_in_progress.lock().insert(send_key.clone());
         is_new.then(|| Self { handle: handle.clone(), send_key })
     }
 
-    /// All the while that a slow data message travelled, the receiver called it missing, and the last such words can
-    /// arrive after its acknowledgement. So it counts as under way for a while longer, or it would be sent again.
-    fn linger(send: impl FnOnce() -> Option<Self>) {
+    /// Runs `send`, and after a slow one keeps its guard for a while longer. The receiver answered `Missing` to every
+    /// probe during the transfer. The last of those answers can arrive after the acknowledgement, and would cause a
+    /// resend.
+    fn with_resend_delay(send: impl FnOnce() -> Option<Self>) {
         let began = Instant::now();
         if let Some(_received) = send().filter(|_| began.elapsed() >= SLOW_SEND) {
-            std::thread::sleep(began.elapsed().min(MAX_LINGER));
+            std::thread::sleep(began.elapsed().min(MAX_RESEND_DELAY));
         }
     }
 }
 
 impl Drop for SendGuard {
     fn drop(&mut self) {
-        self.handle.target.peers.under_way.lock().remove(&self.send_key);
+        self.handle.target.peers.sends_in_progress.lock().remove(&self.send_key);
     }
 }

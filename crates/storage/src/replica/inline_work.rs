@@ -1,11 +1,11 @@
 //! A small write runs to completion on the thread that received it.
 //!
-//! Handing a write to one thread to be sent on and to another to be staged takes longer than sending it. So the step
-//! that takes it in leaves both jobs here, and the receiver does them once it has left the replica's lock: first the
-//! sending, which never waits, and then the staging.
+//! Passing a small write to one thread to forward it, and to another to stage it, takes longer than sending it. So the
+//! protocol step leaves both jobs here, and the receiving thread runs them after it has released the replica's lock:
+//! first the send, which never waits, and then the staging.
 //!
 //! Invariants:
-//! - A job that is not kept here goes to a pool at once, and one that is kept is done by [`InlineWork::run_after_lock`].
+//! - Every job either goes to a thread pool at once, or is stored here and run by [`InlineWork::run_after_lock`].
 //! - A stalled drive holds only a few of the threads that all the server's drives share.
 
 use std::sync::Arc;
@@ -19,18 +19,19 @@ use super::peer_data::Origin;
 use super::{DiskWork, ReplicaHandle};
 use crate::target::Target;
 
-const MAX_BYTES: u32 = 128 << 10;
-/// With more writes than this at a drive, a hand-over is the least of their waits.
+const MAX_INLINE_BYTES: u32 = 128 << 10;
+/// With more writes than this at one drive, passing a write to another thread adds little to its latency.
 pub const THREADS_FOR_EACH_DRIVE: usize = 16;
 
-/// What the thread behind a step brings to it, and takes away. By default, nothing.
+/// A write's inputs to a protocol step, and the jobs that the step leaves for the same thread. The default value stores
+/// no jobs, so all go to the thread pools.
 #[derive(Default)]
 pub struct InlineWork {
-    /// Set aside for the write beforehand.
+    /// Space that was reserved for the write before the lock was taken.
     pub reservation: Option<Reservation>,
-    /// Of the write that the step takes in. One that is held back and sent in a later step counts as a client's.
+    /// The origin of the write in this step. A write that is queued, and started by a later step, counts as a client's.
     pub origin: Origin,
-    /// Without it, no job is kept.
+    /// Jobs are stored here only if this permit was obtained.
     permit: Option<OwnedSemaphorePermit>,
     forward: Option<Forward>,
     stage: Option<Box<dyn DiskWork>>,
@@ -43,15 +44,15 @@ impl InlineWork {
         origin: Origin,
         reservation: Option<Reservation>,
     ) -> Self {
-        let permit =
-            (patch.length <= MAX_BYTES).then(|| target.inline_work_permits.clone().try_acquire_owned().ok());
+        let permit = (patch.length <= MAX_INLINE_BYTES)
+            .then(|| target.inline_work_permits.clone().try_acquire_owned().ok());
         Self { reservation, origin, permit: permit.flatten(), ..Self::default() }
     }
 
     pub fn forward(&mut self, forward: Forward) {
         match self.forward {
             None if self.permit.is_some() => self.forward = Some(forward),
-            _ => forward.hand_over(),
+            _ => forward.send_in_background(),
         }
     }
 

@@ -1,7 +1,10 @@
-//! One replica behind its lock: events go in, and its actions are set in motion.
+//! One replica behind its lock: [`ReplicaHandle`] passes events to the protocol, and performs the actions that result.
 //!
-//! Grants are left at the door rather than delivered, because the lock may be held by a thread that waits
-//! for the drive. Every step collects them first, so a lease is handed back once it has been left there.
+//! The heartbeat thread must not block on the replica's lock, which may be held during disk I/O. It stores the latest
+//! chain and lease in a separate mailbox. Taking the lock reads the mailbox first, so a shortened lease applies to
+//! every request from the moment that it is stored.
+//!
+//! `write.rs` shows the steps of a write.
 
 mod forward;
 pub(crate) mod inline_work;
@@ -25,25 +28,27 @@ use parking_lot::{Mutex, MutexGuard};
 use self::forward::Forward;
 use self::inline_work::InlineWork;
 use crate::budget::Budget;
-use crate::target::{Target, names};
+use crate::target::{Target, involves};
 
+/// The replica's reply to a client's read or write.
 pub enum Answer {
     Serve { version: Version, pinned: Pinned, as_tail: bool },
     Written(Version),
     Refused(Refusal),
 }
 
-/// It waits for the drive, and returns the event that tells the replica.
+/// A job that waits for the drive, and returns the event that reports its completion to the replica.
 pub trait DiskWork: FnOnce(&ReplicaHandle) -> Result<Event, Error> + Send + 'static {}
 
 impl<Work: FnOnce(&ReplicaHandle) -> Result<Event, Error> + Send + 'static> DiskWork for Work {}
 
+/// One target's replica of one chain, shared by all the threads that serve that chain.
 pub struct ReplicaHandle {
     pub target: Arc<Target>,
     pub id: ChainId,
     /// This chain's share of the head's budget, so that a stuck chain leaves room for the others.
     pub budget: Budget,
-    /// Readers that find corruption take turns to repair it.
+    /// Held while a reader repairs a corrupt chunk, so that other readers do not repeat the repair.
     pub repair_lock: Mutex<()>,
     mailbox: Mutex<Mailbox>,
     state: Mutex<ReplicaState>,
@@ -51,7 +56,7 @@ pub struct ReplicaHandle {
     is_discarding: AtomicBool,
 }
 
-/// Never locked for long.
+/// What the heartbeat thread and the replica pass to each other. Its lock is never held across I/O.
 #[derive(Default)]
 struct Mailbox {
     chain: Arc<Chain>,
@@ -59,6 +64,7 @@ struct Mailbox {
     notes: Vec<ReplicaNote>,
 }
 
+/// Everything that the replica's lock protects.
 #[derive(Default)]
 struct ReplicaState {
     /// Absent while its data is being discarded.
@@ -87,7 +93,7 @@ impl ReplicaHandle {
         self.mailbox.lock().chain.clone()
     }
 
-    /// Whether it was news.
+    /// Stores the chain in the mailbox if it is newer than the one there, and returns whether it was.
     pub fn offer_chain(&self, chain: &Chain) -> bool {
         let mut mailbox = self.mailbox.lock();
         let is_newer = chain.version > mailbox.chain.version;
@@ -98,25 +104,29 @@ impl ReplicaHandle {
         is_newer
     }
 
+    /// Stores the lease in the mailbox. An earlier time than before shortens the lease.
     pub fn offer_lease(&self, until: Moment) {
         self.mailbox.lock().lease_until = until;
     }
 
+    /// What the next heartbeat should tell the manager about this replica.
     pub fn notes(&self) -> Vec<ReplicaNote> {
         self.mailbox.lock().notes.clone()
     }
 
-    /// Whether it needs ticks.
+    /// Whether the replica has work in progress, and so needs ticks.
     pub fn is_busy(&self) -> bool {
         self.is_busy.load(Relaxed)
     }
 
+    /// Passes one event to the replica. It may wait for the lock, and for the drive's index.
     pub fn step(self: &Arc<Self>, event: Event) {
         self.step_locked(&mut self.lock(), &mut InlineWork::default(), event);
     }
 
-    /// For the network's threads: takes a message in unless that could wait, and otherwise gives it back.
-    pub fn step_at_once(self: &Arc<Self>, envelope: Envelope) -> Option<Envelope> {
+    /// For the network's threads, which must not block. Handles the message if the lock is free and no index lookup is
+    /// needed. Otherwise returns it, for the caller to queue.
+    pub fn try_step(self: &Arc<Self>, envelope: Envelope) -> Option<Envelope> {
         let Some(mut state) = self.state.try_lock() else { return Some(envelope) };
         let is_quick = |replica: &Replica| {
             replica.chain().version == self.chain().version && replica.takes_from_memory(&envelope)
@@ -137,7 +147,7 @@ impl ReplicaHandle {
         self.submit(&mut InlineWork::default(), |ticket| Event::Read { ticket, chain_version, chunk })
     }
 
-    /// Submits a client's request. The answer is usually there at once. It never comes if the drive fails.
+    /// Submits a client's request. If the drive has failed, the channel closes without an answer.
     fn submit(
         self: &Arc<Self>,
         inline_work: &mut InlineWork,
@@ -168,10 +178,10 @@ impl ReplicaHandle {
         }
     }
 
-    /// The manager repeats its order until the data is gone, so a replica that is busy is simply left.
+    /// Deletes the replica's data. A busy replica is skipped: the manager repeats its order until the data is gone.
     fn discard(self: &Arc<Self>) {
         let is_unwanted =
-            |replica: &mut Replica| replica.is_idle() && !names(replica.chain(), self.target.id);
+            |replica: &mut Replica| replica.is_idle() && !involves(replica.chain(), self.target.id);
         if self.lock().replica.take_if(is_unwanted).is_some() {
             self.target.check(self.target.drive.discard(self.id));
             self.state.lock().replica = Some(recover(&self.target, self.id));
@@ -179,7 +189,7 @@ impl ReplicaHandle {
         }
     }
 
-    /// Takes the lock, and brings in what was left at the door.
+    /// Takes the replica's lock, and applies the chain and the lease that are in the mailbox.
     fn lock(self: &Arc<Self>) -> MutexGuard<'_, ReplicaState> {
         let mut state = self.state.lock();
         let (chain, until) = {
@@ -221,7 +231,8 @@ impl ReplicaHandle {
         }
     }
 
-    /// Never waits, other than for the index.
+    /// Starts one action, and returns the answer for a client if the action is one. It waits only for the drive's
+    /// index.
     fn perform(
         self: &Arc<Self>,
         chain: &Chain,
@@ -287,7 +298,7 @@ impl ReplicaHandle {
     }
 
     fn run_disk_work(self: &Arc<Self>, work: impl DiskWork) {
-        // After a failure, any step sends the waiting clients away.
+        // If the drive has failed, the tick closes the channels of the waiting clients.
         self.step(self.target.check(work(self)).unwrap_or(Event::Tick));
     }
 
@@ -300,7 +311,7 @@ impl ReplicaHandle {
         payload: &Payload,
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
-        tombstones.note(self.id, chunk, &state);
+        tombstones.record(self.id, chunk, &state);
         let _bulk = catena_wire::Bulk::for_bytes(payload.bytes().len());
         let home = chunk.home(self.chain().members.iter().map(|member| member.target));
         let reservation = reservation.at_home(home == Some(self.target.id));
@@ -316,7 +327,7 @@ impl ReplicaHandle {
         payload: &Payload,
     ) -> Result<Event, Error> {
         let Target { meter, drive, tombstones, .. } = &*self.target;
-        state.iter().for_each(|state| tombstones.note(self.id, chunk, state));
+        state.iter().for_each(|state| tombstones.record(self.id, chunk, state));
         let _store = meter.store();
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
@@ -341,7 +352,8 @@ fn recover(target: &Target, id: ChainId) -> Replica {
     Replica::new(target.id, staged.map(|(_, chunk, state)| (chunk, state)))
 }
 
-/// An error fails the target, and with it the step that was misled by it.
+/// The protocol's view of the drive's index. An error fails the target, and `step_locked` then drops the actions of the
+/// step, since they may rest on a wrong lookup.
 struct DriveIndex<'a> {
     target: &'a Target,
     chain: ChainId,

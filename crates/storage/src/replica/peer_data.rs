@@ -26,7 +26,7 @@ impl Origin {
     }
 }
 
-/// Follows `Request::Peer` on a lane, and is followed by the bytes.
+/// The header of a protocol message that carries data. On a lane it follows `Request::Peer`, and the bytes follow it.
 #[derive(Serialize, Deserialize)]
 pub struct PeerData {
     pub envelope: Envelope,
@@ -53,6 +53,7 @@ impl PeerData {
     }
 }
 
+/// The reply to [`PeerData`]. It says that the bytes arrived, not that they are durable.
 #[derive(Serialize, Deserialize)]
 pub enum PeerAck {
     Received,

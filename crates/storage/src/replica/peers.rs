@@ -1,7 +1,7 @@
 //! The chain protocol's messages between servers.
 //!
-//! Small ones go over a control connection. Those with bytes each take a lane to themselves until the
-//! receiver has given an acknowledgement, so that none waits behind another that is waiting for memory.
+//! Messages without data go over a control connection. A message with data has a lane to itself until the receiver
+//! acknowledges it, so that it never queues behind another message that is waiting for memory.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -25,19 +25,20 @@ use crate::congestion::Congestion;
 use crate::link_permits::LinkPermit;
 use crate::retransmissions::Retransmissions;
 use crate::server::Server;
-use crate::target::repair::Salvage;
+use crate::target::repair::RepairedChunk;
 
-/// Each waits on one lane. Fewer than there are budgeted writes would let hops wait for each other.
+/// Each sender thread waits on one lane. With fewer threads than budgeted writes, the hops of a chain could deadlock.
 const SENDER_THREADS: usize = 8192;
-/// A data message that is moving, however slowly, is never given up.
-const MAX_STANDSTILL: Duration = Duration::from_secs(15);
-/// How often a sender that is stuck looks whether the chain has moved on, and its memory can be freed.
-const TIMEOUT: Duration = Duration::from_millis(50);
+/// A send is abandoned after this long without progress. A slow send that makes progress is never abandoned.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// How often a blocked sender checks for a new chain version, which ends the send and frees its memory.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The manager is told of a transfer that has taken this long, and for as long again after it was last seen waiting.
 const LATE_AFTER: Duration = Duration::from_millis(500);
 /// A successor's acknowledgement is usually one hop behind our own sync. It is not worth holding a lane for longer.
 const ACK_WAIT: Duration = Duration::from_millis(1);
 
+/// The control connection's service for protocol messages that carry no data. It has no calls.
 pub struct ChainService;
 
 impl Service for ChainService {
@@ -56,20 +57,21 @@ impl Handler<ChainService> for Server {
             && let Some(handle) = self.find(envelope.to, envelope.chain, envelope.version)
         {
             handle.send_keepalive(&envelope);
-            if let Some(envelope) = handle.step_at_once(envelope) {
+            if let Some(envelope) = handle.try_step(envelope) {
                 handle.target.clone().post(handle, envelope);
             }
         }
     }
 }
 
+/// This server's connections to other storage servers, and its sends in progress. All its targets share them.
 pub struct Peers {
     pub lanes: LanePool,
     pub congestion: Arc<Congestion>,
     endpoint: Endpoint,
     callers: Mutex<HashMap<SocketAddr, Caller<ChainService>>>,
     pub senders: Arc<ThreadPool>,
-    pub under_way: Mutex<HashSet<SendKey>>,
+    pub sends_in_progress: Mutex<HashSet<SendKey>>,
     pub retransmissions: Retransmissions,
     /// When a transfer to each server was last found to be late.
     late: Mutex<HashMap<SocketAddr, Instant>>,
@@ -83,7 +85,7 @@ impl Peers {
             endpoint: endpoint.clone(),
             callers: Mutex::default(),
             senders: ThreadPool::at_default_priority("send", SENDER_THREADS),
-            under_way: Mutex::default(),
+            sends_in_progress: Mutex::default(),
             retransmissions: Retransmissions::default(),
             late: Mutex::default(),
         }
@@ -96,7 +98,7 @@ impl Peers {
         late.keys().copied().collect()
     }
 
-    fn note_wait(&self, to: SocketAddr, began: Instant) {
+    fn record_if_late(&self, to: SocketAddr, began: Instant) {
         if began.elapsed() >= LATE_AFTER {
             self.late.lock().insert(to, Instant::now());
         }
@@ -109,8 +111,9 @@ impl Peers {
 }
 
 impl ReplicaHandle {
-    /// A neighbour whose probes go unanswered is reported as cut off. So that a slow disk or a busy processor
-    /// cannot be taken for that, a probe gets a first answer here, ahead of the target's mail.
+    /// A member reports a successor that does not answer its probes as partitioned. A slow disk or a busy processor
+    /// must not look like a partition, so a probe gets a first answer here, before it waits in the target's input
+    /// queue.
     fn send_keepalive(&self, envelope: &Envelope) {
         if matches!(envelope.message, Message::Probe { .. })
             && !self.target.is_hung()
@@ -131,13 +134,13 @@ impl ReplicaHandle {
         pinned: Pinned,
         urgent: bool,
     ) {
-        // A chain that is short of copies may be holding writes back: its repair is a client's business.
+        // A chain with too few copies blocks clients' writes, so its repair does not yield to clients.
         let is_background = !urgent && self.chain().takes_writes();
         let workers =
             if is_background { &self.target.background_workers } else { &self.target.peers.senders };
-        let Some(under_way) = SendGuard::new(self, &envelope, version, is_background) else { return };
+        let Some(send_guard) = SendGuard::new(self, &envelope, version, is_background) else { return };
         workers.run(move || {
-            let handle = under_way.handle.clone();
+            let handle = send_guard.handle.clone();
             let permit = is_background.then(|| handle.target.yield_to_clients());
             if handle.chain().version != envelope.version {
                 return;
@@ -145,11 +148,12 @@ impl ReplicaHandle {
             let Some(payload) = handle.read_for_copy(&mut envelope, chunk, version, &pinned) else { return };
             drop(permit);
             let peer_data = PeerData::new(envelope, COPY_HOP, is_background, &payload);
-            Forward::send_copy(under_way, to, peer_data, payload);
+            Forward::send_copy(send_guard, to, peer_data, payload);
         });
     }
 
-    /// If the copy here is corrupt, the envelope is changed to carry all that can be salvaged of the chunk.
+    /// If the local copy is corrupt, sends the whole chunk as far as it can be repaired, and changes the envelope to
+    /// say so.
     fn read_for_copy(
         &self,
         envelope: &mut Envelope,
@@ -159,7 +163,7 @@ impl ReplicaHandle {
     ) -> Option<Payload> {
         match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
             (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
-                let Salvage { payload, lost_blocks } = self.repair(chunk, version, pinned)?;
+                let RepairedChunk { payload, lost_blocks } = self.repair(chunk, version, pinned)?;
                 *scope = CopyScope::Whole { lost_blocks };
                 Some(payload)
             }
@@ -182,20 +186,20 @@ impl ReplicaHandle {
             None => {
                 let opening = lanes.open(to)?;
                 loop {
-                    match opening.wait(Instant::now() + TIMEOUT) {
+                    match opening.wait(Instant::now() + CHECK_INTERVAL) {
                         Some(outcome) => break outcome?,
                         None => self.check_still_wanted(version, began)?,
                     }
-                    self.target.peers.note_wait(to, began);
+                    self.target.peers.record_if_late(to, began);
                 }
             }
         };
         headers(&mut lane)?;
-        self.conclude(lane, payload.bytes(), version, permit)
+        self.finish_exchange(lane, payload.bytes(), version, permit)
     }
 
     /// Sends what is left of an exchange, and waits for the reply.
-    pub fn conclude<R: DeserializeOwned>(
+    pub fn finish_exchange<R: DeserializeOwned>(
         &self,
         mut lane: Lane,
         mut bytes: &[u8],
@@ -206,7 +210,7 @@ impl ReplicaHandle {
         let mut progress = (0, began);
         let (peers, to) = (&self.target.peers, lane.peer().address);
         let mut check = |lane: &mut Lane| {
-            peers.note_wait(to, began);
+            peers.record_if_late(to, began);
             peers.retransmissions.count(to, lane);
             let acknowledged = lane.acknowledged_bytes();
             if acknowledged > progress.0 {
@@ -215,13 +219,13 @@ impl ReplicaHandle {
             self.check_still_wanted(version, progress.1)
         };
         while !lane.try_lend(&mut bytes)? {
-            if !lane.writable_within(TIMEOUT) {
+            if !lane.writable_within(CHECK_INTERVAL) {
                 check(&mut lane)?;
             }
         }
         drop(permit);
         loop {
-            if lane.readable_within(TIMEOUT)
+            if lane.readable_within(CHECK_INTERVAL)
                 && let Some(reply) = lane.try_receive()?
             {
                 peers.retransmissions.count(to, &mut lane);
@@ -233,7 +237,7 @@ impl ReplicaHandle {
     }
 
     fn check_still_wanted(&self, version: ChainVersion, last_progress: Instant) -> io::Result<()> {
-        let is_wanted = self.chain().version == version && last_progress.elapsed() < MAX_STANDSTILL;
+        let is_wanted = self.chain().version == version && last_progress.elapsed() < STALL_TIMEOUT;
         if is_wanted { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) }
     }
 }
@@ -280,7 +284,7 @@ impl Server {
             let _permit = is_background.then(|| handle.target.yield_to_clients());
             handle.step(Event::Peer { envelope, payload });
         }
-        lane.set_deadline(Instant::now() + MAX_STANDSTILL);
+        lane.set_deadline(Instant::now() + STALL_TIMEOUT);
         lane.send(&PeerAck::Received)
     }
 }

@@ -13,8 +13,8 @@ use crate::target::Target;
 const REPORTED_FOR: Duration = Duration::from_secs(3600);
 const FULL: &str = "its file system is full, so it takes no new data until space is freed there";
 const LOST: &str = "DATA IS LOST: no replica has a good copy of some blocks, see `catena fsck`";
-/// Those that do not fit, or were found before a restart, are found again by a read or by the scrubber.
-const NOTED_LOSSES: usize = 4096;
+/// Lost chunks beyond this limit, or found before a restart, are found again by a read or by the scrubber.
+const MAX_LOST_CHUNKS: usize = 4096;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The damage that a drive has shown since it was opened.
@@ -24,9 +24,9 @@ struct Damage {
     repaired: u64,
 }
 
-/// Remembers when the damage last grew.
+/// The drive's damage counts, and when they last changed.
 #[derive(Default)]
-pub struct DamageClock(Mutex<(Damage, Option<Instant>)>);
+pub struct RecentDamage(Mutex<(Damage, Option<Instant>)>);
 
 /// The chunks in which a block was found corrupt or unreadable at every member.
 #[derive(Default)]
@@ -36,9 +36,9 @@ pub struct LostChunks {
 }
 
 impl LostChunks {
-    pub fn note(&self, chain: ChainId, chunk: ChunkId) {
+    pub fn record(&self, chain: ChainId, chunk: ChunkId) {
         let mut chunks = self.chunks.lock();
-        if chunks.len() < NOTED_LOSSES {
+        if chunks.len() < MAX_LOST_CHUNKS {
             chunks.insert((chain, chunk));
         }
     }
@@ -96,7 +96,7 @@ impl Target {
             read_errors: self.drive.read_errors(),
             repaired: self.meter.counters(&self.drive).repaired_chunks,
         };
-        let mut last = self.damage_clock.0.lock();
+        let mut last = self.damage.0.lock();
         if last.0 != damage {
             *last = (damage, Some(Instant::now()));
         }

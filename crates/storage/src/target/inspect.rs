@@ -7,7 +7,7 @@ use catena_wire::storage::{ChunkCopy, CopyCondition, Inspection};
 use crate::replica::ReplicaHandle;
 
 const PAGE_CHUNKS: usize = 1024;
-/// Few enough for a busy drive to read them well within a lane's patience.
+/// Few enough for a busy drive to read them well before the request times out.
 const PAGE_CHUNKS_WITH_DATA: usize = 8;
 
 impl ReplicaHandle {
@@ -34,9 +34,9 @@ impl ReplicaHandle {
         if !matches!(outcome, Err(Error::Corrupt)) {
             return self.target.check(outcome).map(|()| copy).ok_or(Refusal::Unavailable);
         }
-        let salvage = self.repair(copy.chunk, copy.version, pinned).ok_or(Refusal::Unavailable)?;
+        let repaired = self.repair(copy.chunk, copy.version, pinned).ok_or(Refusal::Unavailable)?;
         let condition =
-            if salvage.lost_blocks.is_empty() { CopyCondition::Repaired } else { CopyCondition::Corrupt };
+            if repaired.lost_blocks.is_empty() { CopyCondition::Repaired } else { CopyCondition::Corrupt };
         Ok(ChunkCopy { condition, ..copy })
     }
 }

@@ -1,5 +1,6 @@
-//! Remembers the latest chain table that a drive has served under, and its own chains in it. After a restart it can
-//! then still tell a manager that its store is empty or an old copy, and help to rebuild a table that was lost.
+//! Records on a drive the revision of the latest chain table that it has served under, and its own chains in that
+//! table. After a restart, the drive can then show a manager that the manager's store is empty or an old copy, and can
+//! help to rebuild a lost table.
 
 use std::collections::BTreeMap;
 
@@ -8,8 +9,9 @@ use catena_types::heartbeat::{Grant, Lineage};
 use catena_types::{Chain, ChainId, TargetId};
 use parking_lot::Mutex;
 
-use crate::target::names;
+use crate::target::involves;
 
+/// One drive's lineage and chains. The heartbeat updates them in memory, and the maintenance thread saves them.
 pub struct LineageGuard {
     target: TargetId,
     latest: Mutex<Seen>,
@@ -19,7 +21,7 @@ pub struct LineageGuard {
 
 struct Seen {
     lineage: Option<Lineage>,
-    /// Those that it has left too, for as long as it holds their data.
+    /// Includes chains that the drive has left, while it still has their data.
     chains: BTreeMap<ChainId, Chain>,
     are_chains_recorded: bool,
 }
@@ -28,7 +30,7 @@ impl LineageGuard {
     pub fn new(drive: &Drive) -> Self {
         let (lineage, held) = (drive.lineage(), drive.inventory());
         let is_relevant =
-            |chain: &Chain| names(chain, drive.id()) || held.iter().any(|it| it.chain == chain.id);
+            |chain: &Chain| involves(chain, drive.id()) || held.iter().any(|it| it.chain == chain.id);
         let chains = drive.chains().into_iter().filter(is_relevant).map(|chain| (chain.id, chain)).collect();
         let latest = Seen { lineage, chains, are_chains_recorded: true }.into();
         Self { target: drive.id(), latest, recorded: lineage.into() }
@@ -42,27 +44,28 @@ impl LineageGuard {
         self.latest.lock().chains.values().cloned().collect()
     }
 
-    /// A cluster that has no chains yet has nothing to lose, and may start over on another store.
-    pub fn see(&self, grant: &Grant) {
+    /// Takes the lineage and the chains from a grant. A cluster that has no chains yet has nothing to lose, so it gets
+    /// no lineage, and may start again on another store.
+    pub fn observe(&self, grant: &Grant) {
         let mut latest = self.latest.lock();
         if grant.id.table > 0 {
             latest.lineage = Some(Lineage { lineage_id: grant.lineage_id, revision: grant.id.table });
         }
         for chain in &grant.chains {
             let known = latest.chains.get(&chain.id);
-            if known.map_or_else(|| names(chain, self.target), |known| known.version < chain.version) {
+            if known.map_or_else(|| involves(chain, self.target), |known| known.version < chain.version) {
                 latest.chains.insert(chain.id, chain.clone());
                 latest.are_chains_recorded = false;
             }
         }
     }
 
-    /// What fails is tried again by the next call.
+    /// Saves what has changed to the drive. After a failure, the next call tries again.
     pub fn record(&self, drive: &Drive) {
         let mut recorded = self.recorded.lock();
         let lineage = self.latest().filter(|&latest| Some(latest) != *recorded);
-        let has_news = !std::mem::replace(&mut self.latest.lock().are_chains_recorded, true);
-        if has_news && let Err(error) = drive.record_chains(&self.chains()) {
+        let has_changes = !std::mem::replace(&mut self.latest.lock().are_chains_recorded, true);
+        if has_changes && let Err(error) = drive.record_chains(&self.chains()) {
             self.latest.lock().are_chains_recorded = false;
             tracing::debug!(%error, "cannot record the drive's chains");
         }

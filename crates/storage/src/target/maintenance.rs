@@ -9,64 +9,67 @@ use catena_types::{ChainId, ChunkId, ChunkState, Version};
 use parking_lot::Mutex;
 
 use crate::replica::ReplicaHandle;
-use crate::target::{Target, names};
+use crate::target::{Target, involves};
 
-/// How long a retry of a write to a deleted chunk is still recognised. After that it could leave an orphan
-/// that no file names, which the meta service collects.
+/// How long a retry of a write to a deleted chunk is still recognised. A later retry could recreate a chunk that no
+/// file refers to, which meta's sweep deletes.
 const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(600);
-/// Those that do not fit, or were noted before a restart, are found again by the scrubber.
-const NOTED_TOMBSTONES: usize = 200_000;
+/// Tombstones beyond this limit, or from before a restart, are found again by the scrubber.
+const MAX_TOMBSTONES: usize = 200_000;
 
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(15);
-/// The rest between scrubs, or ten times as long as the last one took if that is longer, up to a limit.
-const MIN_REST: Duration = Duration::from_secs(60);
-const MAX_REST: Duration = Duration::from_secs(24 * 3600);
+/// The pause between scrubs, or ten times as long as the last one took if that is longer, up to a limit.
+const MIN_PAUSE: Duration = Duration::from_secs(60);
+const MAX_PAUSE: Duration = Duration::from_secs(24 * 3600);
 const IDLE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 const BUSY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// However busy the drive is, a scrub is paced to end within this time.
-const MAX_SCRUB: Duration = Duration::from_secs(14 * 24 * 3600);
-/// Short of that limit, a drive with other work rests this many times as long as a chunk's scrub took.
-const BUSY_REST_FACTOR: u32 = 50;
+const MAX_SCRUB_TIME: Duration = Duration::from_secs(14 * 24 * 3600);
+/// Short of that limit, a drive with other work pauses this many times as long as a chunk's scrub took.
+const BUSY_PAUSE_FACTOR: u32 = 50;
 /// How soon a drive that has run out of other work is noticed.
-const REST_STEP: Duration = Duration::from_millis(250);
+const PAUSE_STEP: Duration = Duration::from_millis(250);
 const PAGE_CHUNKS: usize = 256;
-const BOOKMARK_INTERVAL: Duration = Duration::from_secs(5);
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A drive's tombstones, oldest first, each waiting to be purged at the end of its lifetime.
 #[derive(Default)]
 pub struct Tombstones(Mutex<VecDeque<(Instant, ChainId, ChunkId, Version)>>);
 
 impl Tombstones {
-    pub fn note(&self, chain: ChainId, chunk: ChunkId, state: &ChunkState) {
+    pub fn record(&self, chain: ChainId, chunk: ChunkId, state: &ChunkState) {
         if state.deleted {
-            let mut noted = self.0.lock();
-            if noted.len() < NOTED_TOMBSTONES {
-                noted.push_back((Instant::now(), chain, chunk, state.version));
+            let mut recorded = self.0.lock();
+            if recorded.len() < MAX_TOMBSTONES {
+                recorded.push_back((Instant::now(), chain, chunk, state.version));
             }
         }
     }
 
     fn next_expired(&self) -> Option<(Instant, ChainId, ChunkId, Version)> {
-        self.0.lock().pop_front_if(|(noted, ..)| noted.elapsed() >= TOMBSTONE_LIFETIME)
+        self.0.lock().pop_front_if(|(recorded, ..)| recorded.elapsed() >= TOMBSTONE_LIFETIME)
     }
 }
 
-/// Keeps the scrubber's place on the drive. A scrub takes days, so one that began anew at each restart might never end.
-struct Bookmark<'a> {
+/// Saves the scrubber's position on the drive. A scrub takes days, so if each restart began it again, it might never
+/// end.
+struct ScrubCursor<'a> {
     target: &'a Target,
     saved: ScrubPlace,
     saved_at: Instant,
 }
 
-impl Bookmark<'_> {
+impl ScrubCursor<'_> {
     fn advance(&mut self, place: ScrubPlace) {
-        if self.saved_at.elapsed() >= BOOKMARK_INTERVAL {
+        if self.saved_at.elapsed() >= SAVE_INTERVAL {
             self.save(place);
         }
     }
 
     fn save(&mut self, place: ScrubPlace) {
         self.saved_at = Instant::now();
-        // That the index is beyond repair is known only in memory, so a restart must find those sectors again.
+        // Lost index sectors are recorded only in memory. The position stays before them, so a restart finds them
+        // again.
         if place != self.saved && !self.target.has_lost_index_sectors.load(Relaxed) {
             match self.target.drive.record_scrub_place(place) {
                 Ok(()) => self.saved = place,
@@ -79,36 +82,36 @@ impl Bookmark<'_> {
 /// Returns when the target has failed.
 pub fn run(target: &Target) {
     let (mut pause, mut place) = (FIRST_SCRUB_AFTER, target.drive.scrub_place());
-    let mut bookmark = Bookmark { target, saved: place, saved_at: Instant::now() };
-    while rest(target, pause).is_some() {
+    let mut cursor = ScrubCursor { target, saved: place, saved_at: Instant::now() };
+    while sleep_and_maintain(target, pause).is_some() {
         let began = Instant::now();
-        bookmark.saved_at = began;
-        scrub_drive(&mut bookmark, place);
+        cursor.saved_at = began;
+        scrub_drive(&mut cursor, place);
         if !target.has_failed() {
             place = ScrubPlace::START;
-            bookmark.save(place);
+            cursor.save(place);
         }
-        pause = (began.elapsed() * 10).clamp(MIN_REST, MAX_REST);
+        pause = (began.elapsed() * 10).clamp(MIN_PAUSE, MAX_PAUSE);
     }
 }
 
-fn scrub_drive(bookmark: &mut Bookmark<'_>, from: ScrubPlace) {
+fn scrub_drive(cursor: &mut ScrubCursor<'_>, from: ScrubPlace) {
     let (first_chain, after) = match from {
         ScrubPlace::Records(index_offset) => {
-            scrub_records(bookmark, index_offset);
+            scrub_records(cursor, index_offset);
             (ChainId(0), None)
         }
         ScrubPlace::Chunks(chain, chunk) => (chain, Some(chunk)),
     };
-    let mut replicas = bookmark.target.replicas();
+    let mut replicas = cursor.target.replicas();
     replicas.sort_by_key(|handle| handle.id);
     for handle in replicas.iter().filter(|handle| handle.id >= first_chain) {
-        scrub_chain(bookmark, handle, after.filter(|_| handle.id == first_chain));
+        scrub_chain(cursor, handle, after.filter(|_| handle.id == first_chain));
     }
 }
 
-fn scrub_records(bookmark: &mut Bookmark<'_>, from: u64) {
-    let (target, mut began) = (bookmark.target, Instant::now());
+fn scrub_records(cursor: &mut ScrubCursor<'_>, from: u64) {
+    let (target, mut began) = (cursor.target, Instant::now());
     target.check(target.drive.scrub_records(from, |Scrubbed { bytes, index_offset, repaired_sectors, lost_sectors }| {
         if repaired_sectors + lost_sectors > 0 {
             tracing::warn!(target = %target.id, repaired_sectors, lost_sectors, "found damage in the index or the log");
@@ -116,14 +119,14 @@ fn scrub_records(bookmark: &mut Bookmark<'_>, from: u64) {
         }
         target.has_lost_index_sectors.fetch_or(lost_sectors > 0, Relaxed);
         let goes_on = throttle(target, bytes, began, began.elapsed()).is_some();
-        bookmark.advance(ScrubPlace::Records(index_offset));
+        cursor.advance(ScrubPlace::Records(index_offset));
         began = Instant::now();
         goes_on
     }));
 }
 
 fn scrub_chain(
-    bookmark: &mut Bookmark<'_>,
+    cursor: &mut ScrubCursor<'_>,
     handle: &ReplicaHandle,
     mut after: Option<ChunkId>,
 ) -> Option<()> {
@@ -132,11 +135,11 @@ fn scrub_chain(
         let page = target.check(target.drive.list(handle.id, after, PAGE_CHUNKS))?;
         after = Some(page.last()?.0);
         for (chunk, state) in page {
-            target.tombstones.note(handle.id, chunk, &state);
+            target.tombstones.record(handle.id, chunk, &state);
             if state.length > 0 {
                 scrub_chunk(handle, chunk, &state)?;
             }
-            bookmark.advance(ScrubPlace::Chunks(handle.id, chunk));
+            cursor.advance(ScrubPlace::Chunks(handle.id, chunk));
         }
     }
     Some(())
@@ -147,7 +150,7 @@ fn scrub_chunk(handle: &ReplicaHandle, chunk: ChunkId, state: &ChunkState) -> Op
     // A rebuild lasts as long as its busiest drive, so only a scrub that is overdue may add to that.
     let due = Instant::now();
     while has_repairs_to_do(target) && due.elapsed() < max_interval(target, state.length) {
-        rest(target, REST_STEP)?;
+        sleep_and_maintain(target, PAUSE_STEP)?;
     }
     let permit = target.yield_to_clients();
     let Some(pinned) = handle.pin(chunk, state.version) else { return Some(()) };
@@ -164,40 +167,41 @@ fn scrub_chunk(handle: &ReplicaHandle, chunk: ChunkId, state: &ChunkState) -> Op
     throttle(target, state.length, began, took)
 }
 
-/// Rests after the scrub of so many bytes. Nothing, if the target has failed.
+/// Pauses after scrubbing `bytes`, to keep to the scrub's rate. Returns `None` if the target has failed.
 fn throttle(target: &Target, bytes: u32, began: Instant, took: Duration) -> Option<()> {
     while let Some(left) = interval(target, bytes, took).checked_sub(began.elapsed()) {
-        rest(target, left.min(REST_STEP))?;
+        sleep_and_maintain(target, left.min(PAUSE_STEP))?;
     }
     Some(())
 }
 
-/// From the start of a chunk's scrub, which `took` so long, to the start of the next.
+/// The time from the start of one chunk's scrub, which lasted `took`, to the start of the next.
 fn interval(target: &Target, bytes: u32, took: Duration) -> Duration {
     let at = |bytes_per_second: f64| Duration::from_secs_f64(f64::from(bytes) / bytes_per_second);
-    let polite = if target.meter.has_active_clients() {
-        at(BUSY_BYTES_PER_SECOND).max(took * BUSY_REST_FACTOR)
+    let preferred = if target.meter.has_active_clients() {
+        at(BUSY_BYTES_PER_SECOND).max(took * BUSY_PAUSE_FACTOR)
     } else {
         at(IDLE_BYTES_PER_SECOND)
     };
-    polite.min(max_interval(target, bytes))
+    preferred.min(max_interval(target, bytes))
 }
 
-/// The share of [`MAX_SCRUB`] that so many bytes may take.
+/// The share of [`MAX_SCRUB_TIME`] that so many bytes may take.
 fn max_interval(target: &Target, bytes: u32) -> Duration {
     let (capacity, free) = target.drive.space();
-    MAX_SCRUB.mul_f64((f64::from(bytes) / capacity.saturating_sub(free).max(1) as f64).min(1.0))
+    MAX_SCRUB_TIME.mul_f64((f64::from(bytes) / capacity.saturating_sub(free).max(1) as f64).min(1.0))
 }
 
-/// One of its chains has a joiner, or is shorter than another and so will soon have one.
+/// Whether one of the target's chains has a joiner, or is shorter than another and so will soon have one.
 fn has_repairs_to_do(target: &Target) -> bool {
     let chains = target.replicas().into_iter().map(|handle| handle.chain());
-    let chains: Vec<_> = chains.filter(|chain| names(chain, target.id)).collect();
+    let chains: Vec<_> = chains.filter(|chain| involves(chain, target.id)).collect();
     chains.iter().any(|chain| chain.joiner.is_some() || chain.members.len() != chains[0].members.len())
 }
 
-/// Drops tombstones, rechecks lost chunks and records the lineage meanwhile. Nothing, if the target has failed.
-fn rest(target: &Target, span: Duration) -> Option<()> {
+/// Sleeps for `span`. Meanwhile it purges tombstones, rechecks lost chunks and saves the lineage. Returns `None` if the
+/// target has failed.
+fn sleep_and_maintain(target: &Target, span: Duration) -> Option<()> {
     let until = Instant::now() + span;
     while !target.has_failed() {
         target.lineage_guard.record(&target.drive);

@@ -1,4 +1,4 @@
-//! What a target has done, for the manager; and how busy it is, for work that should yield to clients.
+//! A target's I/O statistics: totals for the manager, and the current load for work that should yield to clients.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use super::traffic::Traffic;
 /// Clients count as active for this long after their last request.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
+/// One target's counters and latency histograms, and its requests in progress.
 #[derive(Default)]
 pub struct Meter {
     pub reads: Histogram,
@@ -30,27 +31,27 @@ pub struct Meter {
 #[derive(Default)]
 struct Queue {
     length: AtomicU32,
-    /// When some of it last finished, or the first of it began.
-    moved_at_ms: AtomicU64,
+    /// When a request last finished, or the queue last stopped being empty.
+    progress_at_ms: AtomicU64,
 }
 
 impl Queue {
     fn enter(&self) -> Request<'_> {
         if self.length.load(Relaxed) == 0 {
-            self.note_movement();
+            self.record_progress();
         }
         Request { others: self.length.fetch_add(1, Relaxed), queue: self }
     }
 
-    fn note_movement(&self) {
-        self.moved_at_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
+    fn record_progress(&self) {
+        self.progress_at_ms.store(Moment::now().0.as_millis() as u64, Relaxed);
     }
 
     fn stuck_for(&self) -> Duration {
         if self.length.load(Relaxed) == 0 {
             return Duration::ZERO;
         }
-        Moment::now() - Moment(Duration::from_millis(self.moved_at_ms.load(Relaxed)))
+        Moment::now() - Moment(Duration::from_millis(self.progress_at_ms.load(Relaxed)))
     }
 }
 
@@ -61,7 +62,7 @@ struct Totals {
     /// Writes and probes in progress.
     busy: u32,
     /// When the counters were last brought up to date, and what the drive had moved by then.
-    settled: (Moment, u64),
+    updated: (Moment, u64),
 }
 
 impl Meter {
@@ -74,12 +75,12 @@ impl Meter {
         counters.reads += 1;
         counters.read_bytes += bytes;
         counters.read_bytes_as_tail += if as_tail { bytes } else { 0 };
-        traffic.note(inode, bytes, 0);
+        traffic.record(inode, bytes, 0);
     }
 
-    /// For the head alone, so that a write counts once.
+    /// Adds a write to its file's traffic. Only the head calls this, so that each write counts once.
     pub fn count_ordered(&self, inode: InodeId, bytes: u64) {
-        self.totals.lock().traffic.note(inode, 0, bytes);
+        self.totals.lock().traffic.record(inode, 0, bytes);
     }
 
     pub fn take_hot_files(&self) -> Vec<FileTraffic> {
@@ -88,7 +89,7 @@ impl Meter {
 
     /// Busy time includes that of writes still in progress, so that a stalled drive shows.
     pub fn counters(&self, drive: &Drive) -> Counters {
-        self.settle(drive).counters
+        self.update_busy_time(drive).counters
     }
 
     pub fn time_write<T>(&self, drive: &Drive, bytes: u32, write: impl FnOnce() -> T) -> T {
@@ -106,16 +107,16 @@ impl Meter {
 
     pub fn time_busy<T>(&self, drive: &Drive, work: impl FnOnce() -> T) -> T {
         let _store = self.store();
-        self.settle(drive).busy += 1;
+        self.update_busy_time(drive).busy += 1;
         let outcome = work();
-        self.settle(drive).busy -= 1;
+        self.update_busy_time(drive).busy -= 1;
         outcome
     }
 
-    fn settle(&self, drive: &Drive) -> MutexGuard<'_, Totals> {
+    fn update_busy_time(&self, drive: &Drive) -> MutexGuard<'_, Totals> {
         let mut totals = self.totals.lock();
         let (now, moved) = (Moment::now(), drive.moved_bytes());
-        let (then, moved_then) = std::mem::replace(&mut totals.settled, (now, moved));
+        let (then, moved_then) = std::mem::replace(&mut totals.updated, (now, moved));
         if totals.busy > 0 {
             totals.counters.busy_us += (now - then).as_micros() as u64;
             totals.counters.busy_bytes += moved - moved_then;
@@ -149,6 +150,7 @@ impl Meter {
     }
 }
 
+/// Counts one request as in progress until it is dropped.
 pub struct Request<'a> {
     /// How many others were in progress when it began.
     pub others: u32,
@@ -157,7 +159,7 @@ pub struct Request<'a> {
 
 impl Drop for Request<'_> {
     fn drop(&mut self) {
-        self.queue.note_movement();
+        self.queue.record_progress();
         self.queue.length.fetch_sub(1, Relaxed);
     }
 }

@@ -1,6 +1,6 @@
 //! One drive, and the replicas on it.
 
-mod condition;
+mod health;
 mod inspect;
 mod lineage;
 mod maintenance;
@@ -23,7 +23,7 @@ use catena_wire::{ThreadPool, spawn_at_default_priority};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
 
-use self::condition::{DamageClock, LostChunks};
+use self::health::{LostChunks, RecentDamage};
 use self::lineage::LineageGuard;
 use self::maintenance::Tombstones;
 use self::meter::Meter;
@@ -35,18 +35,20 @@ use crate::replica::peers::Peers;
 
 const MAX_QUEUED_INPUTS: usize = 16_384;
 const INPUTS_BETWEEN_TICKS: usize = 1024;
-const MAX_HOLD_UP: Duration = Duration::from_secs(10);
+/// A target whose thread has not ticked for this long counts as hung.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 const DISK_THREADS: usize = 64;
 const COPY_THREADS: usize = 4;
 /// Background work that has waited this long for an idle drive goes ahead anyway, so that it finishes.
 const MAX_YIELD: Duration = Duration::from_millis(200);
 
-/// For the target's own thread, which may wait for the drive where the network's threads must not.
+/// Work for the target's own thread. That thread may wait for the drive, which the network's threads must not.
 enum Input {
     Message(Arc<ReplicaHandle>, Box<Envelope>),
     NewChain(Arc<ReplicaHandle>),
 }
 
+/// One open drive: its replicas, and the threads, memory budgets and statistics that they share.
 pub struct Target {
     pub id: TargetId,
     pub drive: Drive,
@@ -54,19 +56,20 @@ pub struct Target {
     open_sequence: u32,
     pub peers: Arc<Peers>,
     pub meter: Meter,
-    pub damage_clock: DamageClock,
+    pub damage: RecentDamage,
     pub lost_chunks: LostChunks,
-    /// Of the server's connection threads.
+    /// This drive's shares of the server's connection threads.
     pub shares: Shares,
     /// Held by the reader that is sending a hot chunk's bytes.
     pub hot_read_lock: parking_lot::FairMutex<()>,
     pub tombstones: Tombstones,
     pub lineage_guard: LineageGuard,
-    /// Its index has sectors beyond repair. While it works from its caches it is better than nothing.
+    /// The index has sectors that cannot be repaired. The drive keeps serving from its caches until the manager allows
+    /// it to be reformatted.
     pub has_lost_index_sectors: AtomicBool,
     /// One pool for each class, so that writes which wait in the drive's queue cannot keep another class out of it.
     pub disk_workers: [Arc<ThreadPool>; Class::ALL.len()],
-    /// One for each lane's thread that may be staging a write itself.
+    /// Limits how many lane threads may stage writes on this drive themselves.
     pub inline_work_permits: Arc<Semaphore>,
     /// For copies and discards.
     pub background_workers: Arc<ThreadPool>,
@@ -91,7 +94,7 @@ impl Target {
         peers: Arc<Peers>,
         write_memory_bytes: usize,
     ) -> Arc<Self> {
-        let (inputs, mailbox) = sync_channel(MAX_QUEUED_INPUTS);
+        let (inputs, queue) = sync_channel(MAX_QUEUED_INPUTS);
         let target = Arc::new(Self {
             id: drive.id(),
             lineage_guard: LineageGuard::new(&drive),
@@ -100,7 +103,7 @@ impl Target {
             open_sequence,
             peers,
             meter: Meter::default(),
-            damage_clock: DamageClock::default(),
+            damage: RecentDamage::default(),
             lost_chunks: LostChunks::default(),
             shares: Shares::default(),
             hot_read_lock: ().into(),
@@ -119,8 +122,8 @@ impl Target {
             has_lost_index_sectors: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
         });
-        let (for_mail, for_maintenance) = (target.clone(), target.clone());
-        spawn_at_default_priority("target", move || for_mail.process_inputs(&mailbox));
+        let (for_inputs, for_maintenance) = (target.clone(), target.clone());
+        spawn_at_default_priority("target", move || for_inputs.process_inputs(&queue));
         spawn_at_default_priority("maintenance", move || maintenance::run(&for_maintenance));
         target
     }
@@ -137,16 +140,17 @@ impl Target {
         &self.budgets[usize::from(hop).min(self.budgets.len() - 1)]
     }
 
-    /// Drops the message if too many are waiting. The protocol repeats what matters.
+    /// Queues a message for the target's thread, or drops it if the queue is full. The protocol retries what is lost.
     pub fn post(&self, handle: Arc<ReplicaHandle>, envelope: Envelope) {
         let _ = self.inputs.try_send(Input::Message(handle, envelope.into()));
     }
 
+    /// Passes a grant's chains, leases and discard orders to the replicas. It never waits for the drive.
     pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
-        self.lineage_guard.see(grant);
+        self.lineage_guard.observe(grant);
         for chain in &grant.chains {
             let handle =
-                if names(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };
+                if involves(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };
             if let Some(handle) = handle.filter(|handle| handle.offer_chain(chain)) {
                 let _ = self.inputs.try_send(Input::NewChain(handle));
             }
@@ -205,7 +209,7 @@ impl Target {
     }
 
     pub fn is_hung(&self) -> bool {
-        self.last_tick.lock().elapsed() >= MAX_HOLD_UP
+        self.last_tick.lock().elapsed() >= HUNG_AFTER
     }
 
     pub fn failure(&self) -> Option<String> {
@@ -247,13 +251,13 @@ impl Target {
         }
     }
 
-    fn process_inputs(&self, mailbox: &Receiver<Input>) {
+    fn process_inputs(&self, queue: &Receiver<Input>) {
         let mut tick_at = Instant::now();
         while !self.has_failed() {
-            let first = mailbox.recv_timeout(tick_at.saturating_duration_since(Instant::now()));
-            // Ticks count a neighbour's silence, so they wait until what it has said has been read.
-            for inputs in first.into_iter().chain(mailbox.try_iter()).take(INPUTS_BETWEEN_TICKS) {
-                match inputs {
+            let first = queue.recv_timeout(tick_at.saturating_duration_since(Instant::now()));
+            // Ticks measure a neighbour's silence, so the messages that are already queued are handled first.
+            for input in first.into_iter().chain(queue.try_iter()).take(INPUTS_BETWEEN_TICKS) {
+                match input {
                     Input::Message(handle, envelope) => {
                         handle.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
                     }
@@ -271,12 +275,13 @@ impl Target {
                 tick_at = Instant::now() + TICK;
             }
         }
-        // Slots and their target own each other.
+        // The handles and their target refer to each other. Break the cycle, so that the drive is closed.
         self.replicas.write().clear();
     }
 }
 
-pub fn names(chain: &Chain, target: TargetId) -> bool {
+/// Whether the target is a member, an heir or the joiner of the chain.
+pub fn involves(chain: &Chain, target: TargetId) -> bool {
     chain.has_member(target)
         || chain.heirs.contains(&target)
         || chain.joiner.is_some_and(|joiner| joiner.member.target == target)

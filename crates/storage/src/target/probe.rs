@@ -32,7 +32,8 @@ const CONNECT_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Probes {
     by_number: BTreeMap<u64, Arc<Run>>,
-    /// Each drive's latest. A hung drive never finishes it, and must not collect a thread for every later order.
+    /// Each drive's unfinished probe. A hung drive never finishes it, and must not use up a thread for every later
+    /// order.
     by_drive: BTreeMap<TargetId, Arc<Run>>,
 }
 
@@ -40,13 +41,13 @@ pub struct Probes {
 struct Run {
     began: Instant,
     source: Source,
-    /// Nothing inside, if the probe could not be made.
+    /// Holds `None` if the probe could not be made.
     result: OnceLock<Option<Probe>>,
 }
 
 /// Where a probe's progress can be read.
 enum Source {
-    Drive { target: Weak<Target>, moved_before: u64, schedule: OnceLock<Schedule> },
+    Drive { target: Weak<Target>, moved_before: u64, schedule: OnceLock<SchedulerStats> },
     Network(Arc<NetworkProgress>),
 }
 
@@ -114,15 +115,16 @@ impl Run {
     }
 }
 
-/// The kernel's account of one thread, which any other may read. It tells a starved server from a slow drive.
-struct Schedule(Option<File>);
+/// One thread's scheduler statistics, which any other thread may read. They distinguish a server that is short of
+/// processor time from a slow drive.
+struct SchedulerStats(Option<File>);
 
-impl Schedule {
+impl SchedulerStats {
     fn of_this_thread() -> Self {
         Self(File::open("/proc/thread-self/schedstat").ok())
     }
 
-    /// How long the thread has waited for a processor since it was started. Nothing, if the kernel keeps no account.
+    /// How long the thread has waited for a processor since it started, if the kernel keeps these statistics.
     fn waited_us(&self) -> Option<u64> {
         let mut text = [0; 64];
         let length = self.0.as_ref()?.read_at(&mut text, 0).ok()?;
@@ -136,7 +138,7 @@ fn probe_drive(target: Arc<Target>) -> Arc<Run> {
     let source = Source::Drive { target: Arc::downgrade(&target), moved_before, schedule: OnceLock::new() };
     Run::start(source, move |run| {
         if let Source::Drive { schedule, .. } = &run.source {
-            schedule.get_or_init(Schedule::of_this_thread);
+            schedule.get_or_init(SchedulerStats::of_this_thread);
         }
         match target.meter.time_busy(&target.drive, || target.drive.probe(PROBE_BYTES)) {
             Err(Error::NoSpace) => false,
@@ -161,7 +163,7 @@ fn probe_neighbour(server: &Server, address: SocketAddr, connections: usize) -> 
                     outcome.ok()
                 });
             }
-            knock(&endpoint, address, &progress, deadline);
+            try_connecting(&endpoint, address, &progress, deadline);
         });
         true
     })
@@ -177,9 +179,9 @@ fn open(lanes: &LanePool, address: SocketAddr, deadline: Instant) -> Option<Lane
     None
 }
 
-/// Begins to connect again and again, until one attempt has succeeded. A full link drops every packet for most of a
-/// second at a time, but only a cut drops forty attempts that are spread over two seconds.
-fn knock(endpoint: &Endpoint, address: SocketAddr, progress: &NetworkProgress, deadline: Instant) {
+/// Starts a new connection attempt at every interval, until one succeeds. A full link can drop every packet for most of
+/// a second, but only a partition drops forty attempts that are spread over two seconds.
+fn try_connecting(endpoint: &Endpoint, address: SocketAddr, progress: &NetworkProgress, deadline: Instant) {
     let (succeeded, success) = sync_channel(1);
     while Instant::now() < deadline {
         let (endpoint, succeeded) = (endpoint.clone(), succeeded.clone());

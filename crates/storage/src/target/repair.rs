@@ -1,7 +1,7 @@
 //! Repairs a copy whose bytes are unreadable or fail their checksums, from other members' copies of the same version.
 //!
-//! It works block by block, so a chunk survives damage to every copy unless all lose the same block. The chain
-//! does not take part: the version stays what it is, so no reader can tell.
+//! Repair works block by block, so a chunk survives damage to every copy unless all copies lose the same block. The
+//! chain protocol is not involved: the version does not change, so readers see no difference.
 
 use std::io;
 use std::ops::Range;
@@ -14,10 +14,10 @@ use catena_wire::storage::{Read, Request, Response, Route};
 
 use crate::replica::ReplicaHandle;
 
-const MAX_FETCH: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// As much of a chunk as could be found.
-pub struct Salvage {
+/// The result of a repair: every block of a chunk for which some member had a good copy.
+pub struct RepairedChunk {
     /// The whole chunk, with zeros for what is lost.
     pub payload: Payload,
     /// The numbers of the blocks that are corrupt at every member.
@@ -55,9 +55,9 @@ impl Reassembly {
         });
     }
 
-    fn finish(self) -> Salvage {
+    fn finish(self) -> RepairedChunk {
         let lost_blocks = self.missing.iter().map(|block| block.start as u32 / BLOCK_BYTES).collect();
-        Salvage { payload: Payload::checksummed(0, self.bytes.into()), lost_blocks }
+        RepairedChunk { payload: Payload::checksummed(0, self.bytes.into()), lost_blocks }
     }
 }
 
@@ -76,11 +76,11 @@ impl ReplicaHandle {
             outcome => return self.target.check(outcome).ok_or(Refusal::Unavailable),
         }
         let _permit = self.repair_lock.lock();
-        // The reader may be one of many, and the copy repaired since.
+        // Another reader may have repaired the chunk while this one waited for the lock.
         let pinned = self.pin(chunk, version).ok_or(Refusal::Unavailable)?;
         let chain = self.chain();
         pinned.read(range.clone()).or_else(|_| {
-            let Salvage { payload, lost_blocks } =
+            let RepairedChunk { payload, lost_blocks } =
                 self.repair(chunk, version, &pinned).ok_or(Refusal::Unavailable)?;
             if lost_blocks.iter().any(|block| range.contains(&(block * BLOCK_BYTES))) {
                 // An heir or an unreconciled replica may have the block, and will be asked once it has joined.
@@ -94,23 +94,24 @@ impl ReplicaHandle {
         })
     }
 
-    /// Nothing, if a block is missing that a member may have, but that member is busy, away or on another version.
-    pub fn repair(&self, chunk: ChunkId, version: Version, pinned: &Pinned) -> Option<Salvage> {
+    /// Fetches the bad blocks from other members, and rewrites the local copy if all were found. Returns `None` if a
+    /// block is still missing and some member could not be asked, because it is busy, down or has another version.
+    pub fn repair(&self, chunk: ChunkId, version: Version, pinned: &Pinned) -> Option<RepairedChunk> {
         let (chain, target) = (self.chain(), &self.target);
         let (mut reassembly, mut all_answered) = (Reassembly::from_own_copy(pinned), true);
         for &member in chain.members.iter().filter(|member| member.target != target.id) {
             all_answered &= self.fetch_missing(&chain, member, chunk, version, &mut reassembly).is_ok();
         }
-        let salvage = reassembly.finish();
-        if !salvage.lost_blocks.is_empty() {
+        let repaired = reassembly.finish();
+        if !repaired.lost_blocks.is_empty() {
             tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
             if all_answered {
                 target.meter.unrepairable.fetch_add(1, Relaxed);
-                target.lost_chunks.note(chain.id, chunk);
+                target.lost_chunks.record(chain.id, chunk);
             }
-            return all_answered.then_some(salvage);
+            return all_answered.then_some(repaired);
         }
-        match target.drive.repair(pinned, &salvage.payload) {
+        match target.drive.repair(pinned, &repaired.payload) {
             Ok(()) => {
                 target.meter.count(|counters| counters.repaired_chunks += 1);
                 tracing::warn!(target = %target.id, %chunk, "found and repaired a corrupt or unreadable copy");
@@ -118,7 +119,7 @@ impl ReplicaHandle {
             Err(Error::NoSpace) => {}
             failed => _ = target.check(failed),
         }
-        Some(salvage)
+        Some(repaired)
     }
 
     fn fetch_missing(
@@ -132,7 +133,7 @@ impl ReplicaHandle {
         let Some(gap) = reassembly.gap() else { return Ok(()) };
         let (offset, length) = (gap.start as u32, gap.len() as u32);
         let lanes = &self.target.peers.lanes;
-        let mut lane = lanes.get(member.address, Instant::now() + MAX_FETCH)?;
+        let mut lane = lanes.get(member.address, Instant::now() + FETCH_TIMEOUT)?;
         let route = Route { chain: chain.id, version: chain.version, target: member.target };
         lane.send(&Request::Read(Read {
             route,
@@ -147,7 +148,7 @@ impl ReplicaHandle {
             Response::Data(data) if (data.version, data.offset, data.length) == (version, offset, length) => {
                 data
             }
-            _ => return Err(io::Error::other("it does not serve that version now")),
+            _ => return Err(io::Error::other("the member does not serve that version of the chunk now")),
         };
         let mut buffer = Buffer::new(gap.len());
         lane.receive_bytes(&mut buffer)?;

@@ -8,6 +8,7 @@ use catena_types::{InodeId, Moment};
 
 const TRACKED: usize = 32;
 
+/// The bytes read and written for each of a drive's busiest files.
 #[derive(Default)]
 pub struct Traffic {
     /// Each with its weight, which includes that of the file that it displaced.
@@ -16,7 +17,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn note(&mut self, inode: InodeId, read_bytes: u64, written_bytes: u64) {
+    pub fn record(&mut self, inode: InodeId, read_bytes: u64, written_bytes: u64) {
         let position = self.files.iter().position(|(_, file)| file.inode == inode);
         let position = position.unwrap_or_else(|| self.admit(inode));
         let (weight, file) = &mut self.files[position];
@@ -54,10 +55,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_file_with_a_twentieth_of_the_traffic_stands_out_of_a_crowd() {
+    fn a_file_with_a_twentieth_of_the_traffic_is_found_among_many() {
         let mut traffic = Traffic::default();
         for number in 1..=20_000 {
-            traffic.note(InodeId(if number % 20 == 0 { 0 } else { number }), 100, 0);
+            traffic.record(InodeId(if number % 20 == 0 { 0 } else { number }), 100, 0);
         }
         let busiest = traffic.take(Moment(Duration::from_secs(2)));
         assert_eq!(busiest[0], FileTraffic { inode: InodeId(0), read_bytes: 50_000, written_bytes: 0 });
