@@ -17,6 +17,6 @@ nothing was measured.
 - **Reserve while staging.** The protocol must know in step 2 whether the write fits, so that a full member refuses it without forwarding it.
 - **Stage under the lock.** A chain could then sync only one write at a time, and its reads would wait for each sync.
 - **Always give step 3 to the thread pools,** as large writes do. That would remove `InlineWork`, but a small write would pay for two thread
-  hand-offs at each member, which is the cost that `InlineWork` exists to avoid.
+  hand-offs at each member, which is the cost that `InlineWork` exists to [avoid](small-files.md#fewer-hand-overs).
 
 Before all this, the first server checks its lease and the chain version (`may_serve`), so that a write which it must refuse takes none of its memory budget.
