@@ -18,12 +18,12 @@ use crate::{Deadline, Error, Shared};
 /// After this long a lane to a server that is down is given up: should the network heal, a new lane will
 /// notice long before TCP's retransmissions do.
 const DEAD_LANE_AFTER: Duration = Duration::from_secs(1);
-/// Even if the server answers pings.
+/// A call that makes no progress for this long is abandoned, even if the server answers pings.
 const LOST_AFTER: Duration = Duration::from_secs(60);
-/// From then on the answer may well be in the manager's hands, not the server's.
+/// After this long, the call may be waiting for a change to the chain, so the client asks the manager for the chain.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-/// A checkpoint's writes queue for long, dozens at a time, so a call that is large or has waited long looks around
-/// less often.
+/// A checkpoint's writes queue for a long time, dozens at once, so a call that is large or has waited long wakes less
+/// often to check its deadline and its server.
 const MAX_TICK: Duration = Duration::from_millis(40);
 const LARGE_BYTES: usize = 1 << 20;
 
@@ -36,14 +36,15 @@ enum Link {
     Open(Lane),
 }
 
+/// A request in progress, with the lane that carries it.
 pub struct Call<'a> {
     shared: &'a Shared,
     address: SocketAddr,
     chain: Option<ChainId>,
     link: Link,
-    /// Until it is queued on the lane.
+    /// `None` once it has been queued on the lane.
     request: Option<Request>,
-    /// What is left to send after the request. Nothing once it has all gone.
+    /// What is left to send after the request. `None` once everything has been sent.
     unsent: Option<&'a [u8]>,
     last_progress: Instant,
 }
@@ -91,7 +92,7 @@ impl<'a> Call<'a> {
         let response = lane.try_receive()?;
         if response.is_some() {
             self.last_progress = Instant::now();
-            self.shared.liveness.heard(self.address, self.last_progress);
+            self.shared.liveness.record_answer(self.address, self.last_progress);
         }
         Ok(response)
     }
@@ -119,8 +120,9 @@ impl<'a> Call<'a> {
         now - self.last_progress
     }
 
-    /// Looks into a call that has gone quiet. An error means that it should be given up.
-    pub fn examine(&self, now: Instant) -> io::Result<LivenessState> {
+    /// Returns the server's state, and has it probed if the call has made no progress lately. An error means that the
+    /// call should be abandoned.
+    pub fn check_server(&self, now: Instant) -> io::Result<LivenessState> {
         let quiet = self.quiet_for(now);
         if quiet < QUIET {
             return Ok(LivenessState::Answering);
@@ -128,7 +130,7 @@ impl<'a> Call<'a> {
         self.shared.liveness.probe_if_quiet(self.address, now - QUIET, now);
         let state = self.shared.liveness.state(self.address, now);
         if let Some(chain) = self.chain.filter(|_| state >= LivenessState::Silent || quiet >= STUCK_AFTER) {
-            self.shared.table.hurry(chain);
+            self.shared.table.request_chain(chain);
         }
         if quiet >= if state == LivenessState::Down { DEAD_LANE_AFTER } else { LOST_AFTER } {
             return Err(io::ErrorKind::TimedOut.into());
@@ -136,7 +138,7 @@ impl<'a> Call<'a> {
         Ok(state)
     }
 
-    /// Has the server probed, unless it has spoken since this call last moved.
+    /// Starts a probe of the server, unless it has answered any call since this one last made progress.
     pub fn request_probe(&self) {
         self.shared.liveness.probe_if_quiet(self.address, self.last_progress, Instant::now());
     }
@@ -173,7 +175,7 @@ impl<'a> Call<'a> {
                     }
                     return Ok(CallOutcome::Answered(response));
                 }
-                Ok(None) if is_wanted() && self.examine(Instant::now()).is_ok() => {}
+                Ok(None) if is_wanted() && self.check_server(Instant::now()).is_ok() => {}
                 _ => {
                     self.request_probe();
                     return Ok(if self.has_begun() { CallOutcome::Unanswered } else { CallOutcome::Unsent });
@@ -185,6 +187,7 @@ impl<'a> Call<'a> {
     }
 }
 
+/// How a call ended. An `Unanswered` request may have taken effect; an `Unsent` one cannot have.
 pub enum CallOutcome {
     Answered(Response),
     Unanswered,

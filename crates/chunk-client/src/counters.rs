@@ -1,8 +1,9 @@
 //! What a client has done since it started.
 
+/// One client's totals of reads, writes, hedges and retries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
-    /// Pieces, not batches.
+    /// Counts each piece of a batch.
     pub reads: u64,
     pub read_bytes: u64,
     /// Requests sent while another for the same piece was still out.

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use crate::{Error, Relay};
 
-/// How often a stalled call looks up from its sockets.
+/// How often a waiting call checks its deadline and its servers.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 
+/// When a call gives up: at a fixed time, or when it is cancelled. It also says what a write may do while it waits.
 #[derive(Clone, Copy)]
 pub struct Deadline<'a> {
     at: Instant,
@@ -25,10 +26,12 @@ impl Default for Deadline<'_> {
 }
 
 impl<'a> Deadline<'a> {
+    /// Ends the call with [`Error::TimedOut`] if it is still waiting at that time.
     pub fn until(at: Instant) -> Self {
         Self { at, cancelled: &|| false, waits_for_copies: true, relay: None }
     }
 
+    /// Like [`Self::until`], counted from now.
     pub fn within(limit: Duration) -> Self {
         Self::until(Instant::now() + limit)
     }
@@ -60,7 +63,7 @@ impl<'a> Deadline<'a> {
     }
 }
 
-/// Pauses between retries. They grow, but stay small beside a failover.
+/// Pauses between retries. They grow, but stay much shorter than a failover.
 #[derive(Default)]
 pub(crate) struct Backoff(Duration);
 

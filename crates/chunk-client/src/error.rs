@@ -1,9 +1,12 @@
-//! Why a call gave up. Whatever a wait can cure is waited for, and is not an error.
+//! Why a call failed. A condition that waiting can resolve is retried until the deadline, and is not an error before
+//! then.
 
 use catena_types::{ChainId, ChunkId, Refusal};
 
+/// A failed read, write or listing. After a failed write, see [`crate::ChunkClient::write`] for what may have happened.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
+    /// The deadline passed. The text says what the call was waiting for.
     #[error("gave up waiting for {0}; `catena status` shows what is down")]
     TimedOut(String),
     #[error("the call was cancelled")]
@@ -15,6 +18,7 @@ pub enum Error {
     Corrupt { chain: ChainId, chunk: ChunkId },
     #[error("every copy of chain {0} was lost, and it has been abandoned")]
     Abandoned(ChainId),
+    /// The write may or may not have taken effect, and a retry could apply it twice.
     #[error("too many clients wrote chunk {chunk} during a failover to tell whether this write took effect")]
     Indeterminate { chunk: ChunkId },
     #[error("cannot get the chain table: {0}")]
@@ -22,6 +26,7 @@ pub enum Error {
 }
 
 impl Error {
+    /// The chain's refusal, if that is what ended the call.
     pub fn refusal(&self) -> Option<&Refusal> {
         match self {
             Self::Refused { refusal, .. } => Some(refusal),

@@ -1,4 +1,4 @@
-//! Puts one question to every member of a chain, for those who want to compare the answers.
+//! Sends the same request to every member of a chain, so that the caller can compare their answers.
 
 use catena_types::{ChainId, ChunkId, Refusal, TargetId, Version};
 use catena_wire::storage::{Inspection, Read, Request, Response, Route};
@@ -16,11 +16,11 @@ impl ChunkClient {
         reads_data: bool,
         deadline: Deadline<'_>,
     ) -> Result<Vec<(TargetId, Inspection)>, Error> {
-        let understand = |response| if let Response::Inspected(page) = response { Some(page) } else { None };
-        self.ask_each(chain, |route| Request::Inspect { route, after, reads_data }, understand, deadline)
+        let parse = |response| if let Response::Inspected(page) = response { Some(page) } else { None };
+        self.ask_each(chain, |route| Request::Inspect { route, after, reads_data }, parse, deadline)
     }
 
-    /// What a read of the chunk gets from each member, one after another. Nothing, where it is absent.
+    /// What a read of the chunk gets from each member, one after another. `None` where the chunk is absent.
     pub fn versions(
         &self,
         chain: ChainId,
@@ -38,12 +38,12 @@ impl ChunkClient {
                 is_hot: false,
             })
         };
-        let understand = |response| match response {
+        let parse = |response| match response {
             Response::Data(data) => Some(Some(data.version)),
             Response::Refused(Refusal::Absent) => Some(None),
             _ => None,
         };
-        self.ask_each(chain, read, understand, deadline)
+        self.ask_each(chain, read, parse, deadline)
     }
 
     /// Goes on until every member of the chain's current version has answered. An abandoned chain has none.
@@ -51,17 +51,17 @@ impl ChunkClient {
         &self,
         id: ChainId,
         request: impl Fn(Route) -> Request,
-        understand: impl Fn(Response) -> Option<T>,
+        parse: impl Fn(Response) -> Option<T>,
         deadline: Deadline<'_>,
     ) -> Result<Vec<(TargetId, T)>, Error> {
         let (shared, mut backoff, mut answers) = (&*self.0, Backoff::default(), Vec::new());
         loop {
             let chain = shared.table.wait_for_chain(id, deadline)?;
-            let kept = answers
+            let still_valid = answers
                 .iter()
                 .zip(&chain.members)
                 .take_while(|((target, _), member)| *target == member.target);
-            answers.truncate(kept.count());
+            answers.truncate(still_valid.count());
             for &member in chain.members.iter().skip(answers.len()) {
                 let Ok(call) = Call::start(shared, member.address, request(route(&chain, member)), &[])
                 else {
@@ -75,7 +75,7 @@ impl ChunkClient {
                     }
                     _ => {}
                 }
-                let Some(answer) = understand(response) else { break };
+                let Some(answer) = parse(response) else { break };
                 answers.push((member.target, answer));
             }
             if chain.abandoned || !answers.is_empty() && answers.len() == chain.members.len() {

@@ -1,4 +1,4 @@
-//! The client's chunk layer: it finds a chunk's replicas, and hides their failures behind a wait.
+//! The client's chunk layer: it finds a chunk's replicas, reads and writes them, and retries through their failures.
 //!
 //! Every call blocks, and does its I/O on the calling thread. Only handshakes, probes of quiet servers and
 //! updates of the chain table run in the background. No call may be made from an asynchronous task.
@@ -42,7 +42,8 @@ use crate::load::Load;
 use crate::table::Table;
 use crate::write::WritePermits;
 
-/// Clones share everything, including the identity under which they write.
+/// Reads and writes chunks on a cluster's chains. Clones share all state, including the identity under which they
+/// write.
 #[derive(Clone)]
 pub struct ChunkClient(Arc<Shared>);
 
@@ -101,7 +102,7 @@ impl ChunkClient {
     }
 
     /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,
-    /// sealed at the patch's offset.
+    /// checksummed at the patch's offset.
     ///
     /// After an error the write may yet take effect, but never after a later write to the same chunk by
     /// this client has been acknowledged.
@@ -169,10 +170,10 @@ impl ChunkClient {
     /// Up to `count` different chains for new data, best first, sharing as few targets as they can.
     ///
     /// It gives only chains that [look healthy](Self::looks_healthy) if there are any, and otherwise the
-    /// least bad of those that take writes. It keeps off the targets of `shunned` chains where it can, and
+    /// least bad of those that take writes. It avoids the targets of `excluded` chains where it can, and
     /// never gives those chains themselves. It does not wait, so the answer may be empty.
-    pub fn choose_chains(&self, count: usize, shunned: &[ChainId]) -> Vec<ChainId> {
-        placement::choose(&self.0, count, shunned)
+    pub fn choose_chains(&self, count: usize, excluded: &[ChainId]) -> Vec<ChainId> {
+        placement::choose(&self.0, count, excluded)
     }
 
     /// A better chain for a new chunk, if this client's writes are piling up on one of the servers of `chain`.
@@ -185,29 +186,30 @@ impl ChunkClient {
         placement::looks_healthy(&self.0, chain)
     }
 
-    /// Whether a server on the chain's write path has stopped answering. A write talks only to the head, so
-    /// asking also has the others probed: ask again while the write waits.
+    /// Whether a server on the chain's write path has stopped answering. A write talks only to the head, so this call
+    /// also starts probes of the other servers. Call it repeatedly while the write waits.
     pub fn has_gone_silent(&self, chain: ChainId) -> bool {
         placement::has_gone_silent(&self.0, chain)
     }
 
-    /// Whether even pings have lately had to queue. Bytes that are sent twice then delay everyone's.
+    /// Whether even pings have lately been slow, which means that links are saturated. A hedge would then delay
+    /// everyone.
     pub fn links_are_full(&self) -> bool {
         self.0.liveness.probes_are_slow(Instant::now())
     }
 
-    /// Whether the manager advises against one of the chain's targets. Unlike this client's own impressions,
-    /// that rests on what the drives report.
+    /// Whether the manager advises against one of the chain's targets. That advice rests on the drives' own reports,
+    /// not on this client's measurements.
     pub fn is_avoided(&self, chain: ChainId) -> bool {
         self.0.table.chain(chain).is_some_and(|chain| placement::is_avoided(&self.0, &chain))
     }
 
-    /// How long a write of this size has lately taken, at the median. Nothing before the first write.
+    /// How long a write of this size has lately taken, at the median. `None` before the first write.
     pub fn median_write_time(&self, bytes: usize) -> Option<Duration> {
         self.0.load.lock().median_write_time(bytes)
     }
 
-    /// The newest version that this client has heard of.
+    /// The newest version of the chain that this client knows.
     pub fn chain(&self, id: ChainId) -> Option<Arc<Chain>> {
         self.0.table.chain(id)
     }
@@ -217,16 +219,17 @@ impl ChunkClient {
         self.0.table.view().chain_count()
     }
 
-    /// As the manager last reported it, about a second ago.
+    /// The cluster's capacity and free space, as the manager reported them about a second ago.
     pub fn space(&self) -> Space {
         self.0.table.view().space
     }
 
-    /// The connection to the manager, for those with other questions to ask it.
+    /// The connection to the manager, for callers that have other requests for it.
     pub fn manager(&self) -> &LeaderClient<Manager> {
         self.0.table.manager()
     }
 
+    /// This client's totals since it started.
     pub fn counters(&self) -> Counters {
         let chains_received = self.0.table.view().chains_received;
         Counters { chains_received, ..*self.0.counters.lock() }

@@ -1,9 +1,10 @@
 //! Tells a server that has stopped from one that is merely busy.
 //!
-//! A late answer cannot tell them apart, and treating it as death would double the load on an overloaded
-//! cluster. So a quiet server is pinged on another lane, in the background. A busy one answers at once,
-//! because a ping touches no drive. Nothing here affects correctness, only where requests go.
-//! The manager is told of the servers that keep failing their probes, so that its status can name a host that is cut off.
+//! A late answer does not distinguish them, and treating it as a failure would double the load on an overloaded
+//! cluster. So a quiet server is pinged on another lane, in the background. A busy server answers at once, because a
+//! ping touches no drive. Nothing here affects correctness, only where requests go.
+//!
+//! The manager is told of servers that keep failing their probes, so that its status can name a partitioned host.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -16,25 +17,25 @@ use catena_wire::storage::{Request, Response};
 use catena_wire::{LanePool, LeaderClient, REPORT_INTERVAL, runtime};
 use parking_lot::Mutex;
 
-/// A server that owes an answer is probed once it has said nothing, to any thread, for this long.
+/// A server with a request outstanding is probed once no thread has received anything from it for this long.
 pub const QUIET: Duration = Duration::from_millis(50);
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// On a host that is short of processor time, a first handshake alone can outlast `SILENT_AFTER`.
 const STOPPED_AFTER: Duration = Duration::from_millis(400);
-/// Probes that take longer than this are queueing on full links, which also drop some, and TCP takes many round
-/// trips to make up for that. Every limit here then grows by a multiple of the excess.
+/// Probes that take longer than this are queueing on full links. Such links also drop packets, which TCP takes many
+/// round trips to recover from, so every timeout here grows by `TOLERANCE_FACTOR` times the excess.
 const QUICK_PROBE: Duration = Duration::from_millis(10);
-const EXCESSES_FORGIVEN: u32 = 16;
+const TOLERANCE_FACTOR: u32 = 16;
 /// By then the manager has evicted a server that really stopped.
 const MAX_TOLERANCE: Duration = Duration::from_secs(2);
 const PROBES_REMEMBERED: usize = 8;
 const PROBES_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// After a probe has failed.
+/// A server is reported to the manager for this long after it failed a probe.
 const REPORTED_FOR: Duration = Duration::from_secs(3);
 
-/// From best to worst.
+/// What this client knows of whether a server is up, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LivenessState {
     Answering,
@@ -48,7 +49,7 @@ pub enum LivenessState {
 
 #[derive(Default)]
 struct Server {
-    heard: Option<Instant>,
+    last_heard: Option<Instant>,
     probing_since: Option<Instant>,
     failed: Option<Instant>,
 }
@@ -56,9 +57,11 @@ struct Server {
 impl Server {
     fn state(&self, now: Instant, silent_after: impl Fn() -> Duration) -> LivenessState {
         match self.probing_since {
-            _ if self.failed > self.heard => LivenessState::Down,
-            Some(since) if Some(since) > self.heard && now - since >= silent_after() => LivenessState::Silent,
-            Some(since) if Some(since) > self.heard => LivenessState::Probing,
+            _ if self.failed > self.last_heard => LivenessState::Down,
+            Some(since) if Some(since) > self.last_heard && now - since >= silent_after() => {
+                LivenessState::Silent
+            }
+            Some(since) if Some(since) > self.last_heard => LivenessState::Probing,
             _ => LivenessState::Answering,
         }
     }
@@ -69,21 +72,22 @@ impl Server {
 struct Answers(VecDeque<(Instant, Duration)>);
 
 impl Answers {
-    fn note(&mut self, took: Duration, now: Instant) {
+    fn record(&mut self, took: Duration, now: Instant) {
         self.0.truncate(PROBES_REMEMBERED - 1);
         self.0.push_front((now, took));
     }
 
-    /// It goes by the second slowest, so that one server's hiccup does not count.
+    /// The time to add to timeouts. It uses the second slowest recent probe, so that one slow answer does not count.
     fn tolerance(&self, now: Instant) -> Duration {
         let recent = self.0.iter().filter(|&&(at, _)| now - at < PROBES_REMEMBERED_FOR);
         let two_slowest =
             |[first, second]: [Duration; 2], &(_, took)| [first.max(took), second.max(first.min(took))];
         let [_, second_slowest] = recent.fold([Duration::ZERO; 2], two_slowest);
-        (second_slowest.saturating_sub(QUICK_PROBE) * EXCESSES_FORGIVEN).min(MAX_TOLERANCE)
+        (second_slowest.saturating_sub(QUICK_PROBE) * TOLERANCE_FACTOR).min(MAX_TOLERANCE)
     }
 }
 
+/// The state of every server that this client has used, and the probes that keep it current.
 #[derive(Clone)]
 pub struct Liveness {
     lanes: LanePool,
@@ -99,11 +103,11 @@ impl Liveness {
         Self { lanes, servers: Arc::default(), answers: Arc::default(), manager, next_report }
     }
 
-    pub fn heard(&self, address: SocketAddr, now: Instant) {
-        self.servers.lock().entry(address).or_default().heard = Some(now);
+    pub fn record_answer(&self, address: SocketAddr, now: Instant) {
+        self.servers.lock().entry(address).or_default().last_heard = Some(now);
     }
 
-    /// Taking an interest in a server that is down is what keeps it probed.
+    /// The server's state. If it is down, this also starts another probe, which is how its return is noticed.
     pub fn state(&self, address: SocketAddr, now: Instant) -> LivenessState {
         let state = self.state_within(address, now, SILENT_AFTER);
         if state == LivenessState::Down {
@@ -112,7 +116,8 @@ impl Liveness {
         state
     }
 
-    /// A surer verdict than `Silent`, for decisions that are costly when wrong. It keeps the server probed.
+    /// Like testing for `Silent`, with a longer timeout, for decisions that are costly when wrong. It also starts a
+    /// probe if the server has been quiet.
     pub fn has_stopped(&self, address: SocketAddr, now: Instant) -> bool {
         self.probe_if_quiet(address, now - 2 * PROBE_INTERVAL, now);
         self.state_within(address, now, STOPPED_AFTER) >= LivenessState::Silent
@@ -133,7 +138,8 @@ impl Liveness {
         let mut servers = self.servers.lock();
         let server = servers.entry(address).or_default();
         let just_failed = server.failed.is_some_and(|failed| now - failed < PROBE_INTERVAL);
-        if server.heard > Some(since).max(server.failed) || server.probing_since.is_some() || just_failed {
+        if server.last_heard > Some(since).max(server.failed) || server.probing_since.is_some() || just_failed
+        {
             return;
         }
         server.probing_since = Some(now);
@@ -153,12 +159,12 @@ impl Liveness {
         let now = Instant::now();
         let mut servers = self.servers.lock();
         let server = servers.entry(address).or_default();
-        let was_down = server.failed > server.heard;
+        let was_down = server.failed > server.last_heard;
         server.probing_since = None;
-        *if outcome.is_ok() { &mut server.heard } else { &mut server.failed } = Some(now);
+        *if outcome.is_ok() { &mut server.last_heard } else { &mut server.failed } = Some(now);
         drop(servers);
         if outcome.is_ok() && !was_down {
-            self.answers.lock().note(now - began, now);
+            self.answers.lock().record(now - began, now);
         }
         match outcome {
             Ok(()) if was_down => tracing::info!(%address, "a storage server answers again"),
@@ -174,7 +180,8 @@ impl Liveness {
             return;
         }
         *next_report = now + REPORT_INTERVAL;
-        let is_failing = |server: &Server| server.failed > server.heard.max(now.checked_sub(REPORTED_FOR));
+        let is_failing =
+            |server: &Server| server.failed > server.last_heard.max(now.checked_sub(REPORTED_FOR));
         let servers = self.servers.lock();
         let failing = servers.iter().filter(|(_, server)| is_failing(server)).map(|(address, _)| *address);
         let (report, manager) =
@@ -204,9 +211,9 @@ mod tests {
     #[test]
     fn slow_probes_earn_a_longer_timeout_only_if_several_are_and_not_for_ever() {
         let (mut answers, now) = (Answers::default(), Instant::now());
-        [2, 900, 3].into_iter().for_each(|took| answers.note(Duration::from_millis(took), now));
+        [2, 900, 3].into_iter().for_each(|took| answers.record(Duration::from_millis(took), now));
         assert_eq!(answers.tolerance(now), Duration::ZERO);
-        answers.note(Duration::from_millis(100), now);
+        answers.record(Duration::from_millis(100), now);
         assert!(answers.tolerance(now) > Duration::from_secs(1));
         assert_eq!(answers.tolerance(now + PROBES_REMEMBERED_FOR), Duration::ZERO);
     }

@@ -1,8 +1,9 @@
-//! What this client has seen of each target's load and speed, and what follows for reads and writes.
+//! This client's measurements of each target's load and speed, and the choices of replica and hedge that follow from
+//! them.
 //!
-//! Pure: time is an argument. Speeds are kept as a *pace*, the seconds waited for each unit of work, so
-//! that requests of different sizes can be compared. Bad news fades, because a target that is avoided
-//! has no way to show that it has recovered.
+//! There is no I/O here, and time is an argument. Speeds are stored as *service times*, the seconds waited for each
+//! unit of work, so that requests of different sizes can be compared. Measurements decay with age, because a target
+//! that is avoided gets no requests with which to show that it has recovered.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -17,19 +18,20 @@ const SLACK_SECONDS: f64 = 0.002;
 const MEMORY_SERVICE_TIME: f64 = 0.001;
 /// A server that is merely waiting for a core is silent for less than this.
 const HARMLESS_SILENCE_SECONDS: f64 = 0.02;
-/// A read that misses the cache, on a drive that is writing a checkpoint.
+/// The latency of a read that misses the cache, on a drive that is writing a checkpoint.
 const MISS_SECONDS: f64 = 0.05;
 const SLOW_WRITE_FACTOR: f64 = 3.0;
 
 /// Until reads take this long, looking for a server with fewer readers costs more than it saves.
 const OVERLOADED_SECONDS: f64 = 0.1;
-/// What is left of the tolerable crowd after each read. About one read in four is then turned away.
+/// Each answered read multiplies `tolerable_readers` by this. About one read in four is then refused as overloaded.
 const TOLERABLE_READERS_DECAY: f64 = 0.95;
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const HEDGES_FOR_EACH_READ: f64 = 0.02;
 const HEDGE_BURST: f64 = 16.0;
-/// A new client cannot tell yet what is late, and thousands start at once. It earns the rest of its burst.
+/// The hedges that a new client starts with. It cannot tell yet what is late, and thousands of clients start at once,
+/// so it must earn the rest of `HEDGE_BURST` by completing reads.
 const FIRST_HEDGES: f64 = 2.0;
 const FULL_FOR: Duration = Duration::from_secs(5);
 
@@ -45,7 +47,8 @@ fn read_units(bytes: usize) -> f64 {
     0.125 + bytes as f64 / f64::from(1 << 20)
 }
 
-/// A target that answers from memory serves its reads side by side, so they are no queue at all.
+/// How many of the requests that are `ahead` count against a chunk's home. None do if the home answers from memory,
+/// since it then serves reads in parallel, or if it is quicker than a fallback would be.
 fn ahead_at_home(ahead: f64, service_time: f64, fallback_service_time: f64) -> f64 {
     if service_time < MEMORY_SERVICE_TIME.max(fallback_service_time) { 0.0 } else { (ahead - 1.0).max(0.0) }
 }
@@ -57,14 +60,14 @@ fn write_units(bytes: usize) -> f64 {
 
 /// A measurement that halves with age.
 #[derive(Clone, Copy, Default)]
-struct Fading {
+struct Decaying {
     value: f64,
     half_life_seconds: f64,
     since: Option<Instant>,
 }
 
-impl Fading {
-    /// The more time it would cost to try the target again, the longer its pace is remembered.
+impl Decaying {
+    /// The more time it would cost to try the target again, the longer its service time is remembered.
     fn service_time(service_time: f64, units: f64, now: Instant) -> Self {
         Self {
             value: service_time,
@@ -105,33 +108,35 @@ struct Target {
     /// This client's requests in progress, and the sum of the reads' units.
     reads: u32,
     read_units: f64,
-    /// Since when it has owed this client a read, and answered none.
-    owing_since: Option<Instant>,
+    /// Since when this client has had a read outstanding at the target, with no answer to any.
+    unanswered_since: Option<Instant>,
     writes: u32,
     /// Other clients' requests, as of the last answer.
-    queue: Fading,
-    read_service_time: Fading,
-    /// Of the latest read alone.
+    queue: Decaying,
+    read_service_time: Decaying,
+    /// The service time of the latest read alone.
     latest_read_service_time: f64,
-    write_service_time: Fading,
+    write_service_time: Decaying,
     last_chosen: u64,
 }
 
 impl Target {
-    /// A drive that has just turned slow sends no answers to say so, and its last pace fades meanwhile.
+    /// A drive that has just become slow sends no answers that would show it, and its measured service time decays
+    /// meanwhile. So the time without an answer counts as a lower bound.
     fn expected_service_time(&self, units: f64, now: Instant) -> f64 {
         let silence =
-            self.owing_since.map_or(0.0, |since| (now - since).as_secs_f64() - HARMLESS_SILENCE_SECONDS);
+            self.unanswered_since.map_or(0.0, |since| (now - since).as_secs_f64() - HARMLESS_SILENCE_SECONDS);
         self.read_service_time.at(now).max(silence / units)
     }
 
-    /// A read counts as no slower than the one before it. Any server is late once in a while, when it is
-    /// descheduled, and to shun it for that would leave the reads of a healthy chain on one replica.
+    /// Records a read's service time, and returns the lower of that and the previous read's. Any server is occasionally
+    /// late because it was descheduled, and avoiding it for that would put a healthy chain's reads on one replica.
     fn confirmed(&mut self, read_service_time: f64) -> f64 {
         std::mem::replace(&mut self.latest_read_service_time, read_service_time).min(read_service_time)
     }
 }
 
+/// The measurements of all targets that this client has used.
 #[derive(Default)]
 pub struct Load {
     targets: HashMap<TargetId, Target>,
@@ -139,22 +144,22 @@ pub struct Load {
     choices: u64,
     /// The 95th percentile of all reads, and the median of all writes.
     slow_read_service_time: Quantile,
-    usual_write_service_time: Quantile,
-    /// The 95th percentile for each [`size_class`]. A queue holds up a small read as long as a large one, so
-    /// going by the small ones' pace, a large one would hardly ever be late.
+    median_write_service_time: Quantile,
+    /// The 95th percentile for each [`size_class`]. A queue delays a small read as long as a large one, so measured by
+    /// the small reads' service time, a large read would hardly ever count as late.
     slow_read_service_times: [Quantile; SIZE_CLASSES],
     /// The share of recent reads that were found in memory: at their chunks' homes, and at other members.
     home_hits: f64,
     fallback_hits: f64,
     /// The number of readers beyond which a server counts as busier than most.
     tolerable_readers: f64,
-    /// Those earned, less those spent.
+    /// Hedges earned, less hedges spent.
     hedges_saved: f64,
 }
 
 impl Load {
     /// Chooses the target that should answer soonest, or among equals the one chosen longest ago. The
-    /// chunk's `home` is likelier to have it in memory, and so is forgiven some of its queue.
+    /// chunk's `home` is likelier to have it in memory, so some of its queue is not counted.
     pub fn begin_read(
         &mut self,
         candidates: &[TargetId],
@@ -191,16 +196,16 @@ impl Load {
         let target = self.targets.entry(chosen).or_default();
         target.last_chosen = self.choices;
         target.reads += 1;
-        target.owing_since.get_or_insert(now);
+        target.unanswered_since.get_or_insert(now);
         target.read_units += units;
         Some(chosen)
     }
 
-    /// Every `begin_read` is ended, whatever became of it.
+    /// Must be called once for every `begin_read`, whether or not the read succeeded.
     pub fn end_read(&mut self, id: TargetId, bytes: usize) {
         let target = self.targets.entry(id).or_default();
         target.reads -= 1;
-        target.owing_since.take_if(|_| target.reads == 0);
+        target.unanswered_since.take_if(|_| target.reads == 0);
         target.read_units = if target.reads == 0 { 0.0 } else { target.read_units - read_units(bytes) };
     }
 
@@ -211,26 +216,26 @@ impl Load {
         self.tolerable_readers *= TOLERABLE_READERS_DECAY;
         self.hedges_saved = (self.hedges_saved + HEDGES_FOR_EACH_READ).min(HEDGE_BURST - FIRST_HEDGES);
         let target = self.targets.entry(id).or_default();
-        target.owing_since = target.owing_since.and(Some(now));
+        target.unanswered_since = target.unanswered_since.and(Some(now));
         let service_time = target.confirmed(service_time);
         target.read_service_time.blend(service_time, 0.25, read_units(bytes), now);
         let others = queue.saturating_sub(target.reads.saturating_sub(1));
-        target.queue = Fading::queue(others, service_time * read_units(bytes), now);
+        target.queue = Decaying::queue(others, service_time * read_units(bytes), now);
     }
 
-    /// One client among thousands asks each server too seldom to know its queue. So when reads are slow, a server
-    /// that has more readers than this is to say so, and another is asked.
+    /// The number of readers above which a server should refuse this read as overloaded, so that another is asked.
+    /// `None` unless reads are slow. One client among thousands asks each server too seldom to know its queue.
     pub fn tolerable_readers(&self, bytes: usize) -> Option<u32> {
         let slow_seconds = self.slow_read_service_time.0? * read_units(bytes);
         (slow_seconds > OVERLOADED_SECONDS + 4.0 * self.fallback_seconds())
             .then_some(self.tolerable_readers.ceil() as u32)
     }
 
-    pub fn turned_away(&mut self, readers: u32) {
+    pub fn record_overloaded(&mut self, readers: u32) {
         self.tolerable_readers += (f64::from(readers) - self.tolerable_readers).max(0.0) / 2.0;
     }
 
-    pub fn note_cache(&mut self, is_fallback: bool, was_cached: bool) {
+    pub fn record_cache_hit(&mut self, is_fallback: bool, was_cached: bool) {
         let hits = if is_fallback { &mut self.fallback_hits } else { &mut self.home_hits };
         *hits += (f64::from(was_cached) - *hits) * 0.02;
     }
@@ -240,12 +245,13 @@ impl Load {
         (self.home_hits - self.fallback_hits).max(0.0) * MISS_SECONDS
     }
 
-    /// A later request beat this one, so its true pace is unknown. Defeats in a row raise the guess.
+    /// Records a read that lost to a later request, so that its true service time is unknown. Each further loss raises
+    /// the estimate.
     pub fn read_overtaken(&mut self, id: TargetId, bytes: usize, waited: Duration, now: Instant) {
         let target = self.targets.entry(id).or_default();
         let at_least = target.confirmed(waited.as_secs_f64() / read_units(bytes));
         let service_time = &mut target.read_service_time;
-        *service_time = Fading::service_time(
+        *service_time = Decaying::service_time(
             2.0 * service_time.value.clamp(at_least, 4.0 * at_least),
             read_units(bytes),
             now,
@@ -282,11 +288,11 @@ impl Load {
         path.iter().for_each(|&id| self.targets.entry(id).or_default().writes -= 1);
     }
 
-    /// A write is as slow as its slowest target. So a quick one clears every target on its path, while a
-    /// slow one only casts suspicion on each.
+    /// A write is as slow as its slowest target. A quick write therefore proves that every target on its path is quick,
+    /// while a slow one raises each target's estimate only by half of the difference.
     pub fn write_answered(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
         let service_time = took.as_secs_f64() / write_units(bytes);
-        self.usual_write_service_time.observe(service_time, 0.5);
+        self.median_write_service_time.observe(service_time, 0.5);
         for &id in path {
             let known = &mut self.targets.entry(id).or_default().write_service_time;
             known.blend(
@@ -300,7 +306,7 @@ impl Load {
 
     /// The writer stopped waiting. If the write was late by then, it would have been later still.
     pub fn write_abandoned(&mut self, path: &[TargetId], bytes: usize, took: Duration, now: Instant) {
-        if self.median_write_time(bytes).is_some_and(|usual| took > usual * 2) {
+        if self.median_write_time(bytes).is_some_and(|median| took > median * 2) {
             let service_time = 4.0 * took.as_secs_f64() / write_units(bytes);
             path.iter().for_each(|&id| {
                 self.targets.entry(id).or_default().write_service_time.blend(
@@ -314,16 +320,16 @@ impl Load {
     }
 
     pub fn median_write_time(&self, bytes: usize) -> Option<Duration> {
-        self.usual_write_service_time
+        self.median_write_service_time
             .0
             .map(|service_time| Duration::from_secs_f64(service_time * write_units(bytes)))
     }
 
     pub fn writes_slowly(&self, id: TargetId, now: Instant) -> bool {
-        let (Some(target), Some(usual)) = (self.targets.get(&id), self.usual_write_service_time.0) else {
+        let (Some(target), Some(median)) = (self.targets.get(&id), self.median_write_service_time.0) else {
             return false;
         };
-        target.write_service_time.at(now) > SLOW_WRITE_FACTOR * (usual + SLACK_SECONDS)
+        target.write_service_time.at(now) > SLOW_WRITE_FACTOR * (median + SLACK_SECONDS)
     }
 
     pub fn writes_in_progress(&self, id: TargetId) -> u32 {
@@ -393,7 +399,7 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_home_is_left_only_while_detours_pay() {
+    fn a_busy_home_is_left_only_while_fallbacks_are_quicker() {
         let (mut load, now) = (Load::default(), Instant::now());
         let choose = |load: &mut Load| {
             let chosen = load.begin_read(&TARGETS, Some(TARGETS[0]), BYTES, now).unwrap();
@@ -402,9 +408,9 @@ mod tests {
         };
         (0..20).for_each(|_| load.read_answered(TARGETS[0], BYTES, Duration::from_millis(4), 5, now));
         assert_ne!(choose(&mut load), TARGETS[0]);
-        (0..200).for_each(|_| load.note_cache(false, true));
+        (0..200).for_each(|_| load.record_cache_hit(false, true));
         assert_eq!(choose(&mut load), TARGETS[0]);
-        (0..400).for_each(|_| load.note_cache(true, true));
+        (0..400).for_each(|_| load.record_cache_hit(true, true));
         assert_ne!(choose(&mut load), TARGETS[0]);
     }
 
@@ -420,7 +426,7 @@ mod tests {
             } else {
                 load.end_read(target, BYTES);
             }
-            load.note_cache(true, false);
+            load.record_cache_hit(true, false);
         }
         assert!(at_home <= 2, "{at_home}");
     }

@@ -18,12 +18,13 @@ use crate::{Deadline, Shared};
 /// If the servers are really down, thousands of hosts ask meta at once. Each does so no more often than this.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const WORKS_FOR: Duration = Duration::from_secs(2);
-const PING_LIMIT: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A client's way to the meta leaders.
+/// How a client sends a write through a meta leader. The layer above implements it, since it has the connections to
+/// meta.
 pub trait Relay {
-    /// Has the volume's leader pass `write` on, or ping the server if there is none. Returns the server's answer, or
-    /// nothing if there was none by the time that `is_wanted` turned false.
+    /// Asks the volume's meta leader to pass `write` on to the server, or to ping the server if `write` is `None`.
+    /// Returns the server's answer, or `None` if there was none by the time that `is_wanted` became false.
     fn pass_on(
         &self,
         volume: VolumeId,
@@ -45,7 +46,7 @@ impl RelayHistory {
         self.worked.lock().is_some_and(|at| at.elapsed() < WORKS_FOR)
     }
 
-    fn note_working(&self) {
+    fn record_working(&self) {
         *self.worked.lock() = Some(Instant::now());
     }
 
@@ -59,7 +60,7 @@ impl RelayHistory {
     }
 }
 
-/// Whether no member answers this client. Once the head is silent, asking has the others probed too.
+/// Whether no member answers this client. If the head is silent, this also starts probes of the others.
 pub(crate) fn is_out_of_reach(shared: &Shared, chain: &Chain) -> bool {
     let now = Instant::now();
     let Some(head) = chain.head().map(|head| shared.liveness.state(head.address, now)) else {
@@ -79,16 +80,16 @@ pub(crate) fn send(
     let (history, volume) = (&shared.relay_history, VolumeId::of(write.write.chunk.inode));
     let Some(relay) = deadline.relay.filter(|_| history.may_probe()) else { return CallOutcome::Unsent };
     let is_wanted = || {
-        shared.table.hurry(route.chain);
+        shared.table.request_chain(route.chain);
         let head = shared.table.chain(route.chain).and_then(|chain| chain.head());
         deadline.check("meta").is_ok() && head.is_some_and(|head| head.target == route.target)
     };
     if relay.pass_on(volume, route, None, &is_wanted) != Some(Response::Pong) {
         return CallOutcome::Unsent;
     }
-    history.note_working();
+    history.record_working();
     let response = relay.pass_on(volume, route, Some(write), &|| {
-        history.note_working();
+        history.record_working();
         is_wanted()
     });
     response.map_or(CallOutcome::Unanswered, CallOutcome::Answered)
@@ -103,14 +104,14 @@ pub(crate) fn deliver(
 ) -> Option<Response> {
     let head = || shared.table.chain(route.chain)?.head().filter(|head| head.target == route.target);
     let Some(address) = head().map(|head| head.address) else {
-        shared.table.hurry(route.chain);
+        shared.table.request_chain(route.chain);
         return None;
     };
     if shared.liveness.state(address, Instant::now()) == LivenessState::Down {
         return None;
     }
     let (request, bytes, deadline) = match write {
-        None => (Request::Ping, &[][..], Deadline::within(PING_LIMIT)),
+        None => (Request::Ping, &[][..], Deadline::within(PING_TIMEOUT)),
         Some(relayed) if !is_well_formed(relayed) => return None,
         Some(RelayedWrite { write, checksums, bytes }) => {
             (Request::Write { route, write: *write, checksums: checksums.clone() }, &bytes[..], deadline)

@@ -1,7 +1,8 @@
 //! This client's copy of the chain table.
 //!
-//! It is only a hint: replicas refuse a stale version. So it is fetched whole once, then kept up by deltas
-//! and by what refusals say, and a chain's version never goes back. With no manager it simply stays as it is.
+//! The copy may be stale without harm, because replicas refuse requests that name an old version. It is fetched whole
+//! once, and then updated from the manager's deltas and from replicas' refusals. A chain's version never goes back.
+//! While no manager answers, the client keeps using the copy that it has.
 //!
 //! After a large failure the deltas of thousands of clients queue at the manager. So a call that is stuck does
 //! not wait for them: the manager is asked for that one chain.
@@ -21,16 +22,18 @@ use tokio::time::{sleep, timeout};
 use crate::deadline::TICK;
 use crate::{Deadline, Error};
 
-const USUAL_INTERVAL: Duration = Duration::from_secs(1);
-/// While some call is stuck.
-const HURRIED_INTERVAL: Duration = Duration::from_millis(75);
-/// While writes wait, for each chain in the cluster. A small cluster's checkpoint is short, and one drive is
-/// much of it, so it needs news of a slow one soon. A large one has too many clients to tell that often.
-const WATCHFUL_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
+const DEFAULT_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between two fetches, which applies while calls are stuck.
+const MIN_INTERVAL: Duration = Duration::from_millis(75);
+/// While calls are slow, the table is refreshed at this interval times the number of chains. In a small cluster one
+/// slow drive delays much of a checkpoint, so clients must learn of it soon. A large cluster has too many clients to
+/// answer that often.
+const REFRESH_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// Far more than any cluster has. It bounds what a page can make a client allocate.
 const MAX_CHAINS: u32 = 1 << 24;
 
+/// The chains as this client knows them, with the manager's advice on targets and its report of space.
 #[derive(Default)]
 pub struct View {
     /// By id. Unpacked, a large cluster's chains would take three times the memory.
@@ -67,7 +70,8 @@ impl View {
         self.chains.get(id.0 as usize)?.unpack().map(Arc::new)
     }
 
-    /// A chain beyond the count is ignored: a page will bring both.
+    /// Stores a chain if it is newer. A chain beyond the known count is ignored: a later page brings the count and the
+    /// chain.
     fn learn(&mut self, chain: PackedChain) {
         let Some((id, version, copies)) = chain.peek() else { return };
         let Some(known) = self.chains.get_mut(id.0 as usize) else { return };
@@ -99,6 +103,7 @@ impl View {
     }
 }
 
+/// The client's chain table, and the background task that keeps it current.
 pub struct Table {
     follower: Arc<Follower>,
     task: AbortHandle,
@@ -107,7 +112,7 @@ pub struct Table {
 struct Follower {
     manager: LeaderClient<Manager>,
     view: RwLock<View>,
-    hurry: Notify,
+    refresh: Notify,
     /// Chains that calls are stuck on.
     wanted: Mutex<HashSet<ChainId>>,
     is_wanted: Notify,
@@ -115,8 +120,8 @@ struct Follower {
 
 impl Table {
     pub fn follow(manager: LeaderClient<Manager>) -> Self {
-        let (view, hurry, wanted, is_wanted) = Default::default();
-        let follower = Arc::new(Follower { manager, view, hurry, wanted, is_wanted });
+        let (view, refresh, wanted, is_wanted) = Default::default();
+        let follower = Arc::new(Follower { manager, view, refresh, wanted, is_wanted });
         Self { task: runtime().spawn(follower.clone().run()).abort_handle(), follower }
     }
 
@@ -136,21 +141,21 @@ impl Table {
         self.follower.view.write().learn(PackedChain::new(&chain));
     }
 
-    /// Asks for news of a chain that a call is stuck on. However many ask, the manager sees one request at a time.
-    pub fn hurry(&self, id: ChainId) {
+    /// Asks the manager for a chain that a call is stuck on. Concurrent callers share one request.
+    pub fn request_chain(&self, id: ChainId) {
         let mut wanted = self.follower.wanted.lock();
         if wanted.len() < MAX_CHAINS_ASKED && wanted.insert(id) {
             self.follower.is_wanted.notify_one();
         }
         drop(wanted);
-        self.watch();
+        self.refresh_soon();
     }
 
-    /// Keeps the targets to avoid up to date, for as long as it is called.
-    pub fn watch(&self) {
+    /// Triggers an early refresh of the table, and so of the targets to avoid, unless it was fetched very recently.
+    pub fn refresh_soon(&self) {
         let view = self.view();
-        if view.fetched.is_some_and(|at| at.elapsed() >= WATCHFUL_INTERVAL_PER_CHAIN * view.chain_count()) {
-            self.follower.hurry.notify_one();
+        if view.fetched.is_some_and(|at| at.elapsed() >= REFRESH_INTERVAL_PER_CHAIN * view.chain_count()) {
+            self.follower.refresh.notify_one();
         }
     }
 
@@ -159,14 +164,14 @@ impl Table {
     }
 
     pub fn wait_for_chain(&self, id: ChainId, deadline: Deadline<'_>) -> Result<Arc<Chain>, Error> {
-        self.wait_for(format_args!("news of chain {id}"), deadline, |view| view.chain(id))
+        self.wait_for(format_args!("the manager to send chain {id}"), deadline, |view| view.chain(id))
     }
 
     /// Sleeps for `pause`, or until the chain has a newer version.
     pub fn pause(&self, chain: &Chain, pause: Duration, deadline: Deadline<'_>) -> Result<(), Error> {
         let end = Instant::now() + pause;
         while Instant::now() < end && self.chain(chain.id).is_some_and(|now| now.version == chain.version) {
-            self.hurry(chain.id);
+            self.request_chain(chain.id);
             deadline.check(format_args!("chain {}", chain.id))?;
             std::thread::sleep(TICK.min(pause));
         }
@@ -185,14 +190,15 @@ impl Table {
             }
             let failure = self.view().failure.clone();
             match failure {
-                // Once it has served, a client waits for the operator as it would for an outage.
+                // A client that has had the whole table treats even a permanent error as an outage, and waits for the
+                // operator.
                 Some(failure) if failure.is_permanent() && !self.view().whole => {
                     return Err(Error::Manager(failure));
                 }
                 Some(failure) => deadline.check(format_args!("the manager ({failure})"))?,
                 None => deadline.check(&awaited)?,
             }
-            self.follower.hurry.notify_one();
+            self.follower.refresh.notify_one();
             std::thread::sleep(TICK);
         }
     }
@@ -220,7 +226,7 @@ impl Follower {
             if let Ok(Response::Chains(chains)) = self.ask(&request).await {
                 self.view.write().receive(chains);
             }
-            sleep(HURRIED_INTERVAL).await;
+            sleep(MIN_INTERVAL).await;
         }
     }
 
@@ -231,10 +237,10 @@ impl Follower {
     async fn follow_changes(&self) {
         loop {
             while self.fetch_page().await {}
-            sleep(HURRIED_INTERVAL).await;
+            sleep(MIN_INTERVAL).await;
             // Clients that started together must not stay in step.
-            let interval = USUAL_INTERVAL.mul_f64(rand::random_range(0.7..1.2));
-            let _ = timeout(interval, self.hurry.notified()).await;
+            let interval = DEFAULT_INTERVAL.mul_f64(rand::random_range(0.7..1.2));
+            let _ = timeout(interval, self.refresh.notified()).await;
         }
     }
 

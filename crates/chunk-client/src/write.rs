@@ -1,8 +1,8 @@
 //! Writes, each applied exactly once.
 //!
-//! A chunk remembers each client's latest sequence number, and takes anything not above it for a retry.
-//! That is sound only if a client's writes to one chunk reach the chain in the order of their numbers, so
-//! they take turns here, and each is numbered once its turn has come.
+//! A chunk remembers each client's latest sequence number, and treats a write with that number or a lower one as a
+//! retry. That is correct only if a client's writes to one chunk reach the chain in the order of their numbers. So a
+//! write first takes the chunk's permit, and only then gets its number.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
@@ -22,10 +22,11 @@ use crate::{Deadline, Error, Shared, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
 const RETRIES_WHEN_CORRUPT: u32 = 30;
-/// Most heads that seem down are down, and then a relay only wastes the bytes.
+/// The least time between two relays through another member. Most heads that seem down really are, and a relay then
+/// only wastes bandwidth.
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 /// The manager needs longer than this to notice a slow drive, so there is no point in asking it sooner.
-const WATCHFUL_AFTER: Duration = Duration::from_millis(150);
+const REFRESH_TABLE_AFTER: Duration = Duration::from_millis(150);
 /// The manager takes a member whose file system is full out of its chains well within this time, even if it must
 /// first wait out the lease of a dead member.
 const RETRY_WHEN_FULL_FOR: Duration = Duration::from_secs(6);
@@ -65,7 +66,7 @@ pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Res
             _ => {}
         }
         if let Some(version) = writing.attempt(&chain)? {
-            shared.write_permits.saw(change.chain, version);
+            shared.write_permits.record_version(change.chain, version);
             let mut counters = shared.counters.lock();
             counters.writes += 1;
             counters.written_bytes += change.payload.bytes().len() as u64;
@@ -80,7 +81,7 @@ struct Writing<'a> {
     change: Change<'a>,
     deadline: Deadline<'a>,
     request: RequestId,
-    /// Below any version that this write can have been given. It may rise only while nothing is in doubt.
+    /// Lower than any version that this write can have been given. It may rise only while no attempt is in doubt.
     floor: Version,
     /// An earlier attempt may have taken effect, or may yet.
     in_doubt: bool,
@@ -92,7 +93,7 @@ struct Writing<'a> {
 }
 
 impl Writing<'_> {
-    /// Nothing means "try again".
+    /// Makes one attempt. `None` means that the write should be retried.
     fn attempt(&mut self, chain: &Chain) -> Result<Option<Version>, Error> {
         let Some(head) = chain.head().filter(|_| chain.members.len() >= usize::from(chain.min_copies)) else {
             return self.refused(Refusal::TooFewCopies).map(|()| None);
@@ -136,7 +137,7 @@ impl Writing<'_> {
         chain.members.iter().copied().find(|member| state(member) == LivenessState::Answering)
     }
 
-    /// A probe ends this state as soon as a member answers again.
+    /// Whether the write must go through meta. That stops as soon as a member answers a probe.
     fn is_relayed(&self, chain: &Chain) -> bool {
         self.deadline.relay.is_some() && relay::is_out_of_reach(self.shared, chain)
     }
@@ -182,7 +183,7 @@ impl Writing<'_> {
         call_outcome
     }
 
-    /// Asks with an empty read, so that megabytes are not sent only to be refused.
+    /// Checks with an empty read that the head is serving, so that megabytes are not sent only to be refused.
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
         let read =
@@ -197,8 +198,9 @@ impl Writing<'_> {
         })
     }
 
-    /// A head that keeps its place in a new version carries the write on, so only a new head ends the wait, or a
-    /// chain that has gone out of reach.
+    /// Sends a request and waits for the answer. A head that stays the head in a new chain version continues the write,
+    /// so the wait is abandoned for a new head, or a chain that has become unreachable, but not for a new version
+    /// alone.
     fn ask_head(
         &self,
         head: Member,
@@ -211,8 +213,8 @@ impl Writing<'_> {
         };
         let began = Instant::now();
         let is_head = || {
-            if began.elapsed() >= WATCHFUL_AFTER {
-                self.shared.table.watch();
+            if began.elapsed() >= REFRESH_TABLE_AFTER {
+                self.shared.table.refresh_soon();
             }
             let chain = self.shared.table.chain(self.change.chain);
             chain.is_some_and(|now| now.head() == Some(head) && !self.is_relayed(&now))
@@ -220,7 +222,7 @@ impl Writing<'_> {
         call.complete(self.deadline, is_head)
     }
 
-    /// An error if the refusal is final.
+    /// Handles a refusal. Returns an error if it is final, and `Ok` if the write should be retried.
     fn refused(&mut self, refusal: Refusal) -> Result<(), Error> {
         let Change { chain, chunk, .. } = self.change;
         self.head_was_unavailable = refusal == Refusal::Unavailable;
@@ -242,7 +244,7 @@ impl Writing<'_> {
             Refusal::Corrupt => return Err(Error::Corrupt { chain, chunk }),
             Refusal::NoSpace => {
                 self.shared.load.lock().found_full(chain, Instant::now());
-                if !self.may_get_room() {
+                if !self.may_get_space() {
                     return Err(Error::Refused { chain, refusal });
                 }
             }
@@ -251,8 +253,9 @@ impl Writing<'_> {
         Ok(())
     }
 
-    /// Whether the full member may yet be replaced. In a cluster that is nearly full, the error is not put off.
-    fn may_get_room(&mut self) -> bool {
+    /// Whether the manager may yet replace the full member. If the whole cluster is nearly full, the write fails at
+    /// once.
+    fn may_get_space(&mut self) -> bool {
         let space = self.shared.table.view().space;
         let since = self.first_found_full.get_or_insert_with(Instant::now);
         space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < RETRY_WHEN_FULL_FOR
@@ -299,7 +302,7 @@ impl WritePermits {
         Ok(WritePermit { write_permits: self, key: (chain, chunk), request, newest_seen })
     }
 
-    fn saw(&self, chain: ChainId, version: Version) {
+    fn record_version(&self, chain: ChainId, version: Version) {
         let mut state = self.state.lock();
         let newest = state.newest_seen.entry(chain).or_default();
         *newest = version.max(*newest);

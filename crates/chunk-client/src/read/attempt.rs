@@ -14,12 +14,14 @@ use crate::call::Call;
 /// A drive that refuses a read as busy is avoided as if it had kept that read waiting this long.
 const BUSY_COUNTS_AS: Duration = Duration::from_millis(500);
 
-pub enum Verdict {
+/// How an attempt ended.
+pub enum AttemptOutcome {
     Answered(Outcome),
     Refused(Refusal),
     Overloaded(u32),
+    /// The bytes failed their checksums.
     Mismatch,
-    /// The lane failed, or the server made no sense.
+    /// The lane failed, or the server's reply did not fit the request.
     Broken,
 }
 
@@ -38,6 +40,7 @@ impl Drop for LoadGuard<'_> {
     }
 }
 
+/// One read request in progress, and the part of its answer that has arrived.
 pub struct Attempt<'a> {
     load_guard: LoadGuard<'a>,
     pub read: Read,
@@ -49,12 +52,12 @@ pub struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    /// The server may turn it away if it has more than `max_readers`.
+    /// Sends the request. The server may refuse it as overloaded if it has more than `max_readers`.
     pub fn start(load_guard: LoadGuard<'a>, read: Read, max_readers: Option<u32>) -> io::Result<Self> {
         let request = max_readers
             .map_or(Request::Read(read), |max_readers| Request::ReadUnlessOverloaded { read, max_readers });
         let mut call = Call::start(load_guard.shared, load_guard.member.address, request, &[])?;
-        // This only sends: it takes another turn to receive.
+        // The first call only sends. The response is received by a later call.
         call.try_response().inspect_err(|_| call.request_probe())?;
         Ok(Self { load_guard, read, call, body: None, waited: Duration::ZERO, ready: false })
     }
@@ -67,11 +70,11 @@ impl<'a> Attempt<'a> {
         self.body.as_ref().is_some_and(Body::uses_destination)
     }
 
-    pub fn advance(&mut self, destination: &mut [u8], destination_is_free: bool) -> Option<Verdict> {
-        self.try_advance(destination, destination_is_free).unwrap_or(Some(Verdict::Broken))
+    pub fn advance(&mut self, destination: &mut [u8], destination_is_free: bool) -> Option<AttemptOutcome> {
+        self.try_advance(destination, destination_is_free).unwrap_or(Some(AttemptOutcome::Broken))
     }
 
-    fn try_advance(&mut self, destination: &mut [u8], is_free: bool) -> io::Result<Option<Verdict>> {
+    fn try_advance(&mut self, destination: &mut [u8], is_free: bool) -> io::Result<Option<AttemptOutcome>> {
         if !self.call.has_begun() {
             // A handshake says nothing about the drive.
             self.waited = Duration::ZERO;
@@ -83,53 +86,56 @@ impl<'a> Attempt<'a> {
                 Some(response) => return Ok(Some(self.without_bytes(response))),
             }
         }
-        let Some(body) = &mut self.body else { return Ok(Some(Verdict::Broken)) };
+        let Some(body) = &mut self.body else { return Ok(Some(AttemptOutcome::Broken)) };
         Ok(match body.receive(destination, |buffers| self.call.try_receive_bytes(buffers))? {
             Progress::Blocked => None,
-            Progress::Complete => Some(Verdict::Answered(body.deliver(destination))),
-            Progress::Mismatch => Some(Verdict::Mismatch),
+            Progress::Complete => Some(AttemptOutcome::Answered(body.deliver(destination))),
+            Progress::Mismatch => Some(AttemptOutcome::Mismatch),
         })
     }
 
-    fn without_bytes(&self, response: Response) -> Verdict {
+    fn without_bytes(&self, response: Response) -> AttemptOutcome {
         match response {
             Response::Unchanged if self.read.cached_version.is_some() => {
-                Verdict::Answered(Outcome::Unchanged)
+                AttemptOutcome::Answered(Outcome::Unchanged)
             }
-            Response::Refused(Refusal::Absent) => Verdict::Answered(Outcome::Absent),
-            Response::Refused(refusal) => Verdict::Refused(refusal),
-            Response::Overloaded(readers) => Verdict::Overloaded(readers),
-            _ => Verdict::Broken,
+            Response::Refused(Refusal::Absent) => AttemptOutcome::Answered(Outcome::Absent),
+            Response::Refused(refusal) => AttemptOutcome::Refused(refusal),
+            Response::Overloaded(readers) => AttemptOutcome::Overloaded(readers),
+            _ => AttemptOutcome::Broken,
         }
     }
 
     /// Records how the replica did, and keeps the lane if it is fit for another request.
-    pub fn end(self, verdict: &Verdict) {
+    pub fn end(self, result: &AttemptOutcome) {
         let LoadGuard { shared, member, bytes, is_fallback } = self.load_guard;
-        match (verdict, &self.body) {
-            (Verdict::Answered(_), Some(body)) => {
+        match (result, &self.body) {
+            (AttemptOutcome::Answered(_), Some(body)) => {
                 let (queue, now) = (body.queue_depth(), Instant::now());
                 let mut load = shared.load.lock();
                 load.read_answered(member.target, bytes, self.waited, queue, now);
-                load.note_cache(is_fallback, body.was_cached());
+                load.record_cache_hit(is_fallback, body.was_cached());
                 drop(load);
                 if body.wants_ack() { self.call.finish_with_ack() } else { self.call.finish() }
             }
-            (Verdict::Refused(Refusal::Busy), _) => {
+            (AttemptOutcome::Refused(Refusal::Busy), _) => {
                 shared.load.lock().read_overtaken(member.target, bytes, BUSY_COUNTS_AS, Instant::now());
                 self.call.finish();
             }
-            (Verdict::Answered(_) | Verdict::Refused(_) | Verdict::Overloaded(_), _) => self.call.finish(),
-            (Verdict::Mismatch, _) => {}
-            (Verdict::Broken, _) => self.call.request_probe(),
+            (AttemptOutcome::Answered(_) | AttemptOutcome::Refused(_) | AttemptOutcome::Overloaded(_), _) => {
+                self.call.finish()
+            }
+            (AttemptOutcome::Mismatch, _) => {}
+            (AttemptOutcome::Broken, _) => self.call.request_probe(),
         }
     }
 
     /// Ends an attempt that a later one has beaten.
     pub fn overtaken(self) {
         let LoadGuard { shared, member, bytes, .. } = self.load_guard;
-        // A handshake loses to any open lane, which says nothing against its server. One that never ends
-        // is found out when the hedges have run out, and a read waits on it long enough to have it probed.
+        // An attempt that is still in its handshake loses to any open lane, so that does not count against its server.
+        // A handshake that never ends is detected later: once the hedges have run out, a read waits on it long enough
+        // to have the server probed.
         if self.call.has_begun() {
             shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
             self.call.request_probe();
@@ -158,7 +164,7 @@ mod tests {
         let (bytes, now) = (4096, Instant::now());
         let choose = |targets: &[TargetId]| shared.load.lock().begin_read(targets, None, bytes, now).unwrap();
 
-        // Twice, as one defeat is forgiven anyway.
+        // Twice, because a single lost race is ignored anyway.
         for _ in 0..2 {
             choose(&[member.target]);
             let (route, chunk) = (route(&Chain::default(), member), ChunkId::default());

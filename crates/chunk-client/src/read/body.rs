@@ -21,7 +21,7 @@ pub enum Progress {
     Mismatch,
 }
 
-/// All ranges count from the first byte of the answer.
+/// An answer whose bytes are being received. All ranges count from the first byte of the answer.
 pub struct Body {
     data: Data,
     wanted: Range<usize>,
@@ -33,8 +33,8 @@ pub struct Body {
 }
 
 impl Body {
-    /// Nothing, if this is no answer to that request. Only one body at a time may `use_destination`; a
-    /// rival goes to scratch whole.
+    /// Returns `None` if `data` does not fit the request. Only one body at a time may `use_destination`; a competing
+    /// attempt's body goes wholly to scratch.
     pub fn new(read: &Read, data: Data, use_destination: bool) -> Option<Self> {
         let length = data.length as usize;
         let (offset, expected) = read.span(data.chunk_length);

@@ -1,8 +1,8 @@
 //! Gets one piece from some replica: chooses, hedges, retries, and waits out failovers.
 //!
 //! Attempts race, and the first whole, verified answer wins. A *round* gives each member one chance; when
-//! all have failed, or the chain changes, another begins. Only a round in which every member calls its
-//! copy corrupt is an error.
+//! all have failed, or the chain changes, another begins. Corruption is an error only if, in one
+//! round, every member reports its copy corrupt.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,20 +11,22 @@ use catena_types::{CHUNK_BYTES, Chain, ChainId, Member, Refusal};
 use catena_wire::storage::Read;
 use rustix::event::PollFd;
 
-use super::attempt::{Attempt, LoadGuard, Verdict};
+use super::attempt::{Attempt, AttemptOutcome, LoadGuard};
 use super::{Outcome, Piece};
 use crate::call::route;
 use crate::deadline::{Backoff, TICK};
 use crate::liveness::{LivenessState, QUIET};
 use crate::{Error, Shared};
 
-/// An attempt this many hedge delays late, which has brought nothing for this long, is hedged whatever the budget
-/// says: its drive has stalled, though its server answers pings. One that trickles is sharing a full link.
+/// An attempt that is this many hedge delays late, and has received nothing for `STALLED_AFTER`, is hedged even if the
+/// hedge budget is spent: its drive has stalled, although its server answers pings. An attempt that receives bytes
+/// slowly is only sharing a full link.
 const STALLED_DELAYS: u32 = 4;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
-/// A replica that vouches for its copy, yet keeps sending bad bytes, counts as corrupt in the end.
+/// After this many checksum mismatches, a replica that reports its copy intact but sends bad bytes counts as corrupt.
 const MISMATCHES_TO_GIVE_UP: usize = 12;
 
+/// The read of one piece, with its attempts in progress and the members that have failed it.
 pub struct Fetch<'a, 'p> {
     shared: &'a Shared,
     piece: &'a mut Piece<'p>,
@@ -37,7 +39,7 @@ pub struct Fetch<'a, 'p> {
     corrupt: Vec<Member>,
     /// Members that sent bad bytes, and have not yet been asked to check their copies.
     suspected: Vec<Member>,
-    /// Members that turned the read away, and how many readers each had.
+    /// Members that refused the read as overloaded, and how many readers each had.
     overloaded: Vec<(u32, Member)>,
     mismatches: usize,
     next_round: Option<Instant>,
@@ -85,46 +87,46 @@ impl<'a, 'p> Fetch<'a, 'p> {
         while let Some(index) = self.attempts.iter().position(|attempt| attempt.ready) {
             let destination_is_free = !self.attempts.iter().any(Attempt::uses_destination);
             self.attempts[index].ready = false;
-            if let Some(verdict) = self.attempts[index].advance(self.piece.into, destination_is_free)
-                && let Some(outcome) = self.judge(index, verdict)?
+            if let Some(result) = self.attempts[index].advance(self.piece.into, destination_is_free)
+                && let Some(outcome) = self.end_attempt(index, result)?
             {
                 return Ok(Some(outcome));
             }
         }
         if self.attempts.first().is_none_or(|oldest| oldest.waited >= TICK) {
-            self.tend(Instant::now())?;
+            self.tick(Instant::now())?;
         }
         Ok(None)
     }
 
-    fn judge(&mut self, index: usize, verdict: Verdict) -> Result<Option<Outcome>, Error> {
+    fn end_attempt(&mut self, index: usize, result: AttemptOutcome) -> Result<Option<Outcome>, Error> {
         let attempt = self.attempts.remove(index);
         let (member, read) = (attempt.member(), attempt.read);
-        attempt.end(&verdict);
-        match verdict {
-            Verdict::Answered(outcome) => {
-                self.conclude(index, outcome);
+        attempt.end(&result);
+        match result {
+            AttemptOutcome::Answered(outcome) => {
+                self.finish(index, outcome);
                 return Ok(Some(outcome));
             }
-            Verdict::Overloaded(readers) => {
-                self.shared.load.lock().turned_away(readers);
+            AttemptOutcome::Overloaded(readers) => {
+                self.shared.load.lock().record_overloaded(readers);
                 self.overloaded.push((readers, member));
                 return Ok(None);
             }
-            Verdict::Mismatch => self.suspect(member, read.verify),
-            Verdict::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
+            AttemptOutcome::Mismatch => self.suspect(member, read.verify),
+            AttemptOutcome::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
                 return Err(Error::Refused { chain: self.chain.id, refusal });
             }
-            Verdict::Refused(Refusal::Corrupt) => {
+            AttemptOutcome::Refused(Refusal::Corrupt) => {
                 self.suspected.retain(|suspected| *suspected != member);
                 self.corrupt.push(member);
                 self.failed.push(member);
             }
-            Verdict::Refused(Refusal::NewerChain(newer)) => {
+            AttemptOutcome::Refused(Refusal::NewerChain(newer)) => {
                 self.shared.table.learn(*newer);
                 self.failed.extend((read.route.version == self.chain.version).then_some(member));
             }
-            Verdict::Refused(_) | Verdict::Broken => self.failed.push(member),
+            AttemptOutcome::Refused(_) | AttemptOutcome::Broken => self.failed.push(member),
         }
         self.shared.counters.lock().failed_read_attempts += 1;
         Ok(None)
@@ -145,7 +147,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
     }
 
-    fn conclude(&mut self, older_attempts: usize, outcome: Outcome) {
+    fn finish(&mut self, older_attempts: usize, outcome: Outcome) {
         self.attempts.drain(..older_attempts).for_each(Attempt::overtaken);
         for &member in &self.suspected {
             self.shared.repairs.request(&self.shared.lanes, member.address, self.request(member));
@@ -159,17 +161,17 @@ impl<'a, 'p> Fetch<'a, 'p> {
     }
 
     /// Decides whether another request should go out.
-    fn tend(&mut self, now: Instant) -> Result<(), Error> {
+    fn tick(&mut self, now: Instant) -> Result<(), Error> {
         self.follow_chain();
         if self.chain.abandoned {
             return Err(Error::Abandoned(self.chain.id));
         }
-        let least_waited = self.least_wait_of_hopeful_attempts(now);
+        let min_waited = self.min_wait_of_live_attempts(now);
         if self.next_round.take_if(|due| *due <= now).is_some() {
             self.begin_round();
         }
         let candidates = self.candidates(now);
-        match least_waited {
+        match min_waited {
             Some(waited) if !candidates.is_empty() && self.deserves_hedge(waited, now) => {
                 self.launch(&candidates)
             }
@@ -180,7 +182,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
                 return Err(Error::Corrupt { chain: self.chain.id, chunk: self.piece.chunk });
             }
             None => {
-                self.shared.table.hurry(self.chain.id);
+                self.shared.table.request_chain(self.chain.id);
                 self.schedule_round(now);
             }
         }
@@ -210,11 +212,11 @@ impl<'a, 'p> Fetch<'a, 'p> {
         !self.corrupt.is_empty() && self.chain.members.iter().all(|member| self.corrupt.contains(member))
     }
 
-    /// Drops dead attempts, and ignores those whose servers are silent.
-    fn least_wait_of_hopeful_attempts(&mut self, now: Instant) -> Option<Duration> {
+    /// The shortest wait among the attempts whose servers are not silent. It also drops attempts that have timed out.
+    fn min_wait_of_live_attempts(&mut self, now: Instant) -> Option<Duration> {
         let mut least = None;
         self.attempts.retain(|attempt| {
-            let state = attempt.call.examine(now);
+            let state = attempt.call.check_server(now);
             match state {
                 Ok(LivenessState::Answering | LivenessState::Probing) => {
                     least = Some(attempt.waited.min(least.unwrap_or(Duration::MAX)))
@@ -231,7 +233,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
         let delay = self.shared.load.lock().hedge_delay(self.piece.into.len());
         if waited >= delay.max(QUIET) {
             // The manager may know by now that the member is slow.
-            self.shared.table.watch();
+            self.shared.table.refresh_soon();
         }
         let is_avoided =
             |attempt: &Attempt| self.shared.table.view().avoid.contains(&attempt.member().target);
@@ -241,20 +243,21 @@ impl<'a, 'p> Fetch<'a, 'p> {
                 && (self.attempts.iter().all(is_avoided) || self.shared.load.lock().spend_hedge())
     }
 
-    /// The most trustworthy of the members that may be asked now. Silent ones are a last resort.
+    /// The best rated of the members that may be asked now. Silent ones are a last resort.
     fn candidates(&self, now: Instant) -> Vec<Member> {
         let is_asked = |member: &Member| self.attempts.iter().any(|attempt| attempt.member() == *member);
         let rated: Vec<_> = (self.chain.members.iter())
             .filter(|member| !self.failed.contains(member) && !is_asked(member))
             .map(|&member| (self.shared.liveness.state(member.address, now), member))
             .filter(|(state, _)| *state < LivenessState::Silent || self.attempts.is_empty())
-            .map(|(state, member)| ((state.max(self.trust_in(member)), state), member))
+            .map(|(state, member)| ((state.max(self.best_rating(member)), state), member))
             .collect();
         let best = rated.iter().map(|(rating, _)| *rating).min();
         rated.into_iter().filter(|(rating, _)| Some(*rating) == best).map(|(_, member)| member).collect()
     }
 
-    fn trust_in(&self, member: Member) -> LivenessState {
+    /// A slow member, or one that has sent bad bytes, is rated no better than one that is being probed.
+    fn best_rating(&self, member: Member) -> LivenessState {
         let is_slow = self.shared.table.view().slow.contains(&member.target);
         if is_slow || self.suspected.contains(&member) {
             LivenessState::Probing
@@ -263,16 +266,17 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
     }
 
-    /// How many readers a member said that it had. Nothing, if it has not turned this read away.
+    /// How many readers a member reported, if it has refused this read as overloaded.
     fn readers_at(&self, member: Member) -> Option<u32> {
         self.overloaded.iter().find(|(_, overloaded)| *overloaded == member).map(|&(readers, _)| readers)
     }
 
-    /// Each member may turn the read away once. When all have, the least crowded must take it.
+    /// Starts an attempt. Each member may refuse the read once as overloaded. When all have, the one with the fewest
+    /// readers must serve it.
     fn launch(&mut self, candidates: &[Member]) {
         let fewest_readers = candidates.iter().map(|&member| self.readers_at(member)).min().flatten();
-        let roomiest = candidates.iter().filter(|&&member| self.readers_at(member) == fewest_readers);
-        let targets: Vec<_> = roomiest.map(|member| member.target).collect();
+        let least_loaded = candidates.iter().filter(|&&member| self.readers_at(member) == fewest_readers);
+        let targets: Vec<_> = least_loaded.map(|member| member.target).collect();
         let bytes = self.piece.into.len();
         let has_choice = fewest_readers.is_none() && candidates.len() > 1 && self.attempts.is_empty();
         let max_readers = has_choice.then(|| self.shared.load.lock().tolerable_readers(bytes)).flatten();

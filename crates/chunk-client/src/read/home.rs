@@ -20,8 +20,8 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// Notes a read, and says whether its bytes are hot. A chunk that is being read part by part is not.
-    pub fn note(&mut self, chunk: ChunkId, range: Range<u32>) -> bool {
+    /// Records a read, and returns whether its bytes are hot. A chunk that is being read part by part is not.
+    pub fn record(&mut self, chunk: ChunkId, range: Range<u32>) -> bool {
         let overlaps = |(other, part): &&(ChunkId, Range<u32>)| {
             *other == chunk && part.start < range.end && range.start < part.end
         };
@@ -57,10 +57,10 @@ mod tests {
     #[test]
     fn a_chunk_is_hot_only_while_it_is_read_often() {
         let mut recent = Recent::default();
-        let mut read = |index| recent.note(chunk(index), 0..9);
+        let mut read = |index| recent.record(chunk(index), 0..9);
         assert!((1..HOT_READS as u64).all(|other| !read(7) && !read(10 + other)));
         assert!(read(7));
-        assert!((100..200).all(|index| !recent.note(chunk(index), 0..9)));
-        assert!((0..9).all(|part| !recent.note(chunk(7), part..part + 1)));
+        assert!((100..200).all(|index| !recent.record(chunk(index), 0..9)));
+        assert!((0..9).all(|part| !recent.record(chunk(7), part..part + 1)));
     }
 }

@@ -33,12 +33,13 @@ pub struct Piece<'a> {
     pub into: &'a mut [u8],
     /// A version whose bytes the caller holds elsewhere. If it is current, the outcome is `Unchanged`.
     pub known: Option<Version>,
-    /// The caller knows that the chunk is in demand while its file is being written. It is then read from all
-    /// its replicas alike, and they send it in turn with other hot chunks.
+    /// The caller knows that the chunk is in demand while its file is being written. Reads are then spread over all its
+    /// replicas, and each drive sends one hot chunk at a time, so that readers do not starve the writes.
     pub is_hot: bool,
 }
 
 impl<'a> Piece<'a> {
+    /// A piece that is not hot and has no known version. The length of `into` is the length to read.
     pub fn new(chain: ChainId, chunk: ChunkId, offset: u32, into: &'a mut [u8]) -> Self {
         Self { chain, chunk, offset, into, known: None, is_hot: false }
     }
@@ -48,15 +49,14 @@ impl<'a> Piece<'a> {
     }
 }
 
+/// The result of reading one [`Piece`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// The first `bytes` of the destination are filled. They are too few only where the chunk ends.
-    Filled {
-        version: Version,
-        bytes: usize,
-        chunk_length: u32,
-    },
+    Filled { version: Version, bytes: usize, chunk_length: u32 },
+    /// The piece's `known` version is current, and no bytes were sent.
     Unchanged,
+    /// The chunk does not exist, or has been deleted.
     Absent,
 }
 
@@ -81,7 +81,7 @@ pub fn read(
 ) -> Result<Vec<Outcome>, Error> {
     let hot: Vec<_> = pieces
         .iter()
-        .map(|piece| piece.is_hot || shared.recent.lock().note(piece.chunk, piece.range()))
+        .map(|piece| piece.is_hot || shared.recent.lock().record(piece.chunk, piece.range()))
         .collect();
     let reads = shared.reads.fetch_add(1, Relaxed) + 1;
     // A hot chunk may well be changing, and then its parts would not match.

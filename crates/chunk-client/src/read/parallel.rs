@@ -1,9 +1,8 @@
-//! Lends idle cores to a lone reader.
+//! Splits one large read across threads, while the client has idle cores.
 //!
-//! When bytes come from the servers' memory, a read takes as long as one thread needs to copy and check
-//! them. So a large read on a quiet client is cut into parts, which several threads fetch at once. It is
-//! only a short cut: if the parts of a piece are not all of one version, or anything is late or fails, the
-//! read is made again in the ordinary way.
+//! When bytes come from the servers' memory, a read takes as long as one thread needs to copy and check them. So a
+//! large read on a quiet client is split into parts, which several threads fetch at once. If the parts of a piece are
+//! not all of one version, or any part is late or fails, the read is made again in the ordinary way.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -56,7 +55,7 @@ pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Opti
     parts.iter().map(|parts| parts.iter().map(|(_, outcome)| *outcome).reduce(join)?).collect()
 }
 
-/// Cuts at block boundaries, so that no block is sent twice.
+/// Splits at block boundaries, so that no block is sent twice.
 fn split<'a>(piece: &'a mut Piece<'_>, part_bytes: usize) -> Vec<(Piece<'a>, Option<Outcome>)> {
     let (mut offset, mut rest) = (piece.offset as usize, &mut *piece.into);
     let mut parts = Vec::new();

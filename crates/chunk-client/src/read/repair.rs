@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 const AT_ONCE: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Limits how many of these notifications are in progress.
 pub struct Repairs(Arc<Semaphore>);
 
 impl Default for Repairs {

@@ -1,5 +1,5 @@
-//! Scripted servers behind real sockets. They share one set of chunks, so replication is not on trial here:
-//! what is, is how the client meets each way in which a server can misbehave.
+//! Scripted servers behind real sockets. They share one set of chunks, so replication is not tested here. The tests
+//! check how the client handles each way in which a server can misbehave.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -53,7 +53,7 @@ pub struct World {
     pub published: Vec<(u64, Chain)>,
     pub avoid: Vec<TargetId>,
     pub chains_sent: usize,
-    /// The manager has so many pages to send that this client's turn never comes.
+    /// The manager has so many pages to send that it never answers this client.
     pub pages_are_late: bool,
     pub forgotten: Version,
     sequence: u64,

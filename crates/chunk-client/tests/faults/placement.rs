@@ -26,7 +26,7 @@ fn a_second_choice_shares_no_target_with_the_first() {
 }
 
 #[test]
-fn doubtful_chains_are_a_last_resort_and_unwritable_ones_none() {
+fn suspect_chains_are_a_last_resort_and_unwritable_ones_are_never_chosen() {
     let cluster = cluster();
     cluster.world().avoid = vec![TargetId(5)];
     eventually(|| uses(&cluster, &cluster.client.choose_chains(20, &[])) == [6, 6, 6, 6, 6, 0]);

@@ -72,7 +72,7 @@ fn hedges_stay_rare_when_every_drive_is_slow() {
 }
 
 #[test]
-fn slow_reads_leave_a_crowded_server_but_are_served_when_all_are_crowded() {
+fn slow_reads_leave_an_overloaded_server_but_are_served_when_all_are_overloaded() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0, 1, 2], Mood::Slow(Duration::from_millis(120)));
     cluster.read_many(1);
@@ -97,7 +97,7 @@ fn a_stuck_read_hears_of_its_chain_ahead_of_the_table() {
 }
 
 #[test]
-fn a_rotten_copy_is_bypassed_and_reported() {
+fn a_corrupt_copy_is_bypassed_and_reported() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0, 1], Mood::Rotten);
     eventually(|| {

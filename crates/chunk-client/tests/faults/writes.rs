@@ -85,7 +85,7 @@ fn final_refusals_are_not_retried() {
 }
 
 #[test]
-fn a_cancelled_write_gives_up_its_turn() {
+fn a_cancelled_write_releases_its_permit() {
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0], Mood::Frozen);
     let is_silent = || !cluster.client.looks_healthy(CHAIN);

@@ -38,7 +38,7 @@ fn footprint((.., length): Key) -> usize {
 }
 
 impl CoalescedRanges {
-    /// Nothing for a range's first reader, so that what is read only once is never copied.
+    /// Returns `None` for a range's first reader, so that a range which is read only once is never copied.
     pub fn join(&mut self, piece: &Piece<'_>) -> Option<Arc<CoalescedRange>> {
         let key = (piece.chain, piece.chunk, piece.offset, piece.into.len());
         self.uses += 1;
@@ -59,11 +59,12 @@ impl CoalescedRanges {
     }
 }
 
+/// One range's coalescer, and the means for its readers to wait.
 #[derive(Default)]
 pub struct CoalescedRange {
     coalescer: Mutex<Coalescer<Contents>>,
     fetch_ended: Condvar,
-    /// All of a client's crowds have the same.
+    /// One lock, shared by all of a client's ranges. See `deliver`.
     copying: Arc<FairMutex<()>>,
 }
 
@@ -123,9 +124,9 @@ impl CoalescedRange {
         }
     }
 
-    /// Nothing else holds back readers that are served from memory, so they would fill every processor, and each
-    /// step of a write would queue behind them. They sleep here instead. A turn passes only once the next reader has
-    /// been woken, so the longer the processors' queues are, the fewer readers come through.
+    /// Copies the answer out, under a fair lock. Readers that are served from memory would otherwise occupy every
+    /// processor, and each step of a write would queue behind them. The lock passes only when the next reader has been
+    /// woken and runs, so the busier the processors are, the fewer readers get through.
     fn deliver(&self, answer: Answer<Contents>, into: &mut [u8]) -> Outcome {
         let Some((version, Contents { bytes, chunk_length })) = answer else { return Outcome::Absent };
         let _guard = self.copying.lock();
@@ -220,7 +221,7 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_is_used_only_while_a_replica_vouches_for_it() {
+    fn a_copy_is_used_only_after_a_replica_has_validated_it() {
         let coalesced = CoalescedRange::default();
         for (known, current) in
             [(None, Some(1)), (Some(1), Some(1)), (Some(1), Some(2)), (Some(2), None), (None, Some(4))]
